@@ -39,11 +39,9 @@ with its results, write the same entries. So two rules replace the special case:
 such a root page. A mismatched index can take one more scan.
 
 **Remaining.** Nodes rebuild an index on a replaced `round`, or with a replaced `lower` beside `round` in its
-condition. An index such as `lower(email)` on a text column is not computed: only import compares it, and warns.
-Checking those would scan most stored databases.
+condition.
 
 **Tests.** `test_import_keeps_index_of_other_replaced_function`, and `test_replaced_functions.py`.
-`test_replaced_function_in_ordinary_index` is an expected failure.
 
 ## Indexes of built-in functions only
 
@@ -56,7 +54,35 @@ into a `substr`. The cost is that a replaced text function in such an expression
 
 **Test.** `test_index_of_builtin_functions_is_writable`.
 
-**Remaining.** The model that fixed this found the same mistake in `FormatStaleRowCondition`. An indexed `STORED`
-column with a text function is not recomputed if versions differ in its non-ASCII characters, so an `UPDATE` of
-another column leaves a stale index entry. No fix was tried. `test_stored_non_ascii_text_is_recomputed` is an
-expected failure.
+## `STORED` columns
+
+The model that fixed this found the same mistake for an indexed `STORED` column with a text function. Each row whose
+non-ASCII characters differed counted as the application's, and was ignored. So an `UPDATE` of another column left a stale
+entry in an index that counted as checked, whether a version or a replaced function was the cause.
+
+**Fix.** Every differing row now makes the column stale. It is recomputed if a version explains all of them, by the three causes
+above. Otherwise the index is the application's: it stays unchecked, and fails once it differs.
+
+**Cost.** One more scan of the table for each index on such a column, and two if non-ASCII text differs.
+
+**Tests.** `test_stored_non_ascii_text_is_recomputed`, `test_update_of_replaced_stored_column_misses_no_row`.
+
+## Indexes that depend only on a text function
+
+An index such as `lower(email)` on a text column is the same in all versions, so nothing checked it. With a replaced `lower`,
+nodes missed rows, and so did a host on the entries of nodes.
+
+**Fix.** Whoever can know sets the upper bits of the header's index version: an import that finds a difference, a host that has
+replaced the function, and a copy by the backup API. With those bits in the header or in its own version, a connection treats
+these indexes as computed. A successful check with the built-in functions clears them.
+
+**Rejected.** Always treating them as computed would scan most stored databases before their first query.
+
+**Cost.** Import scans each such index and its table once more, also in `--update`. A host runs `PRAGMA function_list` for each
+commit and each read of such a root page. After a backup into Coldpage, the first use scans them.
+
+**Remaining.** Older releases do not set the bits, and 0.2.0's commits clear them. Nothing but a scan could tell those databases
+from the others, so they are trusted until a host with the function writes the index. A replaced collation gets only import's warning.
+
+**Tests.** `test_replaced_function_in_ordinary_index`, `test_node_checks_text_index_of_replaced_function`,
+`test_host_checks_text_index_with_its_function`.

@@ -12,3 +12,7 @@
 - **Cost:** a Drizzle file that changes rows, drops or renames, or adds a reference reads every child key of the
   database twice. Pending files that rely on a cascade must be edited.
 - **Tests:** `test_drizzle_migration_differs_on_fleet`, `tests/cli/test_drizzle_migrations.py`.
+
+A model reading the code found that a directory without the journal still cascaded. An `ID/snapshot.json`, or a
+`--> statement-breakpoint` after any statement, now marks the whole directory as Drizzle's.
+`test_directory_without_journal_keeps_child_rows` shows it.

@@ -53,5 +53,4 @@ A contentless table cannot be converted: the reals `0.3` and `0.1 + 0.2` leave t
 
 A model that tested the fix found `recomputed_text_breaks_full_text`: a search missed a row whose `STORED` text
 column import had recomputed. That text is the same with both digit counts, so its full-text table was not checked.
-Import now also checks external content that is a recomputed table, or a view that names one. That costs a copy of
-the file for each such full-text table. `test_full_text_index_matches_content` shows it.
+[The recomputation now rebuilds it](bug-index-check-omissions.md). `test_full_text_index_matches_content` shows it.

@@ -11,6 +11,15 @@ Found by models that tested the operator's tools and the extension. Each report 
 | `stale_index_blocks_migrations` | Every attempt failed, because a directory announced no write and got the read-only rebuild. | An attempt with the writer lock announces one. |
 | `read_still_needs_index_commit` | A tenant with blocked writes could not read, and `CREATE TEMP TABLE` committed a rebuild in a backup. | A read whose repair fails rebuilds in temporary space, so each such request rebuilds twice. `CREATE TEMP` is no write. |
 
-**Remaining.** A first write that recomputes a `STORED` column does not update its full-text index
-(`test_first_write_recomputes_full_text_content`, expected to fail). By the code, the transaction that copies
-entries uses them unchecked until its commit, and an `INSERT` into a temporary table still counts as a write.
+Models that read the code found the following. Each test failed before its fix.
+
+| Test | Symptom and cause | Fix and cost |
+|---|---|---|
+| `test_first_write_recomputes_full_text_content` | A search found a recomputed row by its old value. Only import looked at full-text tables, afterwards, when it could not tell changed words from an incomplete index. | The recomputation itself rebuilds each full-text index whose text it changes, and tests completeness on the old values. That costs four scans of the content, and a second `UPDATE` if it changes. |
+| `test_partial_full_text_index_keeps_stored_column` | The same for an index of only some rows, which no rebuild can restore. | The recomputation is undone if it changes an indexed row, and import refuses the file. |
+| `test_import_checks_rounding_in_nested_view` | The search for a full-text table's sources stopped at the first view. | It follows every view. |
+| `test_recomputed_column_detects_each_orphan` | Orphans were committed. An unrelated `foreign key mismatch` made both counts zero, a resolved orphan offset a new one, or the check used a parent index that was not yet rebuilt. | All indexes of a table are rebuilt first. Only tables with a key on a generated column are checked, an error undoes the change, and rows are compared. |
+| `test_stale_column_outside_partial_index` | An `UPDATE` left a row out of a partial index, because only the rows in it were compared with their expressions. | That comparison reads the whole table. |
+| `test_temporary_table_commits_no_rebuild[write]` | An `INSERT` into a temporary table committed a rebuild in a backup. | A change of a temporary table of the same request is no write, unless the request creates a trigger. |
+
+**Remaining.** A full-text table that cannot be opened, as with the application's tokenizer, does not follow a recomputation.

@@ -2,7 +2,8 @@
 
 // A computed index is one whose entries can depend on the version of SQLite that wrote them: its
 // keys, its WHERE clause or its generated columns convert between text and real numbers, or call a
-// function that is not known to be stable. See journal/sqlite-versions.md.
+// function that is not known to be stable. See journal/sqlite-versions.md. An index that only calls
+// a text function, such as lower, needs the same checks if an application has replaced that.
 
 #include <span>
 #include <string>
@@ -21,12 +22,18 @@ struct ComputedIndex {
   bool is_partial = false;
   // Each UPDATE recomputes a STORED column, but updates its index only if its inputs were assigned.
   bool uses_stored_column = false;
+  bool depends_on_version = true;  // Otherwise it depends only on text functions.
+  bool calls_text_function = false;
 };
 
+enum class IndexDependency { kVersion, kVersionOrTextFunction };
+
 // The analysis is lexical, and can list an index that is stable. It takes linear time.
-std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema);
+std::vector<ComputedIndex> ListComputedIndexes(
+    std::span<const SchemaEntry> schema, IndexDependency dependency = IndexDependency::kVersion);
 // The result is empty if the database is empty or ReadSchema finds it malformed.
-Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages);
+Result<std::vector<ComputedIndex>> ReadComputedIndexes(
+    PageSource& pages, IndexDependency dependency = IndexDependency::kVersion);
 
 // These include the generated columns that the expression reads.
 struct ExpressionTraits {
@@ -36,6 +43,8 @@ struct ExpressionTraits {
   bool has_unstable_operation = false;
   // It has CASE or iif, so an unstable operation can select any other text.
   bool has_conditional = false;
+  // An index on it is a computed index.
+  bool depends_on_version = false;
 };
 std::vector<ExpressionTraits> ClassifyExpressions(std::string_view table_sql,
                                                   std::span<const std::string> expressions);

@@ -8,6 +8,7 @@
 
 #include "cli/script_validation.h"
 #include "sql/analysis.h"
+#include "sql/statement_target.h"
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
 #include "util/text.h"
@@ -73,35 +74,6 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
     hashes.insert(hashes.begin(), HashSql(hashes.front() + multiline_tokens));
   }
   return hashes;
-}
-
-// The object of a CREATE or DROP statement. Names are in lower case.
-struct SchemaTarget {
-  std::string schema_name;  // Empty if the statement names none.
-  std::string name;
-  std::string table_name;       // That of a created index or trigger, and otherwise `name`.
-  bool is_conditional = false;  // The statement has IF EXISTS or IF NOT EXISTS.
-};
-
-// `tokenizer` is behind the keyword CREATE or DROP.
-SchemaTarget ReadSchemaTarget(SqlTokenizer tokenizer) {
-  const auto read_name = [&] {
-    return ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
-  };
-  SchemaTarget target;
-  if (tokenizer.SkipToken("TEMP") || tokenizer.SkipToken("TEMPORARY")) target.schema_name = "temp";
-  if (tokenizer.PeekToken().MatchesAny({"UNIQUE", "VIRTUAL"})) tokenizer.ReadToken();
-  const bool belongs_to_table = tokenizer.ReadToken().MatchesAny({"INDEX", "TRIGGER"});
-  target.is_conditional = tokenizer.SkipToken("IF");
-  tokenizer.SkipToken("NOT");
-  tokenizer.SkipToken("EXISTS");
-  target.name = read_name();
-  if (tokenizer.SkipToken(".")) target.schema_name = std::exchange(target.name, read_name());
-  while (belongs_to_table && tokenizer.PeekToken() && !tokenizer.PeekToken().Matches("ON")) {
-    tokenizer.ReadToken();
-  }
-  target.table_name = tokenizer.SkipToken("ON") ? read_name() : target.name;
-  return target;
 }
 
 // `sql` has run without writing the main schema. Returns whether it has a statement that can write

@@ -86,6 +86,21 @@ Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file) {
   return migration;
 }
 
+bool HasDrizzleSnapshot(const MigrationFile& file) {
+  std::error_code ignored;
+  return file.path.filename() == "migration.sql" &&
+         exists(file.path.parent_path() / "snapshot.json", ignored);
+}
+
+// The comment follows a semicolon, or is on the next line.
+bool HasDrizzleBreakpoint(const DirectoryMigration& migration) {
+  for (std::string_view sql = migration.sql; ConsumeStatement(sql).kind != StatementKind::kNone;) {
+    sql.remove_prefix(std::min(sql.find_first_not_of(" \t\r\n"), sql.size()));
+    if (sql.starts_with("--> statement-breakpoint")) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<std::vector<DirectoryMigration>> ReadMigrationDirectory(
@@ -96,6 +111,11 @@ Result<std::vector<DirectoryMigration>> ReadMigrationDirectory(
     Result<DirectoryMigration> migration = ReadMigrationFile(file);
     if (!migration.ok()) return migration.status().AddContext(file.path.string());
     migrations.push_back(*std::move(migration));
+  }
+  // drizzle-kit 1.0 writes no journal, and a deployment can omit it.
+  if (std::ranges::any_of(files, HasDrizzleSnapshot) ||
+      std::ranges::any_of(migrations, HasDrizzleBreakpoint)) {
+    for (DirectoryMigration& migration : migrations) migration.is_drizzle = true;
   }
   return migrations;
 }

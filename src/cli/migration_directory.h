@@ -14,7 +14,7 @@ struct DirectoryMigration {
   std::string sql;  // Without a down section, BEGIN and COMMIT. Its lines keep their numbers.
   // Not ok if the file can have another meaning. Only a database that lacks the migration fails.
   Status ambiguity;
-  bool is_drizzle = false;  // As in MigrationFile.
+  bool is_drizzle = false;  // drizzle-kit has written its directory.
 };
 
 // Reads and validates every migration of `directory`, and returns them in order.

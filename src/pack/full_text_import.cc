@@ -1,5 +1,7 @@
 #include "pack/full_text_import.h"
 
+#include <map>
+
 #include "btree/error_recording_source.h"
 #include "btree/page_source_connection.h"
 #include "btree/virtual_table_definition.h"
@@ -36,20 +38,37 @@ bool IsColumnIndexed(const VirtualTableDefinition& table, std::string_view colum
   });
 }
 
-// Returns whether the external content of `table` is a view or a table whose SQL rounds numbers
-// or names one of `recomputed_tables`.
-bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> schema,
-                       const std::set<std::string>& recomputed_tables) {
-  const std::string name =
-      ConvertToLowerCase(FindContentOption(VirtualTableDefinition(table)).value_or(""));
-  const auto content = std::ranges::find(
-      schema, name, [](const SchemaEntry& entry) { return ConvertToLowerCase(entry.name); });
-  if (content == schema.end()) return false;
-  SqlTokenizer tokenizer(content->sql);
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (recomputed_tables.contains(ConvertToLowerCase(token.GetUnquotedText()))) return true;
-    if (token.MatchesAny({"round", "printf", "format"}) && tokenizer.PeekToken().Matches("(")) {
-      return true;
+// Returns the external content of `table`, and the tables and views that it can read.
+std::vector<const SchemaEntry*> ListContentSources(const SchemaEntry& table,
+                                                   std::span<const SchemaEntry> schema) {
+  std::map<std::string, const SchemaEntry*> unvisited_entries;
+  for (const SchemaEntry& entry : schema) {
+    if (entry.type != "table" && entry.type != "view") continue;
+    unvisited_entries[ConvertToLowerCase(entry.name)] = &entry;
+  }
+  std::vector<const SchemaEntry*> sources;
+  const auto add_source = [&](std::string_view name) {
+    const auto entry = unvisited_entries.extract(ConvertToLowerCase(name));
+    if (!entry.empty()) sources.push_back(entry.mapped());
+  };
+  add_source(FindContentOption(VirtualTableDefinition(table)).value_or(""));
+  for (size_t visited_count = 0; visited_count < sources.size();) {
+    const SchemaEntry& source = *sources[visited_count++];
+    if (source.type != "view") continue;
+    SqlTokenizer tokenizer(source.sql);
+    while (const SqlToken token = tokenizer.ReadToken()) add_source(token.GetUnquotedText());
+  }
+  return sources;
+}
+
+// Returns whether the SQL of a view or table behind the external content of `table` rounds numbers.
+bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> schema) {
+  for (const SchemaEntry* source : ListContentSources(table, schema)) {
+    SqlTokenizer tokenizer(source->sql);
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      if (token.MatchesAny({"round", "printf", "format"}) && tokenizer.PeekToken().Matches("(")) {
+        return true;
+      }
     }
   }
   return false;
@@ -68,9 +87,10 @@ Status MakeFullTextError(sqlite3* connection, const SchemaEntry& table) {
 
 // Hashes the text of the indexed columns. ListSchemaProblems reports a table that does not open.
 Result<uint64_t> HashIndexedText(sqlite3* connection, const SchemaEntry& table,
-                                 int real_digit_count) {
+                                 int real_digit_count, std::string_view condition = "1") {
   SetRealDigitCount(connection, real_digit_count);
-  const std::string sql = "SELECT * FROM " + QuoteIdentifier(table.name);
+  const std::string sql =
+      fmt::format("SELECT * FROM main.{} WHERE {}", QuoteIdentifier(table.name), condition);
   sqlite3_stmt* statement = nullptr;
   sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
   const StatementHandle handle(statement);
@@ -141,20 +161,21 @@ Result<bool> RunFullTextCommand(sqlite3* connection, const SchemaEntry& table, c
   return MakeFullTextError(connection, table);
 }
 
+Status RebuildFullTextIndex(sqlite3* connection, const SchemaEntry& table, int real_digit_count) {
+  ASSIGN_OR_RETURN(const bool is_rebuilt,
+                   RunFullTextCommand(connection, table, "rebuild", real_digit_count));
+  return is_rebuilt ? Status() : MakeFullTextError(connection, table);
+}
+
 // Returns false if the index needs no rebuild, and kUnsupported if the changes must be discarded.
 Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table, bool is_rounded) {
   ASSIGN_OR_RETURN(const bool is_current,
                    RunFullTextCommand(connection, table, "integrity-check", kRealDigitCount));
   if (is_current) return false;
-  const auto rebuild_index = [&](int real_digit_count) -> Status {
-    ASSIGN_OR_RETURN(const bool is_rebuilt,
-                     RunFullTextCommand(connection, table, "rebuild", real_digit_count));
-    return is_rebuilt ? Status() : MakeFullTextError(connection, table);
-  };
   // An application can index only some rows of external content, or other text.
   if (FindContentOption(VirtualTableDefinition(table))) {
     ASSIGN_OR_RETURN(const uint64_t stored_hash, HashTokens(connection, table, is_rounded));
-    RETURN_IF_ERROR(rebuild_index(kOldRealDigitCount));
+    RETURN_IF_ERROR(RebuildFullTextIndex(connection, table, kOldRealDigitCount));
     ASSIGN_OR_RETURN(const uint64_t complete_hash, HashTokens(connection, table, is_rounded));
     // fts4aux lists only the tokens of language 0.
     if (stored_hash != complete_hash ||
@@ -163,8 +184,25 @@ Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table, bo
                        "full-text table {:?} differs from its content table", table.name);
     }
   }
-  RETURN_IF_ERROR(rebuild_index(kRealDigitCount));
+  RETURN_IF_ERROR(RebuildFullTextIndex(connection, table, kRealDigitCount));
   return true;
+}
+
+struct ContentHashes {
+  uint64_t all_rows = 0;
+  uint64_t indexed_rows = 0;  // Of all rows if the table does not record which ones it has.
+};
+
+Result<ContentHashes> HashContent(sqlite3* connection, const SchemaEntry& table,
+                                  std::span<const SchemaEntry> schema) {
+  ASSIGN_OR_RETURN(const uint64_t hash, HashIndexedText(connection, table, kRealDigitCount));
+  const auto sizes = std::ranges::find(schema, table.name + "_docsize", &SchemaEntry::name);
+  if (sizes == schema.end()) return ContentHashes{hash, hash};
+  const std::string condition =
+      fmt::format("+rowid IN (SELECT rowid FROM main.{})", QuoteIdentifier(sizes->name));
+  ASSIGN_OR_RETURN(const uint64_t indexed_hash,
+                   HashIndexedText(connection, table, kRealDigitCount, condition));
+  return ContentHashes{hash, indexed_hash};
 }
 
 std::string DescribeUncheckedIndex(std::string_view cause) {
@@ -181,7 +219,6 @@ bool HasExternalContent(const SchemaEntry& entry) {
 }
 
 Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
-                            const std::set<std::string>& recomputed_tables,
                             std::vector<std::string>& warnings) {
   if (pages->GetPageCount() == 0 || sqlite3_libversion_number() < kRealDigitsVersion) return {};
   std::vector<SchemaEntry> schema;
@@ -203,8 +240,7 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
           old_hash.ok() ? HashIndexedText(connection.get(), entry, kRealDigitCount) : old_hash;
       if (hash.status().code() == StatusCode::kUnsupported) {
         warnings.push_back(DescribeUncheckedIndex(hash.status().message()));
-      } else if (!hash.ok() || *old_hash != *hash ||
-                 HasRoundedContent(entry, schema, recomputed_tables)) {
+      } else if (!hash.ok() || *old_hash != *hash || HasRoundedContent(entry, schema)) {
         affected_tables.push_back(entry);
       }
     }
@@ -218,8 +254,7 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     Result<bool> is_rebuilt = false;
     auto copy = CreateModifiedCopy(*pages, [&](sqlite3* connection) -> Status {
       RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_cpu_time, [&] {
-        is_rebuilt = RebuildIfComplete(connection, table,
-                                       HasRoundedContent(table, schema, recomputed_tables));
+        is_rebuilt = RebuildIfComplete(connection, table, HasRoundedContent(table, schema));
       }));
       // Bounds the total time of the tables that reach the limit.
       if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time /= 2;
@@ -236,6 +271,63 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
         "full-text table {:?} has real numbers for which SQLite before 3.52 indexes other tokens; "
         "it was rebuilt, so such a program must run its 'rebuild' command before it writes",
         table.name));
+  }
+  return {};
+}
+
+Status UpdateFullTextContent(sqlite3* connection, std::span<const SchemaEntry> schema,
+                             std::string_view table_name,
+                             const std::function<Status()>& update_rows) {
+  struct Dependent {
+    const SchemaEntry* table = nullptr;
+    ContentHashes old_hashes;
+    ContentHashes hashes;
+  };
+  std::vector<Dependent> dependents;
+  for (const SchemaEntry& entry : schema) {
+    if (!HasExternalContent(entry) || !VirtualTableDefinition(entry).IsFullText() ||
+        std::ranges::count(ListContentSources(entry, schema), table_name, &SchemaEntry::name) ==
+            0) {
+      continue;
+    }
+    const Result<ContentHashes> hashes = HashContent(connection, entry, schema);
+    // No rebuild can read such content.
+    if (!hashes.ok() && sqlite3_errcode(connection) == SQLITE_ERROR) continue;
+    RETURN_IF_ERROR(hashes);
+    dependents.push_back({&entry, *hashes});
+  }
+  if (dependents.empty()) return update_rows();
+  const auto run_sql = [&](const char* sql) {
+    const int code = sqlite3_exec(connection, sql, nullptr, nullptr, nullptr);
+    return code == SQLITE_OK ? Status() : Status(StatusCode::kIoError, sqlite3_errmsg(connection));
+  };
+  RETURN_IF_ERROR(run_sql("SAVEPOINT old_content"));
+  RETURN_IF_ERROR(update_rows());
+  for (Dependent& dependent : dependents) {
+    ASSIGN_OR_RETURN(dependent.hashes, HashContent(connection, *dependent.table, schema));
+  }
+  std::erase_if(dependents, [](const Dependent& dependent) {
+    return dependent.hashes.all_rows == dependent.old_hashes.all_rows;
+  });
+  if (dependents.empty()) return {};
+  // Only the old content shows whether an index has all of it.
+  std::vector<const SchemaEntry*> complete_tables;
+  for (const auto& [table, old_hashes, hashes] : dependents) {
+    RETURN_IF_ERROR(run_sql("ROLLBACK TO old_content"));
+    Status status =
+        RebuildIfComplete(connection, *table, HasRoundedContent(*table, schema)).status();
+    SetRealDigitCount(connection, kRealDigitCount);
+    if (status.ok()) {
+      complete_tables.push_back(table);
+    } else if (status.code() != StatusCode::kUnsupported ||
+               hashes.indexed_rows != old_hashes.indexed_rows) {
+      return status;
+    }
+  }
+  RETURN_IF_ERROR(run_sql("ROLLBACK TO old_content"));
+  RETURN_IF_ERROR(update_rows());
+  for (const SchemaEntry* table : complete_tables) {
+    RETURN_IF_ERROR(RebuildFullTextIndex(connection, *table, kRealDigitCount));
   }
   return {};
 }

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <functional>
 #include <memory>
-#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "btree/tree.h"
 #include "util/runtime.h"
+#include "util/sqlite_api.h"
 
 namespace coldpage {
 
@@ -17,10 +19,16 @@ bool HasExternalContent(const SchemaEntry& entry);
 // would delete other tokens. Replaces `pages` by a copy in TMPDIR in which such indexes are
 // rebuilt, and adds a message to `warnings` for each. An index that is incomplete or cannot be
 // checked stays unchanged, also with a message. `max_cpu_time` applies to the
-// scan of all tables, and to each rebuild. `recomputed_tables` has the lower-case names of the
-// tables whose STORED columns the import has changed. Blocks.
+// scan of all tables, and to each rebuild. Blocks.
 Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
-                            const std::set<std::string>& recomputed_tables,
                             std::vector<std::string>& warnings);
+
+// Calls `update_rows`, which changes table `table_name` without triggers, and rebuilds each
+// full-text index whose external content changes with it. It can undo and repeat that call. Returns
+// kUnsupported if an index has a changed row, but is incomplete or cannot be rebuilt. Requires a
+// transaction, which the caller must roll back after an error.
+Status UpdateFullTextContent(sqlite3* connection, std::span<const SchemaEntry> schema,
+                             std::string_view table_name,
+                             const std::function<Status()>& update_rows);
 
 }  // namespace coldpage

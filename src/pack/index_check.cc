@@ -14,6 +14,7 @@
 #include "btree/record.h"
 #include "btree/sqlite_coding.h"
 #include "btree/text_encoding.h"
+#include "pack/full_text_import.h"
 #include "pack/replaced_functions.h"
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
@@ -105,28 +106,40 @@ void RegisterNonAsciiComparison(sqlite3* connection) {
                           compare_values, nullptr, nullptr);
 }
 
-// Returns a condition for the rows in which a STORED column differs from its expression, unless a
-// replaced text function computed it. It needs RegisterNonAsciiComparison.
-std::string FormatStaleRowCondition(std::string_view table_sql) {
+struct StoredColumnConditions {
+  // A STORED column of the row differs from its expression.
+  std::string is_stale = "0";
+  // It calls a text function, and only the text of a real number could make versions of SQLite
+  // differ in that way. This needs RegisterNonAsciiComparison.
+  std::string has_replaced_function = "0";
+};
+
+StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql) {
   std::vector<std::string> names;
-  std::vector<std::string> expressions;
+  std::vector<std::string_view> expressions;
   for (const DeclaredColumn& column : ParseDeclaredColumns(table_sql)) {
     if (!column.is_stored) continue;
     names.push_back(QuoteIdentifier(column.name));
-    expressions.emplace_back(column.expression);
+    expressions.push_back(column.expression);
   }
-  const std::vector<ExpressionTraits> traits = ClassifyExpressions(table_sql, expressions);
-  std::string condition = "0";
+  const std::vector<ExpressionTraits> traits = ClassifyExpressions(table_sql, names);
+  StoredColumnConditions conditions;
   for (size_t index = 0; index < names.size(); ++index) {
     // The unary plus makes the comparison apply the column's affinity to the expression.
-    condition +=
+    const std::string term =
         fmt::format(" OR {} COLLATE BINARY IS NOT +({})", names[index], expressions[index]);
-    if (traits[index].calls_text_function) {
-      condition +=
-          fmt::format(" AND coldpage_has_same_non_ascii({}, {})", names[index], expressions[index]);
+    conditions.is_stale += term;
+    if (!traits[index].calls_text_function ||
+        (traits[index].has_unstable_operation && traits[index].has_conditional)) {
+      continue;
     }
+    conditions.has_replaced_function += term;
+    if (!traits[index].depends_on_version) continue;
+    conditions.has_replaced_function +=
+        fmt::format(" AND typeof({0}) = typeof({1}) AND NOT coldpage_has_same_non_ascii({0}, {1})",
+                    names[index], expressions[index]);
   }
-  return condition;
+  return conditions;
 }
 
 // Returns kInvalidArgument if the database's contents caused the connection's last error.
@@ -195,7 +208,6 @@ class IndexChecker {
   // A query that computes consecutive columns of an index from its table.
   struct KeyQuery {
     std::string_view from_clause;
-    std::string_view stale_condition;
     std::span<const std::string> keys;
     size_t first_key_index = 0;
     std::span<const KeyOrder> orders;  // Of the leading columns whose order is checked.
@@ -243,22 +255,52 @@ class IndexChecker {
     if (keys.empty()) return {};
     const StatementHandle indexes = Prepare(FormatSql("PRAGMA index_list(%Q)", table.name.c_str()));
     if (!indexes) return MakeCheckError(index);
-    const std::string from_clause = fmt::format(
-        "FROM {} {} WHERE CASE WHEN {} THEN 1 END", QuoteIdentifier(table.name),
-        FormatTableAccessPath(indexes.get()), index.is_partial ? expressions.condition : "1");
+    const std::string table_clause = fmt::format("FROM {} {}", QuoteIdentifier(table.name),
+                                                 FormatTableAccessPath(indexes.get()));
     if (sqlite3_reset(indexes.get()) != SQLITE_OK) return MakeCheckError(index);
-    const std::string stale_condition =
-        index.uses_stored_column ? FormatStaleRowCondition(table.sql) : "0";
-    ASSIGN_OR_RETURN(const bool is_computable,
-                     CompareKeys({from_clause, stale_condition, keys, 0, orders}, index));
+    // A new value can also move a row into a partial index, so this covers the whole table.
+    if (index.uses_stored_column) RETURN_IF_ERROR(CompareStoredColumns(table_clause, index));
+    const std::string from_clause = fmt::format("{} WHERE CASE WHEN {} THEN 1 END", table_clause,
+                                                index.is_partial ? expressions.condition : "1");
+    ASSIGN_OR_RETURN(const bool is_computable, CompareKeys({from_clause, keys, 0, orders}, index));
     if (is_computable) return {};
     index.needs_application = true;
-    if (index.uses_stored_column)
-      RETURN_IF_ERROR(CompareKeys({from_clause, stale_condition}, index));
     for (size_t key_index = 0; key_index < keys.size(); ++key_index) {
-      RETURN_IF_ERROR(CompareKeys({from_clause, "0", {&keys[key_index], 1}, key_index}, index));
+      RETURN_IF_ERROR(CompareKeys({from_clause, {&keys[key_index], 1}, key_index}, index));
     }
     return {};
+  }
+
+  // Sets `has_stale_column` and `needs_application` of `index`.
+  Status CompareStoredColumns(std::string_view table_clause, IndexMismatch& index) {
+    enum { kIsStale = 0, kHasReplacedFunction = 1 };
+    const StoredColumnConditions conditions =
+        FormatStoredColumnConditions(schema_[index.table_entry_index].sql);
+    const StatementHandle rows = Prepare(fmt::format(
+        "SELECT {}, {} {}", conditions.is_stale, conditions.has_replaced_function, table_clause));
+    if (!rows && !IsUnknownFunctionError()) return MakeCheckError(index);
+    has_called_placeholder_ = false;
+    bool has_stale_column = false;
+    std::vector<bool> is_suspect_by_row;
+    while (rows && !has_called_placeholder_ && sqlite3_step(rows.get()) == SQLITE_ROW) {
+      has_stale_column |= sqlite3_column_int(rows.get(), kIsStale) != 0;
+      is_suspect_by_row.push_back(sqlite3_column_int(rows.get(), kHasReplacedFunction) != 0);
+    }
+    if (!rows || has_called_placeholder_) {
+      index.needs_application = true;
+      return {};
+    }
+    index.has_stale_column = has_stale_column;
+    if (sqlite3_reset(rows.get()) != SQLITE_OK) return MakeCheckError(index);
+    while (!is_suspect_by_row.empty() && !is_suspect_by_row.back()) is_suspect_by_row.pop_back();
+    SetRealDigitCount(connection_.get(), kOldRealDigitCount);
+    for (const bool is_suspect : is_suspect_by_row) {
+      if (index.needs_application || sqlite3_step(rows.get()) != SQLITE_ROW) break;
+      index.needs_application =
+          is_suspect && sqlite3_column_int(rows.get(), kHasReplacedFunction) != 0;
+    }
+    SetRealDigitCount(connection_.get(), kRealDigitCount);
+    return sqlite3_reset(rows.get()) == SQLITE_OK ? Status() : MakeCheckError(index);
   }
 
   StatementHandle Prepare(const std::string& sql) {
@@ -293,16 +335,13 @@ class IndexChecker {
   // Adds the differences to `index`. Returns false instead if `query` needs a function or
   // collation of the application.
   Result<bool> CompareKeys(const KeyQuery& query, IndexMismatch& index) {
-    std::string sql = fmt::format("SELECT {}", query.stale_condition);
-    for (const std::string& key : query.keys) sql += ", " + key;
-    const StatementHandle rows = Prepare(fmt::format("{} {}", sql, query.from_clause));
+    const StatementHandle rows =
+        Prepare(fmt::format("SELECT {} {}", fmt::join(query.keys, ", "), query.from_clause));
     if (!rows && IsUnknownFunctionError()) return false;
     if (!rows) return MakeCheckError(index);
     has_called_placeholder_ = false;
-    bool has_stale_column = false;
-    const KeyHashes computed = SumComputedKeyHashes(rows.get(), has_stale_column);
+    const KeyHashes computed = SumComputedKeyHashes(rows.get());
     if (has_called_placeholder_) return false;
-    index.has_stale_column |= has_stale_column;
     if (sqlite3_reset(rows.get()) != SQLITE_OK) return MakeCheckError(index);
     const Result<KeyHashes> stored = SumStoredKeyHashes(index.root_page, query);
     index.has_other_keys |= !stored.ok() || stored->key_sum != computed.key_sum;
@@ -313,13 +352,12 @@ class IndexChecker {
     return true;
   }
 
-  KeyHashes SumComputedKeyHashes(sqlite3_stmt* rows, bool& has_stale_column) const {
+  KeyHashes SumComputedKeyHashes(sqlite3_stmt* rows) const {
     const int column_count = sqlite3_column_count(rows);
-    KeyHashes hashes(column_count - 1);
+    KeyHashes hashes(column_count);
     while (!has_called_placeholder_ && sqlite3_step(rows) == SQLITE_ROW) {
-      has_stale_column |= sqlite3_column_int(rows, 0) != 0;
-      for (int column = 1; column < column_count; ++column) {
-        hashes.AddValue(column - 1, GetResultValue(rows, column, /*keeps_encoding=*/true),
+      for (int column = 0; column < column_count; ++column) {
+        hashes.AddValue(column, GetResultValue(rows, column, /*keeps_encoding=*/true),
                         header_.encoding);
       }
       hashes.FinishKey();
@@ -357,9 +395,8 @@ class IndexChecker {
     }
     if (suspect_columns.empty()) return false;
     // Only the text of a real number can explain these.
-    bool has_stale_column = false;
     SetRealDigitCount(connection_.get(), kOldRealDigitCount);
-    const KeyHashes old_hashes = SumComputedKeyHashes(rows, has_stale_column);
+    const KeyHashes old_hashes = SumComputedKeyHashes(rows);
     SetRealDigitCount(connection_.get(), kRealDigitCount);
     if (sqlite3_reset(rows) != SQLITE_OK) return MakeCheckError(index);
     return std::ranges::any_of(suspect_columns, [&](size_t column) {
@@ -432,16 +469,59 @@ std::string FormatStoredColumnUpdate(const SchemaEntry& table) {
   if (ordinary == columns.end()) return "";
   return fmt::format("UPDATE OR ABORT {0} NOT INDEXED SET {1} = {1} WHERE {2};",
                      QuoteIdentifier(table.name), QuoteIdentifier(ordinary->name),
-                     FormatStaleRowCondition(table.sql));
+                     FormatStoredColumnConditions(table.sql).is_stale);
 }
 
-size_t CountOrphans(sqlite3* connection) {
+// Appends the text of `columns` in each row of `sql` to `rows`.
+Status ReadTextRows(sqlite3* connection, const ComputedIndex& index, const std::string& sql,
+                    std::initializer_list<int> columns,
+                    std::vector<std::vector<std::string>>& rows) {
   sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(connection, "PRAGMA main.foreign_key_check", -1, &statement, nullptr);
+  int code = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
   const StatementHandle handle(statement);
-  size_t orphan_count = 0;
-  while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) ++orphan_count;
-  return orphan_count;
+  while (statement != nullptr && (code = sqlite3_step(statement)) == SQLITE_ROW) {
+    std::vector<std::string>& row = rows.emplace_back();
+    for (const int column : columns) {
+      row.emplace_back(GetArgumentText(sqlite3_column_value(statement, column)));
+    }
+  }
+  return code == SQLITE_DONE ? Status() : MakeIndexError(connection, "rebuild", index);
+}
+
+// Returns the sorted violations in the tables with a foreign key on a generated column of the
+// table of `index`. Fails if SQLite cannot check such a table.
+Result<std::vector<std::vector<std::string>>> ListOrphans(sqlite3* connection,
+                                                          std::span<const SchemaEntry> schema,
+                                                          const ComputedIndex& index) {
+  const SchemaEntry& table = schema[index.table_entry_index];
+  std::set<std::string> generated_names;
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
+    if (!column.expression.empty()) generated_names.insert(ConvertToLowerCase(column.name));
+  }
+  const auto is_generated = [&](std::string_view table_name, std::string_view column_name) {
+    return ConvertToLowerCase(table_name) == ConvertToLowerCase(table.name) &&
+           generated_names.contains(ConvertToLowerCase(column_name));
+  };
+  std::vector<std::vector<std::string>> orphans;
+  for (const SchemaEntry& child : schema) {
+    if (child.type != "table" || child.root_page == 0) continue;
+    enum { kParentTable = 2, kChildColumn = 3, kParentColumn = 4 };
+    std::vector<std::vector<std::string>> keys;
+    RETURN_IF_ERROR(ReadTextRows(connection, index,
+                                 FormatSql("PRAGMA main.foreign_key_list(%Q)", child.name.c_str()),
+                                 {kParentTable, kParentColumn, kChildColumn}, keys));
+    if (std::ranges::none_of(keys, [&](const std::vector<std::string>& key) {
+          return is_generated(key[0], key[1]) || is_generated(child.name, key[2]);
+        })) {
+      continue;
+    }
+    enum { kChildTable = 0, kRowid = 1, kKeyId = 3 };
+    RETURN_IF_ERROR(ReadTextRows(connection, index,
+                                 FormatSql("PRAGMA main.foreign_key_check(%Q)", child.name.c_str()),
+                                 {kChildTable, kRowid, kKeyId}, orphans));
+  }
+  std::ranges::sort(orphans);
+  return orphans;
 }
 
 Status RunRebuildSql(sqlite3* connection, const ComputedIndex& index, const std::string& sql) {
@@ -449,18 +529,37 @@ Status RunRebuildSql(sqlite3* connection, const ComputedIndex& index, const std:
   return code == SQLITE_OK ? Status() : MakeIndexError(connection, "rebuild", index);
 }
 
-// Undoes `sql` if it changes a key that child rows refer to, or their own.
-Status RunStoredColumnUpdate(sqlite3* connection, const ComputedIndex& index,
-                             const std::string& sql) {
-  const size_t orphan_count = CountOrphans(connection);
-  RETURN_IF_ERROR(RunRebuildSql(connection, index, "SAVEPOINT stored_columns; " + sql));
-  if (CountOrphans(connection) <= orphan_count) return {};
-  RETURN_IF_ERROR(RunRebuildSql(connection, index, "ROLLBACK TO stored_columns"));
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "SQLite {} cannot rebuild index {:?}: it computes other values for a STORED column "
-      "of a foreign key, so make that an ordinary column",
-      sqlite3_libversion(), index.name);
+std::string FormatReindex(const ComputedIndex& index) {
+  return fmt::format("REINDEX main.{};", QuoteIdentifier(index.name));
+}
+
+// Recomputes the table of `index`, and rebuilds its members of `indexes` and its full-text indexes.
+// After an error, the caller must undo that.
+Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> schema,
+                              const ComputedIndex& index, std::span<const IndexMismatch> indexes) {
+  const SchemaEntry& table = schema[index.table_entry_index];
+  const auto update_rows = [&]() -> Status {
+    RETURN_IF_ERROR(RunRebuildSql(connection, index, FormatStoredColumnUpdate(table)));
+    for (const IndexMismatch& other : indexes) {
+      if (!other.has_stale_column || other.table_entry_index != index.table_entry_index) continue;
+      RETURN_IF_ERROR(RunRebuildSql(connection, other, FormatReindex(other)));
+    }
+    return {};
+  };
+  const auto make_error = [&](std::string_view dependent) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "SQLite {} cannot rebuild index {:?}: it computes other values for a STORED "
+                     "column of {}, so make that an ordinary column",
+                     sqlite3_libversion(), index.name, dependent);
+  };
+  ASSIGN_OR_RETURN(const auto old_orphans, ListOrphans(connection, schema, index));
+  const Status status = UpdateFullTextContent(connection, schema, table.name, update_rows);
+  if (status.code() == StatusCode::kUnsupported) {
+    return make_error(fmt::format("a full-text index ({})", status.message()));
+  }
+  RETURN_IF_ERROR(status);
+  ASSIGN_OR_RETURN(const auto orphans, ListOrphans(connection, schema, index));
+  return std::ranges::includes(old_orphans, orphans) ? Status() : make_error("a foreign key");
 }
 
 }  // namespace
@@ -474,7 +573,9 @@ uint32_t ParseIndexVersion(std::string_view header) {
   const char* field = &header[kIndexVersionFieldOffset];
   const bool is_valid =
       LoadBigEndian32(field + 4) == LoadBigEndian32(&header[kChangeCounterOffset]);
-  return is_valid ? LoadBigEndian32(field) : 0;
+  const uint32_t version_number = LoadBigEndian32(field);
+  if (is_valid) return version_number;
+  return MayHaveReplacedFunctions(version_number) ? kUnknownFunctionsVersion : 0;
 }
 
 std::string FormatIndexVersionField(std::string_view header, uint32_t version_number) {
@@ -484,7 +585,15 @@ std::string FormatIndexVersionField(std::string_view header, uint32_t version_nu
   return field;
 }
 
-std::string DescribeApplicationIndex(const ComputedIndex& index) {
+std::string DescribeApplicationIndex(const IndexMismatch& index) {
+  if (index.has_stale_column) {
+    return fmt::format(
+        "index {:?} is on a table whose STORED columns have other values than SQLite {} computes, "
+        "and can depend on a function or collation of the application; to update that table here, "
+        "load any such function, or run REINDEX outside a transaction before and after an UPDATE "
+        "of all its rows",
+        index.name, sqlite3_libversion());
+  }
   return fmt::format(
       "index {:?} has other entries than SQLite {} computes, and can depend on a function or "
       "collation of the application; to use it here, run REINDEX or DROP INDEX outside a "
@@ -545,23 +654,30 @@ Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
   sqlite3_db_config(connection, SQLITE_DBCONFIG_DQS_DML, 1, nullptr);
   sqlite3_exec(connection, "PRAGMA ignore_check_constraints=ON", nullptr, nullptr, nullptr);
-  RegisterNonAsciiComparison(connection);
-  std::vector<Status> errors(indexes.size());
-  // The UPDATE of the second pass must find the old keys of its rows in every index.
-  for (const bool updates_rows : {false, true}) {
-    for (size_t position = 0; position < indexes.size(); ++position) {
-      const IndexMismatch& index = indexes[position];
-      if (updates_rows && !index.has_stale_column) continue;
-      const std::string sql =
-          (updates_rows ? FormatStoredColumnUpdate(schema[index.table_entry_index]) : "") +
-          "REINDEX main." + QuoteIdentifier(index.name);
-      errors[position] = updates_rows ? RunStoredColumnUpdate(connection, index, sql)
-                                      : RunRebuildSql(connection, index, sql);
-      if (!errors[position].ok() && (errors[position].code() != StatusCode::kInvalidArgument ||
-                                     sqlite3_get_autocommit(connection) != 0)) {
-        return errors[position];
+  const auto is_fatal = [&](const Status& error) {
+    return !error.ok() && (error.code() != StatusCode::kInvalidArgument ||
+                           sqlite3_get_autocommit(connection) != 0);
+  };
+  std::vector<Status> errors;
+  // The UPDATE below must find the old keys of its rows in every index.
+  for (const IndexMismatch& index : indexes) {
+    errors.push_back(RunRebuildSql(connection, index, FormatReindex(index)));
+    if (is_fatal(errors.back())) return errors.back();
+  }
+  std::map<size_t, Status> errors_by_table;
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    const IndexMismatch& index = indexes[position];
+    if (!index.has_stale_column) continue;
+    if (!errors_by_table.contains(index.table_entry_index)) {
+      RETURN_IF_ERROR(RunRebuildSql(connection, index, "SAVEPOINT stored_columns"));
+      const Status error = RecomputeStoredColumns(connection, schema, index, indexes);
+      if (is_fatal(error)) return error;
+      if (!error.ok()) {
+        RETURN_IF_ERROR(RunRebuildSql(connection, index, "ROLLBACK TO stored_columns"));
       }
+      errors_by_table[index.table_entry_index] = error;
     }
+    errors[position] = errors_by_table[index.table_entry_index];
   }
   const size_t rebuilt_count =
       std::erase_if(errors, [](const Status& error) { return error.ok(); });

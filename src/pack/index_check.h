@@ -14,8 +14,9 @@ inline constexpr int kOldRealDigitCount = 15;
 inline constexpr int kRealDigitCount = 17;
 void SetRealDigitCount(sqlite3* connection, int digit_count);
 
-// Returns the ComputeIndexVersion that every computed index is known to agree with, or zero. The
-// field is valid for one change counter, so a commit by a build that ignores it resets it to zero.
+// Returns the ComputeIndexVersion that every computed index is known to agree with, or else zero or
+// kUnknownFunctionsVersion. The field is valid for one change counter, so a commit by a build that
+// ignores it resets it to one of those.
 uint32_t ParseIndexVersion(std::string_view header);
 // Returns the bytes at kIndexVersionFieldOffset that state `version_number` for `header`.
 std::string FormatIndexVersionField(std::string_view header, uint32_t version_number);
@@ -41,7 +42,7 @@ Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
 Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pages);
 
 // Describes an index with `needs_application`, and the remedy.
-std::string DescribeApplicationIndex(const ComputedIndex& index);
+std::string DescribeApplicationIndex(const IndexMismatch& index);
 
 struct IndexRebuildResult {
   size_t rebuilt_count = 0;
@@ -49,8 +50,9 @@ struct IndexRebuildResult {
   Status error;
 };
 
-// Rebuilds `indexes` and recomputes their stale columns, in the open transaction of `connection`,
-// whose schema is that of `pages`. It disables the connection's triggers and CHECK constraints.
+// Rebuilds `indexes`, and recomputes their stale columns with the full-text indexes of those, in
+// the open transaction of `connection`, whose schema is that of `pages`. It disables the
+// connection's triggers and CHECK constraints.
 Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages,
                                           std::span<const IndexMismatch> indexes);
 

@@ -161,33 +161,25 @@ std::optional<std::string> FindFileDamage(PageSource& pages) {
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency) {
-  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
+  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
+                   ReadComputedIndexes(*pages, IndexDependency::kVersionOrTextFunction));
   ASSIGN_OR_RETURN(auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));
   for (const IndexMismatch& index : mismatched_indexes) {
     if (index.needs_application) warnings.push_back("on nodes, " + DescribeApplicationIndex(index));
   }
   const size_t kept_count =
       std::erase_if(mismatched_indexes, std::mem_fn(&IndexMismatch::needs_application));
-  std::set<std::string> recomputed_tables;
   if (!mismatched_indexes.empty()) {
-    ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(*pages));
-    ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(*pages, header));
-    for (const IndexMismatch& index : mismatched_indexes) {
-      if (!index.has_stale_column) continue;
-      recomputed_tables.insert(ConvertToLowerCase(schema[index.table_entry_index].name));
-    }
     RETURN_IF_ERROR(RunWithIndexCpuLimit(
         *pages, [&] { return RepairFileIndexes(pages, mismatched_indexes, warnings); }));
   }
-  // Full-text content can be a STORED column that was just recomputed.
-  RETURN_IF_ERROR(
-      RebuildFullTextReals(pages, GetMaxIndexCpuTime(*pages), recomputed_tables, warnings));
+  RETURN_IF_ERROR(RebuildFullTextReals(pages, GetMaxIndexCpuTime(*pages), warnings));
   if (indexes.empty()) return pages;
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(*pages));
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection.get()));
   connection.reset();
-  return std::make_unique<IndexVersionSource>(std::move(pages),
-                                              kept_count == 0 ? version_number : 0);
+  return std::make_unique<IndexVersionSource>(
+      std::move(pages), kept_count == 0 ? version_number : kUnknownFunctionsVersion);
 }
 
 }  // namespace coldpage

@@ -1,10 +1,13 @@
 #include "vfs/index_guard.h"
 
+#include <set>
+
 #include "btree/page_source_connection.h"
 #include "btree/sqlite_coding.h"
 #include "pack/index_check.h"
 #include "pack/replaced_functions.h"
 #include "sql/analysis.h"
+#include "sql/statement_target.h"
 #include "sql/tokenizer.h"
 #include "vfs/index_overlay.h"
 #include "vfs/last_error.h"
@@ -100,20 +103,49 @@ bool IsWritingPragma(std::string_view sql) {
           tokenizer.ReadToken());
 }
 
-bool CreatesTemporaryObject(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  return tokenizer.SkipToken("CREATE") && tokenizer.ReadToken().MatchesAny({"TEMP", "TEMPORARY"});
-}
+// Follows the temporary tables that the statements of one request create.
+class TemporaryTableTracker {
+ public:
+  // Returns true only if the statement `sql` changes nothing but temporary objects.
+  bool AddStatement(std::string_view sql) {
+    const SqlTokenizer start(sql);
+    SqlTokenizer tokenizer = start;
+    const SqlToken keyword = tokenizer.ReadToken();
+    if (keyword.MatchesAny({"ROLLBACK", "ALTER"})) table_names_.clear();
+    const SchemaTarget target = keyword.MatchesAny({"CREATE", "DROP"}) ? ReadSchemaTarget(tokenizer)
+                                                                       : ReadRowChangeTarget(start);
+    const bool is_temporary_table = (target.schema_name.empty() || target.schema_name == "temp") &&
+                                    table_names_.contains(target.table_name);
+    if (tokenizer.PeekToken().MatchesAny({"TEMP", "TEMPORARY"})) tokenizer.ReadToken();
+    const SqlToken type = tokenizer.ReadToken();
+    if (keyword.Matches("DROP")) {
+      return is_temporary_table && type.Matches("TABLE") && table_names_.erase(target.name) != 0;
+    }
+    // A trigger can write any table.
+    if (!keyword.Matches("CREATE")) return is_temporary_table && !has_trigger_;
+    has_trigger_ |= type.Matches("TRIGGER");
+    if (target.schema_name != "temp") {
+      return is_temporary_table && type.MatchesAny({"UNIQUE", "INDEX", "TRIGGER"});
+    }
+    if (type.MatchesAny({"TABLE", "VIRTUAL"})) table_names_.insert(target.name);
+    return true;
+  }
+
+ private:
+  std::set<std::string> table_names_;
+  bool has_trigger_ = false;
+};
 
 }  // namespace
 
 bool ExpectsWrite(const RequestOptions& request) {
   if (!request.allows_writes) return false;
+  TemporaryTableTracker temporary_tables;
   for (const BoundStatement& statement : request.statements) {
     for (std::string_view sql = statement.sql;;) {
       const auto [text, kind] = ConsumeStatement(sql);
       if (kind == StatementKind::kNone) break;
-      if (CreatesTemporaryObject(text)) continue;
+      if (temporary_tables.AddStatement(text)) continue;
       if (kind == StatementKind::kWrite || kind == StatementKind::kBeginWithLock ||
           IsWritingPragma(text)) {
         return true;
@@ -153,6 +185,7 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
   if (!version.snapshot || version.snapshot->GetPageCount() == 0) {
     schema_cookie_.reset();
     indexes_.clear();
+    all_indexes_.clear();
     return {};
   }
   const std::unique_ptr<PageSource> pages = CreatePageSource(version.snapshot, {});
@@ -160,9 +193,14 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
   index_version_ = ParseIndexVersion(first_page.view());
   const uint32_t schema_cookie = LoadBigEndian32(&first_page.view()[kSchemaCookieOffset]);
   if (schema_cookie_ != schema_cookie) {
-    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
+    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
+                     ReadComputedIndexes(*pages, IndexDependency::kVersionOrTextFunction));
     indexes_.clear();
-    for (const ComputedIndex& index : indexes) indexes_[index.root_page] = index;
+    all_indexes_.clear();
+    for (const ComputedIndex& index : indexes) {
+      all_indexes_[index.root_page] = index;
+      if (index.depends_on_version) indexes_[index.root_page] = index;
+    }
     schema_cookie_ = schema_cookie;
   }
   state_id_ = version.state_id;
@@ -171,7 +209,7 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
 
 // A host can replace a function at any time between two statements.
 Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
-  if (indexes_.empty() || GetHost(connection) == nullptr) return {};
+  if (all_indexes_.empty() || GetHost(connection) == nullptr) return {};
   const std::unique_ptr<PageSource> pages = CreatePageSource(session.GetVersion().snapshot, {});
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection));
   if (std::exchange(own_version_, version_number) != version_number) mismatches_.reset();
@@ -185,13 +223,13 @@ void IndexGuard::DiscardCachedState() {
 }
 
 bool IndexGuard::IsVerified() const {
-  return indexes_.empty() || index_version_ == own_version_ ||
+  return GetCheckedIndexes().empty() || index_version_ == own_version_ ||
          (mismatches_ && mismatches_->empty());
 }
 
 Result<const IndexGuard::IndexesByRootPage*> IndexGuard::FindUnverifiedIndexes(Session& session) {
   RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
-  return IsVerified() ? nullptr : &std::as_const(indexes_);
+  return IsVerified() ? nullptr : &GetCheckedIndexes();
 }
 
 Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, sqlite3* connection,
@@ -200,7 +238,7 @@ Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, 
   if (IsVerified()) return std::vector<IndexMismatch>();
   if (!mismatches_) {
     std::vector<ComputedIndex> indexes;
-    for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
+    for (const auto& [root_page, index] : GetCheckedIndexes()) indexes.push_back(index);
     SessionPageSource pages(session, check_progress);
     ASSIGN_OR_RETURN(mismatches_, ListMismatchedIndexes(pages, indexes, GetHost(connection)));
   }
@@ -239,11 +277,11 @@ Status IndexGuard::MakeMismatchError(const IndexMismatch& index) const {
 
 Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t offset) {
   RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
-  if (indexes_.empty()) return {};
+  if (all_indexes_.empty()) return {};
   const auto page_number = static_cast<PageNumber>(offset / session.GetPageSize() + 1);
-  if (!indexes_.contains(page_number)) return {};
+  if (!all_indexes_.contains(page_number)) return {};
   RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
-  if (IsVerified()) return {};
+  if (IsVerified() || !GetCheckedIndexes().contains(page_number)) return {};
   has_opened_index_ = true;
   // These use no entry. Inside a transaction, a rollback would leave the old root page cached.
   if (sqlite3_get_autocommit(connection) != 0 &&
@@ -263,7 +301,8 @@ Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, sqlite3* conne
                                                 bool has_schema_changed) {
   if (IsVerified()) return own_version_;
   const auto has_index = [&](bool ComputedIndex::*property) {
-    return std::ranges::any_of(indexes_, [&](const auto& entry) { return entry.second.*property; });
+    return std::ranges::any_of(GetCheckedIndexes(),
+                               [&](const auto& entry) { return entry.second.*property; });
   };
   // A write can recompute a STORED column, or omit a row from a partial index, without opening the
   // index.
@@ -275,12 +314,12 @@ Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, sqlite3* conne
       const bool can_repair = has_repairs_ && repair_error_.ok() && !index->needs_application;
       if (HasIndexVersion() && !can_repair) return MakeMismatchError(*index);
       has_unchecked_page_ = true;
-      return 0;
+      return GetUnknownVersion();
     }
   }
   const bool is_unaffected =
       !has_schema_changed && !has_opened_index_ && !has_index(&ComputedIndex::is_partial);
-  return is_unaffected ? index_version_ : 0;
+  return is_unaffected ? index_version_ : GetUnknownVersion();
 }
 
 Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes) {
@@ -289,24 +328,32 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
   std::string header(kDatabaseHeaderSize, '\0');
   RETURN_IF_ERROR(changes.Read(0, header));
   const bool has_schema_changed = schema_cookie_ != LoadBigEndian32(&header[kSchemaCookieOffset]);
-  bool needs_version = !indexes_.empty();
+  bool needs_version = !all_indexes_.empty();
+  uint32_t version_number = 0;
   if (has_schema_changed) {
     // A backup and VACUUM INTO copy the index entries of another file.
     const SqlToken keyword = GetRunningKeyword(connection);
     const bool is_copy = !keyword || (keyword.Matches("VACUUM") && session.GetFileSize() == 0);
-    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(changes));
+    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
+                     ReadComputedIndexes(changes, IndexDependency::kVersionOrTextFunction));
     needs_version = !is_copy && !indexes.empty();
     has_unchecked_page_ |= is_copy && !indexes.empty();
+    if (is_copy && std::ranges::any_of(indexes, &ComputedIndex::calls_text_function)) {
+      version_number = kUnknownFunctionsVersion;
+    }
   }
-  uint32_t version_number = 0;
   if (needs_version) {
     RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
     ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, connection, has_schema_changed));
-    if (has_schema_changed && version_number == own_version_) {
-      ASSIGN_OR_RETURN(version_number, ComputeIndexVersion(changes, GetHost(connection)));
+    uint32_t unknown_version = GetUnknownVersion();
+    if (has_schema_changed) {
+      ASSIGN_OR_RETURN(const uint32_t new_version,
+                       ComputeIndexVersion(changes, GetHost(connection)));
+      if (MayHaveReplacedFunctions(new_version)) unknown_version = kUnknownFunctionsVersion;
+      version_number = version_number == own_version_ ? new_version : unknown_version;
     }
     if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_)) {
-      version_number = 0;
+      version_number = unknown_version;
       has_unchecked_page_ = true;
     }
   }
@@ -349,7 +396,7 @@ Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection, bool upd
                                  const ProgressCheck& check_progress) {
   constexpr size_t kUserVersionOffset = 60;
   ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection, check_progress));
-  if (indexes_.empty() || index_version_ == own_version_) return {};
+  if (GetCheckedIndexes().empty() || index_version_ == own_version_) return {};
   ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, updates_rows));
   if (repairs.empty() && !mismatches.empty()) return {};
   mismatches_.emplace();
@@ -362,7 +409,7 @@ Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection, bool upd
   };
   if (!result->error.ok() || std::ranges::any_of(mismatches, is_unrepaired)) {
     mismatches_ = mismatches;
-    index_version_ = 0;
+    index_version_ = GetUnknownVersion();
   }
   // The pragma changes nothing, but makes SQLite write page 1.
   ASSIGN_OR_RETURN(const Bytes first_page, SessionPageSource(session, {}).ReadPage(1));

@@ -38,3 +38,21 @@ def test_migration_keeps_child_rows(programs: Programs, tmp_path: Path, sql: str
                                      exit_code=int(is_refused))
     assert ("delete or update those rows itself" in completed.stderr) == is_refused
     assert programs.run_sql("tenant", "SELECT group_concat(parent_id) FROM child") == "1,99"
+
+
+@pytest.mark.parametrize("files, expected_ids", [
+    ({"0001_a.sql": "CREATE TABLE a(b);--> statement-breakpoint\nCREATE TABLE c(d);"}, "1,99"),
+    ({"0001_a/migration.sql": "CREATE TABLE a(b)", "0001_a/snapshot.json": "{}"}, "1,99"),
+    ({"0001_a.sql": "CREATE TABLE a(b DEFAULT ';--> statement-breakpoint')"}, "99")],
+    ids=["breakpoint", "snapshot", "other_tool"])
+def test_directory_without_journal_keeps_child_rows(programs: Programs, tmp_path: Path,
+                                                    files: dict[str, str],
+                                                    expected_ids: str) -> None:
+    programs.run_command("create", "tenant")
+    programs.run_sql("tenant", SCHEMA)
+    directory = tmp_path / "drizzle"
+    for name, text in {**files, "0002_b.sql": "REPLACE INTO parent VALUES (1)"}.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+    programs.run_command("sql", "tenant", "--migrations", directory)
+    assert programs.run_sql("tenant", "SELECT group_concat(parent_id) FROM child") == expected_ids

@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from support.deployment import Deployment
+from support.hrana import HranaError
 
 needs_old_sqlite = pytest.mark.skipif(
     sqlite3.sqlite_version_info >= (3, 44),
@@ -126,3 +127,60 @@ def test_stored_non_ascii_text_is_recomputed(deployment: Deployment, expression:
         INSERT INTO t VALUES ({value}, 1)""")
     deployment.run_sql("acme", "UPDATE t SET y = 2")
     assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
+
+
+@pytest.mark.parametrize("expression", ["lower(name) || price", "lower(name)"])
+def test_update_of_replaced_stored_column_misses_no_row(deployment: Deployment,
+                                                        expression: str) -> None:
+    path = deployment.work_directory / "source.db"
+    script = f"""CREATE TABLE t(name TEXT, price, label AS ({expression}) STORED UNIQUE, stock);
+        INSERT INTO t VALUES ('Été', 1.5, 1)"""
+    deployment.run_python(
+        f"{HOST_PROLOGUE}register_functions(sqlite3.connect('{path}')).executescript({script!r})")
+    assert "function or collation" in deployment.run_command("import", path, "acme").stderr
+    query = f"SELECT count(*) FROM t WHERE label = (SELECT {expression} FROM t)"
+    deployment.run_sql("acme", "UPDATE t SET stock = 2")
+    assert "REINDEX" in deployment.try_command("sql", "acme", query).stderr
+    deployment.run_sql("acme", "REINDEX")
+    assert deployment.run_sql("acme", query) == "1"
+
+
+TEXT_INDEX_SCRIPT = """CREATE TABLE t(name TEXT); CREATE INDEX i ON t(lower(name));
+    CREATE TABLE other(a); INSERT INTO t VALUES ('É')"""
+TEXT_INDEX_QUERY = "SELECT count(*) FROM t WHERE lower(name) = lower('É')"
+
+
+@pytest.mark.parametrize("writer", ["import", "backup", "host", "host_insert"])
+def test_node_checks_text_index_of_replaced_function(deployment: Deployment, writer: str) -> None:
+    path = deployment.work_directory / "source.db"
+    target = "connect('acme')" if writer.startswith("host") else f"sqlite3.connect('{path}')"
+    script = TEXT_INDEX_SCRIPT
+    if writer == "host_insert":
+        schema, script = script.rsplit(";", 1)
+        deployment.create_database("acme", schema)
+    deployment.run_python(f"{HOST_PROLOGUE}register_functions({target}).executescript({script!r})")
+    if writer == "import":
+        deployment.run_command("import", path, "acme")
+    if writer == "backup":
+        deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
+    # Programs without the function keep the header's flag.
+    deployment.run_python("connect('acme').executescript('CREATE TABLE third(a)')")
+    node = deployment.start_node()
+    node.run_sql("acme", "INSERT INTO other VALUES (1)")
+    with pytest.raises(HranaError, match="REINDEX"):
+        node.run_sql("acme", TEXT_INDEX_QUERY)
+    node.run_sql("acme", "REINDEX i")
+    assert node.run_sql("acme", TEXT_INDEX_QUERY) == [(1,)]
+
+
+def test_host_checks_text_index_with_its_function(deployment: Deployment) -> None:
+    deployment.create_database("acme", TEXT_INDEX_SCRIPT)
+    assert deployment.run_python(HOST_PROLOGUE + f"""
+print(connect("acme").execute("{TEXT_INDEX_QUERY}").fetchall())
+connection = register_functions(connect("acme"))
+for _ in range(2):
+    try:
+        print(connection.execute("{TEXT_INDEX_QUERY}").fetchall())
+    except sqlite3.Error:
+        print("REINDEX" in get_last_error())
+        connection.execute("REINDEX i")""").stdout == "[(1,)]\nTrue\n[(1,)]\n"

@@ -52,14 +52,73 @@ def test_recomputed_column_creates_no_orphan(deployment: Deployment) -> None:
     assert deployment.run_sql("acme", "SELECT count(*) FROM orders NATURAL JOIN prices") == "1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repair runs no trigger")
-def test_first_write_recomputes_full_text_content(deployment: Deployment) -> None:
-    deployment.run_python("""connect("acme").executescript('''
-        CREATE TABLE t(net, total AS (round(net, 2)) STORED UNIQUE); INSERT INTO t VALUES (2.675);
-        CREATE VIRTUAL TABLE f USING fts5(total, content=t);
-        INSERT INTO f(f) VALUES ('rebuild')''')""")
+@pytest.mark.parametrize("script", [
+    "CREATE TABLE unrelated(a REFERENCES prices(net))",  # PRAGMA foreign_key_check fails.
+    "CREATE TABLE other_orders(code REFERENCES prices(code)); "
+    "INSERT INTO other_orders VALUES ('2.67')"], ids=["mismatched_key", "resolved_orphan"])
+@pytest.mark.parametrize("has_earlier_index", [False, True])
+def test_recomputed_column_detects_each_orphan(deployment: Deployment, script: str,
+                                               has_earlier_index: bool) -> None:
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE prices(net REAL, code TEXT AS (printf('%.2f', net)) STORED);
+        {"CREATE INDEX earlier ON prices(net, code);" if has_earlier_index else ""}
+        CREATE UNIQUE INDEX codes ON prices(code);
+        CREATE TABLE orders(code TEXT REFERENCES prices(code)); {script};
+        INSERT INTO prices VALUES (2.675); INSERT INTO orders SELECT code FROM prices""")
+    deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
     deployment.run_sql("acme", "CREATE TABLE other(a)")
-    assert deployment.run_sql("acme", "SELECT total FROM f('68')") != "2.67"
+    assert deployment.run_sql("acme", "SELECT code FROM prices NOT INDEXED") == "2.68"
+
+
+def test_stale_column_outside_partial_index(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE t(net, stock, total AS (round(net, 2)) STORED);
+        CREATE INDEX i ON t(net) WHERE total < 2.68; INSERT INTO t VALUES (2.675, 1)""")
+    assert deployment.run_sql("acme", "UPDATE t SET stock = 2; PRAGMA integrity_check") == "ok"
+
+
+@pytest.mark.parametrize("writer", ["host", "import"])
+@pytest.mark.parametrize("content", ["t", "outer_view"])
+@pytest.mark.parametrize("module", ["fts4", "fts5"])
+def test_first_write_recomputes_full_text_content(deployment: Deployment, module: str,
+                                                  content: str, writer: str) -> None:
+    script = f"""
+        CREATE TABLE t(net, label AS (iif(round(net, 2) = 2.68, 'high', 'low')) STORED UNIQUE);
+        CREATE VIEW inner_view AS SELECT rowid AS rowid, net, label FROM t;
+        CREATE VIEW outer_view AS SELECT * FROM inner_view; INSERT INTO t VALUES (2.675);
+        CREATE VIRTUAL TABLE f USING {module}(label, content={content});
+        CREATE VIRTUAL TABLE g USING {module}(label, content={content});
+        INSERT INTO f(f) VALUES ('rebuild'); INSERT INTO g(g) VALUES ('rebuild')"""
+    if writer == "host":
+        deployment.run_python(f"connect('acme').executescript({script!r})")
+        deployment.run_sql("acme", "CREATE TABLE other(a)")
+    else:
+        deployment.import_database("acme", script)
+    assert deployment.run_sql("acme", """SELECT count(*) FROM f WHERE f MATCH 'high';
+        SELECT label FROM f WHERE f MATCH 'low'; SELECT label FROM g WHERE g MATCH 'low';
+        PRAGMA integrity_check""") == "0\nlow\nlow\nok"
+
+
+@pytest.mark.parametrize("module", ["fts4", "fts5"])
+def test_partial_full_text_index_keeps_stored_column(deployment: Deployment, module: str) -> None:
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE t(net, total AS (round(net, 2)) STORED UNIQUE);
+        CREATE VIRTUAL TABLE f USING {module}(total, content=t);
+        INSERT INTO t VALUES (2.675), (7.5); INSERT INTO f(rowid, total) VALUES (1, 2.68)""")
+    assert "ordinary column" in deployment.run_command("import", path, "acme", exit_code=1).stderr
+    deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
+    deployment.run_sql("acme", "CREATE TABLE other(a)")
+    assert deployment.run_sql("acme", "SELECT total FROM f WHERE f MATCH '68 OR 7'") == "2.68"
+
+
+def test_import_checks_rounding_in_nested_view(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE t(id INTEGER PRIMARY KEY, net); INSERT INTO t VALUES (1, 2.675);
+        CREATE VIEW inner_view AS SELECT id, printf('%.2f', net) AS total FROM t;
+        CREATE VIEW outer_view AS SELECT * FROM inner_view;
+        CREATE VIRTUAL TABLE f USING fts5(total, content=outer_view, content_rowid=id);
+        INSERT INTO f(f) VALUES ('rebuild')""")
+    assert deployment.run_sql("acme", "SELECT total FROM f('67')") == "2.67"
 
 
 @pytest.mark.parametrize("method", ["backup", "insert"])
@@ -104,11 +163,29 @@ def test_read_still_needs_index_commit(deployment: Deployment) -> None:
     assert deployment.start_node().send_sql("acme", QUERY).get_rows() == [(2.675,)]
 
 
-def test_temporary_table_commits_no_rebuild(deployment: Deployment) -> None:
+@pytest.mark.parametrize("script", [
+    f"CREATE TEMP TABLE r AS {QUERY}",
+    f"""CREATE TEMP TABLE r(net); INSERT OR IGNORE INTO r {QUERY}; CREATE INDEX nets ON r(net);
+        WITH s(a) AS (SELECT 1) UPDATE temp.r SET net = 1; DELETE FROM "R"; DROP TABLE r"""],
+    ids=["create", "write"])
+def test_temporary_table_commits_no_rebuild(deployment: Deployment, script: str) -> None:
     create_stale_index(deployment)
     deployment.run_command("backup", BACKUP_URL)
-    deployment.run_command("sql", "acme", f"CREATE TEMP TABLE r AS {QUERY}", "--store", BACKUP_URL)
+    deployment.run_command("sql", "acme", script, "--store", BACKUP_URL)
     deployment.run_command("backup", BACKUP_URL)
+
+
+@pytest.mark.parametrize("script", [
+    "CREATE TEMP TABLE t(net); INSERT INTO main.t VALUES (1)",
+    "CREATE TEMP TABLE t(net); DROP TABLE t; INSERT INTO t VALUES (1)",
+    "BEGIN; CREATE TEMP TABLE t(net); ROLLBACK; INSERT INTO t VALUES (1)",
+    """CREATE TEMP TABLE r(a);
+       CREATE TRIGGER copy AFTER INSERT ON r BEGIN INSERT INTO t VALUES (1); END;
+       INSERT INTO r VALUES (1)"""], ids=["qualified", "dropped", "rolled_back", "trigger"])
+def test_write_beside_temporary_table_rebuilds_index(deployment: Deployment, script: str) -> None:
+    create_stale_index(deployment)
+    deployment.run_sql("acme", script)
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t; PRAGMA integrity_check") == "2\nok"
 
 
 def test_compressed_fts4_is_no_damage(deployment: Deployment) -> None:
