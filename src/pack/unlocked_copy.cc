@@ -55,8 +55,9 @@ Result<std::unique_ptr<PageSource>> CopyWithoutLock(const FileDescriptor& file,
     const auto is_file_unchanged = [&] {
       return ReadFileMetadata(path, {""}).hash == metadata.hash;
     };
-    const Result<JournalState> state = ReadJournalState(file, path);
+    // In the other order, a writer that dies in between would hide both its lock and its journal.
     ASSIGN_OR_RETURN(const bool is_locked, HasExclusiveLock(file));
+    const Result<JournalState> state = ReadJournalState(file, path);
     if (is_locked) {
       runtime.SleepFor(kLockRetryInterval);
     } else if (state.ok() && *state == JournalState::kWal) {
