@@ -1,7 +1,5 @@
 #include "net/http_client.h"
 
-#include <openssl/ssl.h>
-
 #include "util/cancellation.h"
 #include "util/future.h"
 
@@ -19,7 +17,7 @@ constexpr uint64_t kConsecutiveRequestsPerLoop = 16;
 Result<std::unique_ptr<HttpClient>> HttpClient::Create(const std::string& url,
                                                        const HttpClientOptions& options) {
   // This registers OpenSSL's exit handler, which must run after one that closes the client.
-  if (OPENSSL_init_ssl(0, nullptr) != 1) return MakeTlsError("initialize OpenSSL");
+  RETURN_IF_ERROR(InitializeOpenSsl());
   auto route = Route::Create(url, options.ca_bundle_path, options.environment);
   if (!route.ok()) return Status(StatusCode::kInvalidArgument, route.status().message());
   auto client = std::make_unique<HttpClient>(*std::move(route), options);

@@ -55,6 +55,14 @@ Result<TlsContext> CreateContext(const SSL_METHOD* method) {
 
 }  // namespace
 
+Status InitializeOpenSsl() {
+  if (OPENSSL_init_ssl(0, nullptr) == 1) return {};
+  // MakeTlsError would use the freed error strings.
+  return {
+      StatusCode::kUnsupported,
+      "cannot initialize OpenSSL; if the process is exiting, use the store before main returns"};
+}
+
 Result<TlsContext> CreateServerTlsContext(const std::string& certificate_file,
                                           const std::string& key_file) {
   ASSIGN_OR_RETURN(TlsContext context, CreateContext(TLS_server_method()));

@@ -12,6 +12,10 @@ namespace coldpage {
 // The TLS settings and sessions that connections share. Thread-safe.
 using TlsContext = std::shared_ptr<SSL_CTX>;
 
+// Call it before any other use of OpenSSL. It fails after OPENSSL_cleanup, which the exit of a host
+// program can run, and after which other functions of OpenSSL crash.
+Status InitializeOpenSsl();
+
 // Both files are PEM. `certificate_file` can hold a chain.
 Result<TlsContext> CreateServerTlsContext(const std::string& certificate_file,
                                           const std::string& key_file);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "format/keys.h"
+#include "net/tls_context.h"
 #include "util/environment.h"
 #include "util/file_descriptor.h"
 
@@ -56,6 +57,7 @@ class HttpPeerClient final : public PeerClient {
   Result<CurlHandle> SendPost(const std::string& node_url, const std::string& path,
                               Duration timeout) const {
     const std::string url = node_url.substr(0, node_url.find_last_not_of('/') + 1) + path;
+    RETURN_IF_ERROR(InitializeOpenSsl());
     ReserveStandardDescriptors();  // For the sockets of libcurl.
     CurlHandle handle(curl_easy_init(), curl_easy_cleanup);
     if (!handle) return Status(StatusCode::kInternal, "curl_easy_init failed");

@@ -154,3 +154,37 @@ def test_first_open_during_exit(deployment: Deployment, thread: str, expected_co
     deployment.run_process(["c++", directory / "host.cc", "-o", directory / "host", "-lsqlite3"])
     completed = deployment.run_process([directory / "host", deployment.extension, thread])
     assert completed.stdout == expected_code
+
+
+@pytest.mark.parametrize("store, expected_output", [("s3", "14"), ("file", "0 0")])
+def test_first_open_after_openssl_cleanup(deployment: Deployment, store: str,
+                                          expected_output: str) -> None:
+    """The embedded store needs OpenSSL only to request a release from a node."""
+    directory = deployment.write_files("host", {"host.cc": """
+        #include <openssl/ssl.h>
+        #include <sqlite3.h>
+        #include <cstdio>
+        #include <cstdlib>
+        void InsertRow() {
+          sqlite3* connection = nullptr;
+          int code = sqlite3_open_v2("acme", &connection, SQLITE_OPEN_READWRITE, "coldpage");
+          std::printf("%d", code);
+          if (code != SQLITE_OK) return;
+          std::printf(" %d", sqlite3_exec(connection, "INSERT INTO t VALUES (2)", 0, 0, 0));
+        }
+        int main(int, char** arguments) {
+          std::atexit(InsertRow);
+          OPENSSL_init_ssl(0, nullptr);
+          sqlite3* loader = nullptr;
+          sqlite3_open(":memory:", &loader);
+          sqlite3_enable_load_extension(loader, 1);
+          return sqlite3_load_extension(loader, arguments[1], nullptr, nullptr);
+        }"""})
+    if store == "file":
+        deployment.environment["COLDPAGE_STORE"] = f"file://{directory}/store"
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    deployment.start_node().send_sql("acme", "INSERT INTO t VALUES (1)")
+    deployment.run_process(["c++", directory / "host.cc", "-o", directory / "host", "-lsqlite3",
+                            "-lssl"])
+    completed = deployment.run_process([directory / "host", deployment.extension])
+    assert completed.stdout == expected_output, completed.stderr
