@@ -15,6 +15,10 @@ already fails the lock.
 **Cost.** A blocked write reads the manifest again. Without that, a block that was removed stayed in effect beside an open
 cursor (`removed_write_block_persists`, found by a model testing this fix).
 
+That early failure gave a write to a full-text or R-tree table plain `SQLITE_IOERR` (a lead of the same model), because
+their nested statements drop the extended code. It now applies only to a blob or a statement with result columns. Any other
+fails at its commit, as in 68d8f78 (`test_write_block_has_extended_result_code`).
+
 **Failed attempt (68ffcc0).** The size limit became `max_page_count` during a statement with `RETURNING`. That model found
 `returning_crashes_after_vacuum`, `returning_refuses_shrinking_update` and `returning_leaves_max_page_count`, so it was undone.
 All four have tests of those names.
@@ -43,6 +47,10 @@ The shell's `.import` ignores the result of an ordinary `COMMIT`, and can exit w
 written, and fails if the writer is replaced or blocked. Nothing has committed then, so a `RELEASE` can get `SQLITE_BUSY`.
 
 **Cost.** One more round for such a transaction.
+
+A lead of that model: the check missed a transaction that wrote two tables. An attached database has no page cache, so the
+second changed page spilled the first, which took the exclusive lock. Its `cache_spill` is now 32 MiB, unless the application
+has set one. That costs up to as much memory. Test: `test_refused_commit_of_two_tables_saves_earlier_wal_file`.
 
 **Not fixed:** a refusal after that lock, which `BEGIN EXCLUSIVE` and a cache spill take early. Two files without a common
 commit cannot be atomic, and refusing all such transactions would refuse every `BEGIN IMMEDIATE` beside a WAL file.

@@ -2,6 +2,7 @@
 
 #include "db/database_handle.h"
 #include "db/settings.h"
+#include "vfs/running_statement.h"
 
 namespace coldpage {
 namespace {
@@ -15,6 +16,12 @@ Status CheckKnownWriteBlock(Session& session) {
   return latest ? CheckWritesAreNotBlocked(latest->manifest) : Status();
 }
 
+// A blob is a statement without text.
+bool ReturnsBeforeCommit(sqlite3_stmt* statement) {
+  return sqlite3_stmt_readonly(statement) == 0 &&
+         (sqlite3_column_count(statement) > 0 || sqlite3_sql(statement) == nullptr);
+}
+
 }  // namespace
 
 void CommitPrecheck::BeginWrite() {
@@ -26,7 +33,11 @@ void CommitPrecheck::BeginWrite() {
 }
 
 Status CommitPrecheck::CheckPageChange() const {
-  return sqlite3_get_autocommit(host_.GetHandle()) != 0 ? write_block_error_ : Status();
+  if (write_block_error_.ok() || sqlite3_get_autocommit(host_.GetHandle()) == 0) return {};
+  // Other statements fail at their commit, since a virtual table drops the extended result code.
+  return std::ranges::any_of(ListBusyStatements(host_.GetHandle()), ReturnsBeforeCommit)
+             ? write_block_error_
+             : Status();
 }
 
 Status CommitPrecheck::CheckCommit(uint64_t base_epoch) {

@@ -18,7 +18,8 @@ class CommitPrecheck {
   // Called when SQLite has taken the write lock.
   void BeginWrite();
 
-  // Returns the error of a write block if the running statement ends with the commit.
+  // Returns the error of a write block if the application would get a result before the commit of
+  // autocommit mode.
   Status CheckPageChange() const;
   // Returns the error of a write block, or kFenced if another writer has taken the database over
   // since `base_epoch`. Blocks for a manifest read.

@@ -74,7 +74,12 @@ int HostConnection::ResetLockingMode() const {
   return FindSchemaIndex() <= 0 ? SQLITE_OK : SetPragma("locking_mode=NORMAL");
 }
 
-bool HostConnection::DisablePageCache() const { return SetPragma("cache_size=-1") == SQLITE_OK; }
+bool HostConnection::DisablePageCache() const {
+  if (SetPragma("cache_size=-1") != SQLITE_OK) return false;
+  // Any other value is the application's. An assignment would also undo its cache_spill=OFF.
+  if (QueryPragma(FormatPragma("cache_spill").c_str()) == "1") SetPragma("cache_spill=-32768");
+  return true;
+}
 
 bool HostConnection::IsLocalFile(const char* schema_name) const {
   const char* path = sqlite3_db_filename(GetHandle(), schema_name);

@@ -37,8 +37,10 @@ class HostConnection {
   // Makes sure that SQLite unlocks the file when its transaction ends. Returns a result code,
   // which is SQLITE_ERROR while SQLite loads a schema.
   int ResetLockingMode() const;
-  // Makes SQLite discard each page of at least kMinUncachedPageSize when it releases the page.
-  // Returns whether it succeeded. It fails while SQLite loads a schema, and can itself load one.
+  // Makes SQLite discard each page of at least kMinUncachedPageSize when it releases the page. It
+  // keeps up to 32 MiB of changed pages, because a spill takes the exclusive lock before the
+  // commit. Returns whether it succeeded. It fails while SQLite loads a schema, and can itself load
+  // one.
   bool DisablePageCache() const;
   // Undoes exclusive locking mode while SQLite loads a schema, when a pragma cannot name one.
   // Fails if that would also end the exclusive mode of a local file.

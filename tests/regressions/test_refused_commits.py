@@ -236,6 +236,45 @@ def test_refused_commit_saves_earlier_wal_file(deployment: Deployment, begin_sql
     assert try_statements(connection, "SELECT count(*) FROM sent") == [(1,)]
 
 
+@pytest.mark.parametrize("blob_bytes", [1, 20_000_000])
+@run_in_host_process
+def test_refused_commit_of_two_tables_saves_earlier_wal_file(deployment: Deployment,
+                                                             blob_bytes: int) -> None:
+    deployment.create_database("acme", SCHEMA)
+    path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
+    connection = sqlite3.connect(f"file:{path}", uri=True, isolation_level=None)
+    assert try_statements(connection, "ATTACH 'file:acme?vfs=coldpage' AS tenant", "BEGIN",
+                          f"INSERT INTO notes VALUES (zeroblob({blob_bytes}))",
+                          "INSERT INTO events VALUES (1)", "INSERT INTO sent VALUES (1)") == []
+    replace_writer(deployment)
+    assert try_statements(connection, "COMMIT") == "SQLITE_IOERR_LOCK"
+    assert try_statements(connection, "SELECT count(*) FROM sent") == [(0,)]
+
+
+@run_in_host_process
+def test_attachment_keeps_disabled_cache_spill(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    assert try_statements(sqlite3.connect("file::memory:", uri=True), "PRAGMA cache_spill=OFF",
+                          "ATTACH 'file:acme?vfs=coldpage' AS tenant", "SELECT * FROM notes",
+                          "PRAGMA cache_spill") == [(0,)]
+
+
+@run_in_host_process
+def test_write_block_has_extended_result_code(deployment: Deployment) -> None:
+    deployment.create_database("acme", """
+        CREATE TABLE notes AS SELECT 'old' AS body; CREATE VIRTUAL TABLE texts5 USING fts5(body);
+        CREATE VIRTUAL TABLE texts4 USING fts4(body); CREATE VIRTUAL TABLE boxes USING rtree(i,a,b)
+        """)
+    deployment.run_command("configure", "acme", "--writes=blocked")
+    connection = open_database("acme")
+    for target in ("texts5 VALUES ('a')", "texts4 VALUES ('a')", "boxes VALUES (1, 0, 1)"):
+        assert try_statements(connection, f"INSERT INTO {target}") == "SQLITE_IOERR_WRITE"
+    with connection.blobopen("notes", "body", 1) as blob:
+        with pytest.raises(sqlite3.OperationalError) as error:
+            blob.write(b"new")
+    assert error.value.sqlite_errorname == "SQLITE_IOERR_WRITE"
+
+
 @needs_better_sqlite3
 def test_page_count_reads_database_in_static_host(deployment: Deployment) -> None:
     deployment.import_database("acme", "CREATE TABLE files AS SELECT randomblob(20000000)")
