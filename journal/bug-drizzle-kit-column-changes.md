@@ -23,3 +23,12 @@ It sends libSQL's `ALTER COLUMN ... TO`. The node refuses that and names the rem
 with 0. Only that new SQL statement would change the result, and it was not built.
 
 **Test.** `test_drizzle_push_skips_column_change[turso]`, an expected failure.
+
+## A table that a view or another table's trigger names (open)
+
+`push` exits with 1, and leaves `__new_NAME`. Its rename fails, because SQLite checks those objects while `NAME` is missing.
+A local file gave the same error in all six cases that were run: a trigger, a view, and a view of the Drizzle schema, each with and
+without child rows. It always lost `NAME`, and had the rows in the copy. So does a node without child rows; with them it keeps both tables.
+The defect is drizzle-kit's, and nodes would have to accept a rename that SQLite refuses. That was not built.
+
+**Test.** `test_drizzle_push_skips_column_change[trigger]`, an expected failure.

@@ -16,10 +16,17 @@ Models that read the code found the following. Each test failed before its fix.
 | Test | Symptom and cause | Fix and cost |
 |---|---|---|
 | `test_first_write_recomputes_full_text_content` | A search found a recomputed row by its old value. Only import looked at full-text tables, afterwards, when it could not tell changed words from an incomplete index. | The recomputation itself rebuilds each full-text index whose text it changes, and tests completeness on the old values. That costs four scans of the content, and a second `UPDATE` if it changes. |
-| `test_partial_full_text_index_keeps_stored_column` | The same for an index of only some rows, which no rebuild can restore. | The recomputation is undone if it changes an indexed row, and import refuses the file. |
+| `test_partial_full_text_index_keeps_stored_column`, `test_unknown_tokenizer_keeps_stored_column` | The same for an index of only some rows, or with the application's tokenizer, which no rebuild can restore. | The recomputation is undone if it changes an indexed row, and import refuses the file. |
 | `test_import_checks_rounding_in_nested_view` | The search for a full-text table's sources stopped at the first view. | It follows every view. |
 | `test_recomputed_column_detects_each_orphan` | Orphans were committed. An unrelated `foreign key mismatch` made both counts zero, a resolved orphan offset a new one, or the check used a parent index that was not yet rebuilt. | All indexes of a table are rebuilt first. Only tables with a key on a generated column are checked, an error undoes the change, and rows are compared. |
 | `test_stale_column_outside_partial_index` | An `UPDATE` left a row out of a partial index, because only the rows in it were compared with their expressions. | That comparison reads the whole table. |
 | `test_temporary_table_commits_no_rebuild[write]` | An `INSERT` into a temporary table committed a rebuild in a backup. | A change of a temporary table of the same request is no write, unless the request creates a trigger. |
 
-**Remaining.** A full-text table that cannot be opened, as with the application's tokenizer, does not follow a recomputation.
+## Entries that a transaction has copied (open)
+
+After `INSERT ... SELECT *` from a file of another SQLite version, a host's transaction misses rows of a computed index. Its commit
+makes the index unchecked. Two local files give the same wrong answer, also after the commit.
+
+A VFS cannot fix this. If the transaction has created the table, its pages are new and in SQLite's cache. In a trace of the `INSERT`
+and the query on local files, the destination got no read, write, journal write or lock. What disables the copy is visible to the
+application or belongs to it: a trigger, `PRAGMA count_changes`, a foreign key. `test_transaction_reads_copied_index` is an expected failure.

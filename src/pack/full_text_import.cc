@@ -85,14 +85,13 @@ Status MakeFullTextError(sqlite3* connection, const SchemaEntry& table) {
                    std::string_view(sqlite3_errmsg(connection)));
 }
 
-// Hashes the text of the indexed columns. ListSchemaProblems reports a table that does not open.
+// Hashes the text of the columns of `query` that `table` indexes. Returns zero if `query` does not
+// compile. ListSchemaProblems reports a table that does not open.
 Result<uint64_t> HashIndexedText(sqlite3* connection, const SchemaEntry& table,
-                                 int real_digit_count, std::string_view condition = "1") {
+                                 const std::string& query, int real_digit_count) {
   SetRealDigitCount(connection, real_digit_count);
-  const std::string sql =
-      fmt::format("SELECT * FROM main.{} WHERE {}", QuoteIdentifier(table.name), condition);
   sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+  sqlite3_prepare_v2(connection, query.c_str(), -1, &statement, nullptr);
   const StatementHandle handle(statement);
   const VirtualTableDefinition definition(table);
   std::vector<int> columns;
@@ -193,15 +192,27 @@ struct ContentHashes {
   uint64_t indexed_rows = 0;  // Of all rows if the table does not record which ones it has.
 };
 
+// It reads the content directly, because `table` can need the application's tokenizer.
 Result<ContentHashes> HashContent(sqlite3* connection, const SchemaEntry& table,
                                   std::span<const SchemaEntry> schema) {
-  ASSIGN_OR_RETURN(const uint64_t hash, HashIndexedText(connection, table, kRealDigitCount));
+  const VirtualTableDefinition definition(table);
+  std::vector<std::string> columns;
+  std::string rowid_name = "rowid";
+  for (const std::vector<SqlToken>& tokens : definition.arguments) {
+    if (IsOption(tokens, "content_rowid")) rowid_name = tokens[2].GetUnquotedText();
+    if (tokens.size() > 1 && (tokens[1].Matches("=") || tokens[0].Matches("tokenize"))) continue;
+    columns.push_back(QuoteIdentifier(tokens[0].GetUnquotedText()));
+  }
+  if (columns.empty()) columns.emplace_back("*");  // FTS4 then takes those of its content.
+  std::string query = fmt::format("SELECT {} FROM main.{}", fmt::join(columns, ", "),
+                                  QuoteIdentifier(FindContentOption(definition).value_or("")));
+  ASSIGN_OR_RETURN(const uint64_t hash, HashIndexedText(connection, table, query, kRealDigitCount));
   const auto sizes = std::ranges::find(schema, table.name + "_docsize", &SchemaEntry::name);
   if (sizes == schema.end()) return ContentHashes{hash, hash};
-  const std::string condition =
-      fmt::format("+rowid IN (SELECT rowid FROM main.{})", QuoteIdentifier(sizes->name));
+  query += fmt::format(" WHERE +{} IN (SELECT rowid FROM main.{})", QuoteIdentifier(rowid_name),
+                       QuoteIdentifier(sizes->name));
   ASSIGN_OR_RETURN(const uint64_t indexed_hash,
-                   HashIndexedText(connection, table, kRealDigitCount, condition));
+                   HashIndexedText(connection, table, query, kRealDigitCount));
   return ContentHashes{hash, indexed_hash};
 }
 
@@ -235,9 +246,11 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(source));
     std::vector<SchemaEntry> affected_tables;
     for (const SchemaEntry& entry : tables) {
-      const auto old_hash = HashIndexedText(connection.get(), entry, kOldRealDigitCount);
-      const auto hash =
-          old_hash.ok() ? HashIndexedText(connection.get(), entry, kRealDigitCount) : old_hash;
+      const std::string query = "SELECT * FROM " + QuoteIdentifier(entry.name);
+      const auto old_hash = HashIndexedText(connection.get(), entry, query, kOldRealDigitCount);
+      const auto hash = old_hash.ok()
+                            ? HashIndexedText(connection.get(), entry, query, kRealDigitCount)
+                            : old_hash;
       if (hash.status().code() == StatusCode::kUnsupported) {
         warnings.push_back(DescribeUncheckedIndex(hash.status().message()));
       } else if (!hash.ok() || *old_hash != *hash || HasRoundedContent(entry, schema)) {

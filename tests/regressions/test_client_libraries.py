@@ -60,8 +60,9 @@ def test_native_client_misses_rollback_after_failed_commit(deployment: Deploymen
     assert lines == ["false", "[]"]
 
 
-@pytest.mark.parametrize("dialect", ["turso", "sqlite"])
-def test_drizzle_push_skips_column_change(deployment: Deployment, dialect: str,
+@pytest.mark.parametrize("dialect, has_trigger", [
+    ("sqlite", False), ("turso", False), ("sqlite", True)], ids=["sqlite", "turso", "trigger"])
+def test_drizzle_push_skips_column_change(deployment: Deployment, dialect: str, has_trigger: bool,
                                           monkeypatch: pytest.MonkeyPatch) -> None:
     node = deployment.start_node()
     node.create_database("acme")
@@ -82,6 +83,8 @@ def test_drizzle_push_skips_column_change(deployment: Deployment, dialect: str,
 
     push_schema("")
     node.run_sql("acme", "INSERT INTO parent VALUES (1, 'a')", "INSERT INTO child VALUES (1)")
+    if has_trigger:
+        node.run_sql("acme", "CREATE TRIGGER g AFTER DELETE ON child BEGIN DELETE FROM parent; END")
     push_schema(".default('none')")
     assert node.run_sql("acme", """
         SELECT name, sql LIKE '%none%', (SELECT count(*) FROM child) FROM sqlite_schema

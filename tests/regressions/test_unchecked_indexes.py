@@ -77,7 +77,7 @@ def test_stale_column_outside_partial_index(deployment: Deployment) -> None:
     assert deployment.run_sql("acme", "UPDATE t SET stock = 2; PRAGMA integrity_check") == "ok"
 
 
-@pytest.mark.parametrize("writer", ["host", "import"])
+@pytest.mark.parametrize("writer", ["command", "node", "import"])
 @pytest.mark.parametrize("content", ["t", "outer_view"])
 @pytest.mark.parametrize("module", ["fts4", "fts5"])
 def test_first_write_recomputes_full_text_content(deployment: Deployment, module: str,
@@ -89,11 +89,12 @@ def test_first_write_recomputes_full_text_content(deployment: Deployment, module
         CREATE VIRTUAL TABLE f USING {module}(label, content={content});
         CREATE VIRTUAL TABLE g USING {module}(label, content={content});
         INSERT INTO f(f) VALUES ('rebuild'); INSERT INTO g(g) VALUES ('rebuild')"""
-    if writer == "host":
-        deployment.run_python(f"connect('acme').executescript({script!r})")
-        deployment.run_sql("acme", "CREATE TABLE other(a)")
-    else:
+    if writer == "import":
         deployment.import_database("acme", script)
+    else:
+        deployment.run_python(f"connect('acme').executescript({script!r})")
+        program = deployment.start_node() if writer == "node" else deployment
+        program.run_sql("acme", "CREATE TABLE other(a)")
     assert deployment.run_sql("acme", """SELECT count(*) FROM f WHERE f MATCH 'high';
         SELECT label FROM f WHERE f MATCH 'low'; SELECT label FROM g WHERE g MATCH 'low';
         PRAGMA integrity_check""") == "0\nlow\nlow\nok"
@@ -109,6 +110,26 @@ def test_partial_full_text_index_keeps_stored_column(deployment: Deployment, mod
     deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
     deployment.run_sql("acme", "CREATE TABLE other(a)")
     assert deployment.run_sql("acme", "SELECT total FROM f WHERE f MATCH '68 OR 7'") == "2.68"
+
+
+@pytest.mark.parametrize("column, exit_code", [("total", 1), ("name", 0)])
+def test_unknown_tokenizer_keeps_stored_column(deployment: Deployment, column: str,
+                                               exit_code: int) -> None:
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE t(id INTEGER PRIMARY KEY, name, net, total AS (round(net, 2)) STORED UNIQUE);
+        CREATE VIRTUAL TABLE f USING fts4({column}, content=t, tokenize=porter);
+        INSERT INTO t VALUES (1, 'a', 2.675); INSERT INTO f(f) VALUES ('rebuild');
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'porter', 'x')""")
+    result = deployment.run_command("import", path, "acme", exit_code=exit_code)
+    assert ("ordinary column" in result.stderr) == bool(exit_code)
+
+
+def test_failing_content_view_allows_recomputation(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE t(id INTEGER PRIMARY KEY, tags, net, total AS (round(net, 2)) STORED UNIQUE);
+        CREATE VIEW v AS SELECT id, tags ->> 'a' AS tag FROM t; INSERT INTO t VALUES (1, '', 2.675);
+        CREATE VIRTUAL TABLE f USING fts5(tag, content=v, content_rowid=id)""")
+    assert deployment.run_sql("acme", "SELECT total FROM t") == "2.67"
 
 
 def test_import_checks_rounding_in_nested_view(deployment: Deployment) -> None:
@@ -136,6 +157,19 @@ def test_copied_index_stays_cached(deployment: Deployment, method: str) -> None:
             connection.execute("{QUERY}")
         except sqlite3.Error:
             print(get_last_error())""").stdout
+
+
+def test_transaction_reads_copied_index(deployment: Deployment) -> None:
+    path = deployment.create_file("source.db", SCRIPT)
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    assert deployment.run_python(f"""
+        connection = connect("acme")
+        try:
+            connection.executescript("ATTACH '{path}' AS source; BEGIN; {SCHEMA}"
+                                     "INSERT INTO main.t SELECT * FROM source.t")
+            print(connection.execute("{QUERY}").fetchall())
+        except sqlite3.Error:
+            print("refused")""").stdout in ("[(2.675,)]\n", "refused\n")
 
 
 @run_in_host_process
