@@ -18,6 +18,11 @@ constexpr size_t kInitialInputBytes = 4 * kKiB;
 constexpr size_t kMaxInputBytes = 128 * kKiB;
 constexpr size_t kMaxCopiedBodyBytes = 32 * kKiB;  // A larger body is sent by a second system call.
 
+// The head of a request is parsed beyond kMaxHttpHeadBytes, so that its body can still be read.
+constexpr uint32_t GetMaxParsedHeadBytes(bool is_request) {
+  return is_request ? kMaxInputBytes : kMaxHttpHeadBytes;
+}
+
 struct MessageState {
   HttpHead head;
   const BodyConsumer* consume_body = nullptr;
@@ -30,7 +35,7 @@ template <bool kIsRequest>
 class MessageParser final : public http::basic_parser<kIsRequest> {
  public:
   explicit MessageParser(MessageState& state) : state_(state) {
-    this->header_limit(kMaxHttpHeadBytes);
+    this->header_limit(GetMaxParsedHeadBytes(kIsRequest));
     this->body_limit(UINT64_MAX);
   }
 
@@ -74,6 +79,10 @@ class MessageParser final : public http::basic_parser<kIsRequest> {
 
 Status MakeClosedError() { return {StatusCode::kIoError, "connection closed"}; }
 
+Status MakeHeadSizeError() {
+  return MakeError(StatusCode::kLimitExceeded, "HTTP head exceeds {} bytes", kMaxHttpHeadBytes);
+}
+
 void SetResetsOnClose(const Socket& socket, bool resets_on_close) {
   const linger option{.l_onoff = resets_on_close ? 1 : 0, .l_linger = 0};
   setsockopt(socket.GetDescriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
@@ -88,6 +97,7 @@ std::string_view GetReasonPhrase(int status_code) {
 class HttpConnection::Parser {
  public:
   void StartMessage(bool is_request) {
+    state.head.method.clear();
     state.head.fields.clear();
     state.head.content_length.reset();
     state.consumer_status = {};
@@ -105,6 +115,7 @@ class HttpConnection::Parser {
   size_t Parse(boost::asio::const_buffer bytes, error_code& error) {
     return request_ ? request_->put(bytes, error) : response_->put(bytes, error);
   }
+  bool IsRequest() const { return request_.has_value(); }
   bool IsHeadDone() const {
     return request_ ? request_->is_header_done() : response_->is_header_done();
   }
@@ -145,6 +156,7 @@ HttpConnection::~HttpConnection() = default;
 Status HttpConnection::ReceiveMore() {
   const size_t pending_size = input_end_ - input_start_;
   if (pending_size == kMaxInputBytes) {
+    is_malformed_ = true;
     return MakeError(StatusCode::kLimitExceeded, "HTTP framing exceeds {} bytes", kMaxInputBytes);
   }
   if (input_end_ == input_.size()) {
@@ -193,12 +205,14 @@ Status HttpConnection::AdvanceParser() {
   input_start_ += size;
   // Beast applies its limit only to the bytes of one call.
   if (!was_head_done) parser_->state.parsed_head_bytes += size;
-  if (parser_->state.parsed_head_bytes > kMaxHttpHeadBytes) error = http::error::header_limit;
+  if (!parser_->IsHeadDone() &&
+      parser_->state.parsed_head_bytes > GetMaxParsedHeadBytes(parser_->IsRequest())) {
+    error = http::error::header_limit;
+  }
   if (!error) return std::exchange(parser_->state.consumer_status, {});
   if (error == http::error::need_more) return ReceiveMore();
-  if (error == http::error::header_limit) {
-    return MakeError(StatusCode::kLimitExceeded, "HTTP head exceeds {} bytes", kMaxHttpHeadBytes);
-  }
+  is_malformed_ = true;
+  if (error == http::error::header_limit) return MakeHeadSizeError();
   return MakeError(StatusCode::kInvalidArgument, "malformed HTTP message: {}", error.message());
 }
 
@@ -213,8 +227,11 @@ Result<const HttpHead*> HttpConnection::ReadHead(bool is_request) {
     RETURN_IF_ERROR(AdvanceParser());
   }
   is_reading_head_ = false;
+  if (parser_->state.parsed_head_bytes > kMaxHttpHeadBytes) return MakeHeadSizeError();
   return &parser_->state.head;
 }
+
+const HttpHead& HttpConnection::GetLastHead() const { return parser_->state.head; }
 
 Result<const HttpHead*> HttpConnection::ReadRequestHead() { return ReadHead(true); }
 

@@ -72,6 +72,10 @@ class HttpConnection {
   // The result is valid until the next head is read.
   Result<const HttpHead*> ReadRequestHead();
   Result<const HttpHead*> ReadResponseHead();
+  // After an error of those, this has the parts that were parsed.
+  const HttpHead& GetLastHead() const;
+  // Returns whether parsing has failed. Only ReceiveUnparsed can then read the rest of the message.
+  bool IsMalformed() const { return is_malformed_; }
   // Passes the body of the current message to `consume`, in pieces.
   Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
   bool IsBodyRead() const;
@@ -123,6 +127,7 @@ class HttpConnection {
   std::string_view unsent_body_;
   bool is_reading_head_ = false;
   bool has_input_ended_ = false;
+  bool is_malformed_ = false;
 };
 
 }  // namespace coldpage

@@ -212,7 +212,7 @@ Status Node::StartServer() {
   service_ = {
       .route_request = std::bind_front(&Node::RouteRequest, this),
       .record_error_response = std::bind_front(&Metrics::RecordErrorResponse, &metrics_),
-      .handle_refused_body = std::bind_front(&StreamCloser::TryCloseStream, &stream_closer_),
+      .handle_refused_body = std::bind_front(&StreamCloser::TryCloseRefusedStream, &stream_closer_),
       .handle_partial_body = std::bind_front(&StreamRenewer::RecordPartialBody, &stream_renewer_),
       .is_writer_request = IsWriterBaton,
       .check_revocation = std::bind_front(&Node::CheckRevocation, this),

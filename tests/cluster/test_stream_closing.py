@@ -1,6 +1,7 @@
 """After an HTTP error, the last baton continues its transaction through no node."""
 
 import json
+import time
 from typing import Iterator
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from support.cluster import Cluster, Node
 from support.hrana import expect_error, make_execute_request, send_request
 from support.processes import wait_until
+from support.sockets import encode_request, start_request
 from support.tcp_proxy import TcpProxy
 from support.tokens import TOKEN_ENVIRONMENT
 
@@ -61,4 +63,53 @@ def test_unreachable_node_does_not_continue_expired_stream(cluster: Cluster, pro
     proxy.is_closing_connections = True
     wait_until(lambda: holder.node_id not in entry_node.get_member_ids())
     assert_stream_expired(entry_node, baton)
+    assert_stream_expired(holder, baton)
+
+
+def encode_insert_body(baton: str | None) -> bytes:
+    request = make_execute_request("INSERT INTO items VALUES ('lost')")
+    return json.dumps({"requests": [request], "baton": baton}).encode()
+
+
+def test_invalid_http_message_closes_stream(cluster: Cluster) -> None:
+    nodes = cluster.start_nodes(2)
+    nodes[0].create_items_database("tenant")
+    path = "/db/tenant/v3/pipeline"
+    length_field = "Content-Length: {length}"
+    chunked_field = "Transfer-Encoding: chunked"
+    for index, (expected_status, target, fields, chunk_header, body_delay_seconds) in enumerate([
+            (413, path, f"Cookie: {'x' * 20_000}\r\n{length_field}", "", 2.5),
+            (413, path, f"Cookie: {'x' * 20_000}\r\n{chunked_field}", "{length:x}\r\n", 0),
+            (413, path, f"Cookie: {'x' * 300_000}\r\n{length_field}", "", 0),
+            (400, path, f"Invalid Name: 1\r\n{length_field}", "", 0),
+            (400, path, f"{length_field}\r\n{chunked_field}", "{length:x}\r\n", 0),
+            (400, path, "Transfer-Encoding: identity", "", 0),
+            (400, path, chunked_field, "1\r\n \r\ninvalid\r\n", 0),
+            (400, f"{path} ", length_field, "", 0)]):
+        baton = begin_transaction(nodes[0], "BEGIN IMMEDIATE")
+        body = encode_insert_body(baton)
+        head = encode_request("POST", target, token=nodes[0].token,
+                              framing_field=fields.format(length=len(body)))
+        body = chunk_header.format(length=len(body)).encode() + body
+        with start_request(nodes[index % 2], head + (b"" if body_delay_seconds else body)) as client:
+            if body_delay_seconds:
+                time.sleep(body_delay_seconds)
+                client.sendall(body)
+            assert client.recv(12) == f"HTTP/1.1 {expected_status}".encode()
+        assert_stream_expired(nodes[0], baton)
+
+
+def test_refusal_waits_for_stream_on_unreachable_node(cluster: Cluster, proxy: TcpProxy) -> None:
+    cluster.environment.update(TOKEN_ENVIRONMENT)
+    options = ["--transaction-idle-timeout", "4s"]
+    holder = cluster.start_node("--advertise", proxy.url, *options)
+    proxy.server_port = int(holder.url.rpartition(":")[2])
+    holder.create_items_database("tenant")
+    begin_transaction(holder, "CREATE TEMP TABLE state(value)")
+    entry_node = cluster.start_node(*options)
+    baton = begin_transaction(holder, "BEGIN; UPDATE items SET name = 'changed'")
+    proxy.is_closing_connections = True
+    response = send_request("POST", f"{entry_node.url}/db/tenant/v3/pipeline",
+                            encode_insert_body(baton), "invalid")
+    assert response.status == 401
     assert_stream_expired(holder, baton)

@@ -12,6 +12,8 @@ class BatonScanner {
   void ScanBytes(std::string_view bytes);
   // Returns whether the rest of the body can contain the baton.
   bool NeedsMoreBytes() const;
+  // Returns whether the member has been found, with any value.
+  bool IsFinished() const { return state_ == State::kFinished; }
   // Returns the baton if it is one of a held stream, or else an empty string.
   std::string GetHeldBaton() const;
 

@@ -9,6 +9,8 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kCloseRetryInterval = std::chrono::seconds(1);
+// A body that has arrived in parts can restart its stream's idle timeout this much later.
+constexpr Duration kMaxRenewalDelay = std::chrono::seconds(1);
 constexpr Duration kLeaseEndPollInterval = std::chrono::milliseconds(20);
 
 bool MayHoldStreams(const ObservedLease& lease) {
@@ -26,6 +28,11 @@ bool StreamCloser::TryCloseStream(const std::string& baton) {
   }
   const std::optional<Member> holder = membership_.FindActiveMember(node_id);
   return holder && SendCloseRequests({*holder}, baton);
+}
+
+bool StreamCloser::TryCloseRefusedStream(const std::string& baton, Duration elapsed_time) {
+  return elapsed_time >= transaction_idle_timeout_ + kMaxRenewalDelay || TryCloseStream(baton) ||
+         GetTransactionFingerprint(baton) == 0;
 }
 
 void StreamCloser::CloseStream(const std::string& baton) {

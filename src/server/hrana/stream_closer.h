@@ -20,8 +20,10 @@ class StreamCloser {
         streams_(streams),
         transaction_idle_timeout_(transaction_idle_timeout) {}
 
-  // Sends at most one request, and none to a suspected node. Returns whether the stream has ended.
-  bool TryCloseStream(const std::string& baton);
+  // Implements HttpService::handle_refused_body. Returns whether the stream's transaction has
+  // ended. The request may have no valid token, so this reads no lease and sends at most one
+  // request.
+  bool TryCloseRefusedStream(const std::string& baton, Duration elapsed_time);
   // If the stream has a transaction, returns only once that has ended: its node has confirmed it,
   // the node's lease has ended, or the idle timeout has passed.
   void CloseStream(const std::string& baton);
@@ -29,6 +31,8 @@ class StreamCloser {
   HttpResponse HandleRequest(std::string_view path);
 
  private:
+  // Sends at most one request, and none to a suspected node. Returns whether the stream has ended.
+  bool TryCloseStream(const std::string& baton);
   // Returns whether one of `peers` has closed the stream. One that does not hold it relays.
   bool SendCloseRequests(const std::vector<Member>& peers, const std::string& baton);
 

@@ -13,6 +13,7 @@ constexpr Duration kBlockingTimeout = std::chrono::milliseconds(100);
 // Discarding a longer body costs more than a new connection.
 constexpr uint64_t kMaxSkippedBodyBytes = 256 * kKiB;
 constexpr size_t kDiscardBufferBytes = 256 * kKiB;
+constexpr Duration kRefusalReportInterval = std::chrono::milliseconds(500);
 
 void SetSocketTimeouts(Socket& socket, Duration timeout) {
   socket.SetReceiveTimeout(timeout);
@@ -66,7 +67,8 @@ std::optional<ClientConnection::Event> ClientConnection::RunState() {
     case State::kSkippedBody:
       return SkipBody();
     case State::kRefused:
-      return Event::kRequestReceived;
+      return GetSystemRuntime().GetTime() < next_report_time_ ? Event::kWouldBlock
+                                                              : Event::kRequestReceived;
     case State::kResponse:
       return SendResponse();
     case State::kLingering:
@@ -91,8 +93,8 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveHead() {
     if (code != StatusCode::kInvalidArgument && code != StatusCode::kLimitExceeded) {
       return GetFailureEvent(head.status());
     }
-    response_ = MakeErrorResponse(head.status());
-    StartResponse(/*is_request_read=*/false);
+    exchange_.emplace(connection_, connection_.GetLastHead());
+    RefuseRequest(MakeErrorResponse(head.status()));
     return std::nullopt;
   }
   HttpRouteOrResponse result = service_.route_request(exchange_.emplace(connection_, **head));
@@ -150,15 +152,20 @@ void ClientConnection::SetResponse(HttpResponse response) {
 void ClientConnection::RefuseRequest(HttpResponse response) {
   // A peer handles the error itself, and must get it in place of "100 Continue".
   const bool is_from_peer = !exchange_->GetHead().FindField(kTargetNodeField).empty();
+  const std::string& method = exchange_->GetHead().method;  // Empty after a malformed start line.
   has_refused_body_ =
-      response.status_code >= 400 && exchange_->GetHead().method == "POST" && !is_from_peer;
+      response.status_code >= 400 && (method == "POST" || method.empty()) && !is_from_peer;
   if (has_refused_body_) wait_start_time_.reset();  // The search for the baton has its own timeout.
   SetResponse(std::move(response));
 }
 
 void ClientConnection::ReportRefusedBody() {
-  service_.handle_refused_body(exchange_->GetHeldBaton());
-  StartResponse(connection_.IsBodyRead());
+  Runtime& runtime = GetSystemRuntime();
+  if (service_.handle_refused_body(exchange_->GetHeldBaton(),
+                                   runtime.GetTime() - first_report_time_)) {
+    return StartResponse(connection_.IsBodyRead());
+  }
+  next_report_time_ = runtime.GetTime() + kRefusalReportInterval;
 }
 
 std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
@@ -170,6 +177,7 @@ std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
   if (has_refused_body_ && WouldBlock(exchange_->SkipBodyUntilBaton())) return Event::kWouldBlock;
   if (std::exchange(has_refused_body_, false) && !exchange_->GetHeldBaton().empty()) {
     state_ = State::kRefused;
+    first_report_time_ = next_report_time_ = GetSystemRuntime().GetTime();
   } else {
     StartResponse(connection_.IsBodyRead());
   }
@@ -226,6 +234,11 @@ bool ClientConnection::HasBufferedRequest() const {
 
 bool ClientConnection::IsWaitingToSend() {
   return state_ == State::kResponse || GetSocket().HasUnsentTlsOutput();
+}
+
+TimePoint ClientConnection::GetResumeTime() const {
+  if (state_ == State::kRefused) return next_report_time_;
+  return state_ == State::kSkippedBody ? exchange_->GetMalformedInputDeadline() : kNoDeadline;
 }
 
 TimePoint ClientConnection::GetDeadline() {

@@ -30,8 +30,10 @@ struct HttpService {
   std::function<HttpRouteOrResponse(HttpExchange&)> route_request;
   std::function<void(int status_code)> record_error_response;
   // These three receive HttpExchange::GetHeldBaton.
-  // Called before the error of a POST whose handler has not run is sent. May block.
-  std::function<void(const std::string&)> handle_refused_body = [](const std::string&) {};
+  // Called for a POST whose handler has not run, repeatedly until it returns true. The error is
+  // then sent. It also receives the time since its first call. May block.
+  std::function<bool(const std::string&, Duration)> handle_refused_body =
+      [](const std::string&, Duration) { return true; };
   // Called when a buffered body has grown by kStreamRenewalBytes, and waits. Must not block.
   std::function<void(const std::string&)> handle_partial_body = [](const std::string&) {};
   // Returns whether the stream holds a writer lock.
@@ -72,6 +74,10 @@ class ClientConnection {
   // Returns whether Advance can continue even if the socket reports no event.
   bool HasBufferedRequest() const;
   bool IsWaitingToSend();
+  // Returns whether Advance continues only at GetResumeTime, whatever the socket reports.
+  bool IsWaitingForTimer() const { return state_ == State::kRefused; }
+  // Returns the time at which Advance continues without an event of the socket, or kNoDeadline.
+  TimePoint GetResumeTime() const;
   // Returns the time at which a connection that is still waiting must be closed.
   TimePoint GetDeadline();
   // Returns when the current request, or the wait for the next one, was first suspended.
@@ -109,6 +115,9 @@ class ClientConnection {
   std::optional<HttpExchange> exchange_;
   HttpRoute route_;  // `handle` is set from routing until the response is sent.
   HttpResponse response_;
+  // The times of the first and the next call of HttpService::handle_refused_body.
+  TimePoint first_report_time_;
+  TimePoint next_report_time_;
   size_t reported_body_bytes_ = 0;  // At the last call of HttpService::handle_partial_body.
   bool has_refused_body_ = false;   // See HttpService::handle_refused_body.
   bool skips_body_ = false;  // The whole body is discarded, so that the connection stays usable.

@@ -12,6 +12,7 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kChunkBytes = 64 * kKiB;
+constexpr Duration kMalformedInputTimeout = std::chrono::seconds(1);
 
 std::string DecodePercentEscapes(const std::string& text) {
   int size = 0;
@@ -84,18 +85,38 @@ Status HttpExchange::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
 }
 
 Status HttpExchange::SkipBodyUntilBaton() {
-  for (bool is_first_piece = true; !connection_->IsBodyRead() && baton_scanner_.NeedsMoreBytes();
-       is_first_piece = false) {
+  for (bool is_first_piece = true;; is_first_piece = false) {
+    const bool is_malformed = connection_->IsMalformed();
+    if (is_malformed ? baton_scanner_.IsFinished()
+                     : connection_->IsBodyRead() || !baton_scanner_.NeedsMoreBytes()) {
+      return {};
+    }
     // A fast sender must not keep the thread.
     if (!is_first_piece && !connection_->HasBufferedInput()) {
       return {StatusCode::kUnavailable, "the baton has not arrived"};
     }
-    Status status = ReadBody(UINT64_MAX, [](std::string_view) {
-      return Status(StatusCode::kCancelled, "one piece is read");
-    });
-    if (status.code() != StatusCode::kCancelled) return status;
+    RETURN_IF_ERROR(is_malformed ? ScanMalformedInput() : ScanBodyPiece());
   }
-  return {};
+}
+
+Status HttpExchange::ScanBodyPiece() {
+  const Status status = ReadBody(UINT64_MAX, [](std::string_view) {
+    return Status(StatusCode::kCancelled, "one piece is read");
+  });
+  if (connection_->IsMalformed()) return ScanMalformedInput();
+  return status.code() == StatusCode::kCancelled ? Status() : status;
+}
+
+Status HttpExchange::ScanMalformedInput() {
+  std::string buffer(kChunkBytes, '\0');
+  const Result<size_t> size = connection_->ReceiveUnparsed(buffer);
+  const TimePoint now = GetSystemRuntime().GetTime();
+  if (size.ok() || malformed_input_deadline_ == kNoDeadline) {
+    malformed_input_deadline_ = now + kMalformedInputTimeout;
+  }
+  if (size.ok()) baton_scanner_.ScanBytes(std::string_view(buffer).substr(0, *size));
+  if (now < malformed_input_deadline_) return size.status();
+  return {StatusCode::kNotFound, "the malformed request has no baton"};
 }
 
 Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {

@@ -34,6 +34,9 @@ class HttpExchange {
   // Discards the body up to its baton, also after ReadBody has failed. Returns kUnavailable after
   // each read of the socket that does not reach it.
   Status SkipBodyUntilBaton();
+  // A malformed request has no known end, so SkipBodyUntilBaton gives up at this time, unless
+  // more bytes arrive. It is kNoDeadline for other requests.
+  TimePoint GetMalformedInputDeadline() const { return malformed_input_deadline_; }
   // Returns the baton of a held stream in the bytes that were read, or an empty string.
   std::string GetHeldBaton() const { return baton_scanner_.GetHeldBaton(); }
   // Reads the rest of the body into memory. The first call opens the request's account for
@@ -63,6 +66,9 @@ class HttpExchange {
   void AddCommonFields(HttpResponse& response) const;
 
  private:
+  Status ScanBodyPiece();
+  Status ScanMalformedInput();
+
   HttpConnection* const connection_ = nullptr;
   const HttpHead& head_;
   const std::function<bool()> is_client_disconnected_;  // If there is no connection.
@@ -72,6 +78,7 @@ class HttpExchange {
   BatonScanner baton_scanner_;
   uint64_t received_body_bytes_ = 0;
   int64_t token_expiry_seconds_ = INT64_MAX;
+  TimePoint malformed_input_deadline_ = kNoDeadline;
   bool has_started_body_ = false;
   bool is_streamed_ = false;
 };

@@ -133,8 +133,13 @@ void HttpServer::RunEventLoop() {
     if (const TimePoint now = GetSystemRuntime().GetTime();
         now - scan_time >= kDeadlineScanInterval) {
       scan_time = now;
-      for (const ConnectionId expired_id : waiting_connections_.ListExpired(now))
-        CloseConnection(expired_id);
+      for (const ConnectionId expired_id : waiting_connections_.ListExpired(now)) {
+        if (clients_.at(expired_id).GetResumeTime() <= now) {
+          ready_connection_ids_.push_back(expired_id);
+        } else {
+          CloseConnection(expired_id);
+        }
+      }
     }
     lock.unlock();
     StartWorker();
@@ -244,7 +249,8 @@ void HttpServer::ParkConnection(ConnectionId connection_id, ClientConnection& cl
   };
   if (client.HasBufferedRequest()) {
     ready_connection_ids_.push_back(connection_id);
-  } else if (!watch_socket(EPOLL_CTL_MOD) && !watch_socket(EPOLL_CTL_ADD)) {
+  } else if (!client.IsWaitingForTimer() && !watch_socket(EPOLL_CTL_MOD) &&
+             !watch_socket(EPOLL_CTL_ADD)) {
     return CloseConnection(connection_id);
   }
   AddWaitingConnection(connection_id, client);
@@ -257,7 +263,7 @@ void HttpServer::AddWaitingConnection(ConnectionId connection_id, ClientConnecti
                            {.tenant = client.GetTenant(),
                             .weight = std::max(client.EstimateMemoryBytes(), min_weight),
                             .start_time = client.GetWaitStartTime(),
-                            .deadline = client.GetDeadline()});
+                            .deadline = std::min(client.GetDeadline(), client.GetResumeTime())});
   EvictConnections();
 }
 
