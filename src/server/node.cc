@@ -368,10 +368,16 @@ Status Node::Shutdown() {
   store_usage();  // A report does not ask a node whose lease has ended.
   Status status = has_peers ? engine_->Shutdown() : Status();
 
-  server_->StopAccepting();
+  // A load balancer ends the connections of a node whose port has closed. It has opened no
+  // connection since the drain time ended.
+  const TimePoint deadline = GetSystemRuntime().GetTime() + options_.drain_timeout;
+  const ConnectionId last_connection_id = server_->GetLastConnectionId();
   websockets_.StartDraining();  // Any earlier, a client could reconnect to this node.
-  WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout,
-            [this] { return !server_->HasRequests() && websockets_.GetConnectionCount() == 0; });
+  WaitUntil(deadline, [&] {
+    return !server_->HasRequestsUpTo(last_connection_id) && websockets_.GetConnectionCount() == 0;
+  });
+  server_->StopAccepting();
+  WaitUntil(deadline, [this] { return !server_->HasRequests(); });
   server_->Stop();
   websockets_.Stop();
   runner_.GetStreams().CloseAllStreams();

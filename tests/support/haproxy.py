@@ -21,6 +21,8 @@ def run_haproxy(nodes: Sequence[Node], directory: Path) -> Iterator[str]:
         replacements = {"bind :80": f"bind fd@{listener.fileno()}", "/dev/log": "stderr"}
         for number, node in enumerate(nodes[:2], 1):
             replacements[f"node-{number}.internal:8080"] = node.address
+        if len(nodes) == 1:
+            replacements["server node-2 node-2.internal:8080"] = ""
         for original, replacement in replacements.items():
             assert original in text
             text = text.replace(original, replacement)

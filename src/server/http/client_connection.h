@@ -73,6 +73,7 @@ class ClientConnection {
   Socket& GetSocket() { return connection_.GetSocket(); }
   // Returns whether Advance can continue even if the socket reports no event.
   bool HasBufferedRequest() const;
+  bool HasRoutedRequest() const { return route_.handle != nullptr; }
   bool IsWaitingToSend();
   // Returns whether Advance continues only at GetResumeTime, whatever the socket reports.
   bool IsWaitingForTimer() const { return state_ == State::kRefused; }

@@ -69,6 +69,20 @@ bool HttpServer::HasRequests() const {
   return request_count_ != 0 || io_worker_count_ != 0 || !ready_connection_ids_.empty();
 }
 
+bool HttpServer::HasRequestsUpTo(ConnectionId last_connection_id) const {
+  const MutexLock lock(mutex_);
+  for (const auto& [connection_id, client] : clients_) {
+    if (connection_id > last_connection_id) continue;
+    if (!waiting_connections_.Contains(connection_id) || client.HasRoutedRequest()) return true;
+  }
+  return false;
+}
+
+ConnectionId HttpServer::GetLastConnectionId() const {
+  const MutexLock lock(mutex_);
+  return last_connection_id_;
+}
+
 Status HttpServer::Start(HttpService service, const HttpServerLimits& limits) {
   service_ = std::move(service);
   limits_ = limits;

@@ -39,6 +39,9 @@ class HttpServer {
   size_t GetWorkerCount() const { return worker_count_; }
   // Returns whether a request has arrived whose response is not sent yet.
   bool HasRequests() const;
+  // As HasRequests, for the connections that were accepted no later than `last_connection_id`.
+  bool HasRequestsUpTo(ConnectionId last_connection_id) const;
+  ConnectionId GetLastConnectionId() const;
 
   Status Start(HttpService service, const HttpServerLimits& limits);
   // Applies to new connections.

@@ -26,6 +26,7 @@ class WaitingConnections {
   // Returns false if `connection_id` is absent.
   bool Remove(ConnectionId connection_id);
 
+  bool Contains(ConnectionId connection_id) const { return entries_.contains(connection_id); }
   uint64_t GetTotalWeight() const { return total_weight_; }
   // Returns the oldest connection of the tenant with the most weight, so that a tenant that exceeds
   // the limits loses its own connections.

@@ -355,6 +355,9 @@ bool OffersSubprotocol(const HttpHead& head, std::string_view subprotocol) {
 
 Status WebSocketServer::AcceptConnection(HttpExchange& exchange, const std::string& subprotocol,
                                          const WebSocketHandlerFactory& create_handler) {
+  if (drain_start_time_.load() != kNoDeadline) {
+    return {StatusCode::kUnavailable, "the node is shutting down; connect to another node"};
+  }
   const MutexLock lock(mutex_);
   if (!thread_.joinable()) {
     loop_ = std::make_shared<WebSocketLoop>(*this);

@@ -32,7 +32,8 @@ class WebSocketServer {
   Status AcceptConnection(HttpExchange& exchange, const std::string& subprotocol,
                           const WebSocketHandlerFactory& create_handler);
   size_t GetConnectionCount() const { return connection_count_; }
-  // From now on, closes each socket once it has neither pending requests nor state.
+  // From now on, refuses new sockets, and closes each one once it has neither pending requests nor
+  // state.
   void StartDraining() { drain_start_time_ = GetSystemRuntime().GetTime(); }
   // Disconnects every client, and waits for the tasks. AcceptConnection must not follow.
   void Stop();

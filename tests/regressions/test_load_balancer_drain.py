@@ -1,0 +1,50 @@
+"""Behind the packaged HAProxy configuration, SIGTERM fails no request that the node forwards."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from copy import copy
+
+import pytest
+
+from support.deployment import Deployment
+from support.haproxy import run_haproxy
+from support.hrana import make_execute_request, send_request
+from support.node_limits import count_running_requests
+from support.processes import wait_until
+from support.sockets import WebSocketStream
+from support.streams import encode_pipeline
+
+
+@pytest.mark.parametrize("uses_websocket", [False, True])
+def test_haproxy_cuts_draining_requests(deployment: Deployment, uses_websocket: bool) -> None:
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE notes(body)")
+    lock_holder = owner.open_stream(name)
+    lock_holder.run_sql("BEGIN IMMEDIATE")
+    insert_sql = "INSERT INTO notes VALUES (1)"
+    with (run_haproxy([entry_node], deployment.work_directory) as url,
+          ThreadPoolExecutor() as executor):
+        def insert_row() -> bool:
+            if not uses_websocket:
+                return send_request("POST", f"{url}/db/{name}/v3/pipeline",
+                                    encode_pipeline(insert_sql)).status == 200
+            with closing(WebSocketStream(load_balancer, name)) as stream:
+                return "error" not in stream.run_request(make_execute_request(insert_sql))
+
+        load_balancer = copy(entry_node)
+        load_balancer.address = url.removeprefix("http://")
+        is_inserted = executor.submit(insert_row)
+        while count_running_requests(owner) == 0:
+            lock_holder.run_sql("SELECT 1")
+        entry_node.process.send_signal(signal.SIGTERM)
+        deadline = time.monotonic() + 5  # Beyond --drain-time and HAProxy's checks.
+        while time.monotonic() < deadline:
+            lock_holder.run_sql("SELECT 1")
+            time.sleep(0.1)
+        lock_holder.run_sql("COMMIT")
+        assert is_inserted.exception() is None and is_inserted.result()
+    wait_until(lambda: not entry_node.is_running())
+    assert owner.run_sql(name, "SELECT * FROM notes") == [(1,)]
