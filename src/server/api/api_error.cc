@@ -128,11 +128,19 @@ HttpResponse MakeErrorResponse(int status_code, const ApiError& error) {
 }
 
 // An earlier request with the same baton may have committed, so the message claims no rollback.
+ApiError MakeStreamExpiredError(std::string_view reason) {
+  return {"STREAM_EXPIRED",
+          fmt::format("the stream cannot be continued, and this request did not run: {}", reason)};
+}
+
 HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
-  return MakeErrorResponse(
-      400,
-      {"STREAM_EXPIRED",
-       fmt::format("the stream cannot be continued, and this request did not run: {}", reason)});
+  return MakeErrorResponse(400, MakeStreamExpiredError(reason));
+}
+
+bool IsStreamExpiredResponse(const HttpResponse& response) {
+  // Inside a JSON string, the quotation marks would be escaped.
+  return response.status_code == 400 &&
+         response.body.find(R"("code":"STREAM_EXPIRED")") != std::string::npos;
 }
 
 HttpResponse MakeQueryErrorResponse(const Status& status) {

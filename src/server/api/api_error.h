@@ -28,7 +28,9 @@ void AppendApiError(std::string& output, const ApiError& error);
 // Returns the HTTP status for the code of a statement's error.
 int GetStatementHttpStatus(std::string_view code);
 HttpResponse MakeErrorResponse(int status_code, const ApiError& error);
+ApiError MakeStreamExpiredError(std::string_view reason);
 HttpResponse MakeStreamExpiredResponse(std::string_view reason);
+bool IsStreamExpiredResponse(const HttpResponse& response);
 // These choose the HTTP status from the StatusCode.
 HttpResponse MakeQueryErrorResponse(const Status& status);  // See ToStatementError.
 HttpResponse MakeErrorResponse(const Status& status);       // Keeps every detail.

@@ -57,7 +57,8 @@ struct StreamRequest {
 struct Pipeline {
   std::optional<std::string> baton;
   bool is_cursor = false;  // If so, the only request is a batch.
-  // False for Hrana 2, which cannot report that an error has rolled the transaction back.
+  // False if the client does not learn that an error has rolled the transaction back, as in
+  // Hrana 2.
   bool client_detects_rollback = true;
   std::vector<StreamRequest> requests;
   std::vector<StreamRequest> moved_sql;  // Stored before `requests` run. See moved_stream.h.

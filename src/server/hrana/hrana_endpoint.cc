@@ -6,6 +6,7 @@
 #include "format/keys.h"
 #include "server/admission/limits.h"
 #include "server/api/pipeline_parser.h"
+#include "server/hrana/expired_baton.h"
 #include "server/hrana/implicit_close.h"
 #include "server/hrana/moved_stream.h"
 #include "server/hrana/pipeline_encoder.h"
@@ -115,7 +116,8 @@ class RoutedQuery {
           "without any Idempotency-Key that it had; stop that node");
     }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
-    query_.pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline");
+    query_.pipeline.client_detects_rollback =
+        !exchange_.GetPath().ends_with("/v2/pipeline") && !IsNativeCursor();
     if (auto refusal =
             RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name)) {
       return *std::move(refusal);
@@ -125,6 +127,14 @@ class RoutedQuery {
     node_.runner.DetachStream(query_, body.size());
 
     Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
+    if (response.ok() && !is_forwarded_ && IsStreamExpiredResponse(*response)) {
+      if (auto reply = ResetExpiredBaton(exchange_.GetHead(), query_.pipeline)) {
+        if (FindBatonNode(*query_.pipeline.baton, query_.database_name)) {
+          node_.stream_closer.CloseStream(*query_.pipeline.baton);
+        }
+        response = *std::move(reply);
+      }
+    }
     if (was_last_copy_sent_) {
       node_.metrics.RecordQuery(QueryPath::kForwarded,
                                 GetSystemRuntime().GetTime() - query_.start_time, 0);
@@ -136,6 +146,11 @@ class RoutedQuery {
   bool IsResendSettled() const { return is_forwarded_ && was_dispatched_ && request_.IsResent(); }
 
  private:
+  // The native client does not ask for the autocommit state after a cursor.
+  bool IsNativeCursor() const {
+    return query_.pipeline.is_cursor && IsNativeLibsqlClient(exchange_.GetHead());
+  }
+
   // Returns whether the request has a key that a node of the previous release could ignore.
   bool MayLoseKey() const {
     return request_.can_commit && identity_ && identity_->key && !CanResendWrites(node_.engine);
@@ -252,6 +267,7 @@ class RoutedQuery {
     // streams.
     copy.needs_key_support = MayLoseKey() && !query_.pipeline.baton;
     if (!query_.allows_writes) copy.fields.Add(kReadOnlyField, "true");
+    if (IsNativeCursor()) copy.fields.Add(kClientVersionField, kNativeClientPrefix);
     if (query_.token_issue_time) {
       copy.fields.Add(kTokenIssueTimeField, std::to_string(*query_.token_issue_time));
     }

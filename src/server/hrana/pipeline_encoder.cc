@@ -147,7 +147,7 @@ HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutc
 }
 
 bool IsNativeLibsqlClient(const HttpHead& request_head) {
-  return request_head.FindField("X-Libsql-Client-Version").starts_with("libsql-remote-");
+  return request_head.FindField(kClientVersionField).starts_with(kNativeClientPrefix);
 }
 
 void AdaptResponseToClient(const HttpHead& request_head, HttpResponse& response) {

@@ -4,6 +4,9 @@
 
 namespace coldpage {
 
+inline constexpr std::string_view kClientVersionField = "X-Libsql-Client-Version";
+inline constexpr std::string_view kNativeClientPrefix = "libsql-remote-";
+
 // Returns Hrana's PipelineRespBody, or the lines of a cursor. `baton` is empty for a closed stream.
 HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutcome& outcome,
                                     const std::string& baton);

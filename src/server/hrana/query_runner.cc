@@ -346,7 +346,7 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
     // After a null baton, @libsql/client would send the rest of the transaction on a new stream.
     // No stream has this baton, so its next request gets STREAM_EXPIRED.
     sessions_.ReleaseSession(std::move(stream.session));
-    return GenerateRandomBaton(node_id_, query.database_name);
+    return GenerateRolledBackBaton(node_id_, query.database_name);
   }
   const bool is_closed = outcome.is_stream_closed;
   if (is_closed ||

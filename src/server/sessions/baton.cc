@@ -13,6 +13,7 @@ namespace {
 constexpr int64_t kMaxTotalChangeCount = INT64_MAX / 2;
 
 constexpr std::string_view kWriterPayloadPrefix = "w";
+constexpr std::string_view kRolledBackPayloadPrefix = "r";
 
 // Removes a number and its terminating period from `payload`. Returns zero for a malformed one.
 int64_t ConsumeBatonField(std::string_view& payload) {
@@ -29,6 +30,16 @@ std::string GenerateRandomBaton(std::string_view node_id, std::string_view datab
   return fmt::format("{}:{}:{}{:016x}{:016x}_{}", node_id, database_name,
                      holds_writer_lock ? kWriterPayloadPrefix : "", runtime.GenerateRandom(),
                      runtime.GenerateRandom(), transaction_fingerprint);
+}
+
+std::string GenerateRolledBackBaton(std::string_view node_id, std::string_view database_name) {
+  std::string baton = GenerateRandomBaton(node_id, database_name);
+  return baton.insert(baton.rfind(':') + 1, kRolledBackPayloadPrefix);
+}
+
+bool IsTransactionBaton(std::string_view baton) {
+  return GetTransactionFingerprint(baton) != 0 ||
+         baton.substr(baton.rfind(':') + 1).starts_with(kRolledBackPayloadPrefix);
 }
 
 bool IsWriterBaton(std::string_view baton) {

@@ -24,6 +24,10 @@ struct PortableStreamState {
 std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
                                 uint64_t transaction_fingerprint = 0,
                                 bool holds_writer_lock = false);
+// Returns a baton that no stream has, for a transaction that a failure has rolled back.
+std::string GenerateRolledBackBaton(std::string_view node_id, std::string_view database_name);
+// Returns whether the client of a held stream's `baton` can assume that it is in a transaction.
+bool IsTransactionBaton(std::string_view baton);
 // Returns whether `baton` states that its stream holds the writer lock. A client can forge that.
 bool IsWriterBaton(std::string_view baton);
 // Returns zero unless `baton` is of a stream in a transaction.

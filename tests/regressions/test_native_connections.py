@@ -1,0 +1,84 @@
+"""The native libsql package has one connection, whose stream can end without its knowledge."""
+
+import json
+
+import pytest
+
+from support.deployment import Deployment
+from support.javascript import needs_npm_packages
+
+pytestmark = needs_npm_packages
+
+PRELUDE = """
+    import Database from "libsql";
+    const database = new Database(process.argv[2]);
+    const getCode = (run) => {
+      try { run(); return "ok"; } catch (error) {
+        return error.message.match(/STREAM_EXPIRED|UNSUPPORTED/)?.[0] ?? error.message;
+      }
+    };
+    const insert = (id) => getCode(() => database.prepare("INSERT INTO items VALUES (?)").run([id]));
+    const execute = (sql) => getCode(() => database.exec(sql));"""
+
+
+@pytest.mark.parametrize("is_forwarded", [False, True])
+def test_native_cursor_misses_rollback(deployment: Deployment, is_forwarded: bool) -> None:
+    nodes = deployment.start_nodes(2)
+    name = nodes[0].find_placed_name()
+    nodes[0].create_database(name, "CREATE TABLE items(id CHECK (id > 0))")
+    deployment.run_javascript(PRELUDE + """
+        getCode(database.transaction(() => {
+          for (const id of [1, -2, 3]) {
+            try {
+              database.prepare("INSERT OR ROLLBACK INTO items VALUES (?) RETURNING id").get([id]);
+            } catch (error) {
+              if (!database.inTransaction) throw error;
+            }
+          }
+        }));
+        database.exec("INSERT INTO items VALUES (4)");""", f"{nodes[is_forwarded].url}/db/{name}/")
+    assert nodes[0].run_sql(name, "SELECT id FROM items") == [(4,)]
+
+
+@pytest.mark.parametrize("sql", ["ROLLBACK", "BEGIN"])
+def test_native_connection_stays_expired(deployment: Deployment, sql: str) -> None:
+    nodes = deployment.start_nodes(2, "--transaction-idle-timeout", "1s")
+    name = nodes[0].find_placed_name()
+    nodes[0].create_database(name, "CREATE TABLE items(id)")
+    output = deployment.run_javascript(PRELUDE + """
+        database.exec("BEGIN; INSERT INTO items VALUES (1)");
+        await new Promise(resolve => setTimeout(resolve, 1500));
+        console.log(JSON.stringify([insert(2), insert(3), execute("COMMIT"),
+                                    execute(process.argv[3]), database.inTransaction, insert(4)]));
+        """, f"{nodes[1].url}/db/{name}/", sql)
+    assert json.loads(output) == ["STREAM_EXPIRED"] * 4 + [False, "ok"]
+    assert nodes[0].run_sql(name, "SELECT id FROM items") == [(4,)]
+
+
+@pytest.mark.parametrize("call", ["query.get()", "database.prepare('SELECT 1')",
+                                  "database.exec('SELECT 1')"], ids=["get", "prepare", "exec"])
+def test_native_connection_survives_end_of_idle_stream(deployment: Deployment, call: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE items(id)")
+    output = deployment.run_javascript(PRELUDE + f"""
+        const query = database.prepare("SELECT 1");
+        database.pragma("data_version");
+        for (let index = 0; index < 512; ++index) {{  // These replace the database's oldest stream.
+          const requests = [{{ type: "store_sql", sql_id: 1, sql: "SELECT 1" }}];
+          await (await fetch(process.argv[2] + "v3/pipeline",
+                             {{ method: "POST", body: JSON.stringify({{ requests }}) }})).text();
+        }}
+        console.log(JSON.stringify([getCode(() => {call}), getCode(() => {call})]));
+        """, f"{node.url}/db/acme/")
+    assert json.loads(output) == ["STREAM_EXPIRED", "ok"]
+
+
+def test_native_exec_ignores_foreign_keys_off(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", """
+        CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES (1);
+        CREATE TABLE notes(user REFERENCES users ON DELETE CASCADE); INSERT INTO notes VALUES (1)""")
+    deployment.run_javascript(PRELUDE + """
+        if (execute("PRAGMA foreign_keys = OFF") == "ok") execute("REPLACE INTO users VALUES (1)");
+        """, f"{node.url}/db/acme/")
+    assert node.run_sql("acme", "SELECT user FROM notes") == [(1,)]
