@@ -176,11 +176,13 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Acc
   if (exchange.GetHead().method == "POST" &&
       (endpoint == "/v1/execute" || endpoint == "/v1/batch")) {
     return HttpRoute{.tenant = std::move(tenant),
+                     .has_revocable_token = !access.is_admin,
                      .handle = std::bind_front(HandleVersion1Request, std::cref(service_))};
   }
   return HttpRoute{
       .tenant = std::move(tenant),
       .buffers_body = endpoint != "/dump",  // A streamed response needs a blocking socket.
+      .has_revocable_token = !access.is_admin,
       .handle = [this, access = std::move(access), delay](HttpExchange& exchange) {
         if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
         return hrana_endpoint_.HandleRequest(exchange, access);

@@ -1,5 +1,6 @@
 """A limit must refuse only the requests that exceed it, and name itself."""
 
+import select
 import time
 from contextlib import ExitStack
 
@@ -9,7 +10,7 @@ from support.deployment import Deployment
 from support.hrana import make_execute_request
 from support.processes import wait_until
 from support.sockets import WebSocketStream, encode_request, start_request
-from support.tokens import TOKEN_ENVIRONMENT, sign_token
+from support.tokens import TOKEN_ENVIRONMENT, sign_database_token, sign_token
 
 SMALL_NODE_OPTIONS = ["--memory-limit", "256MiB"]  # For 256 running requests.
 
@@ -74,6 +75,35 @@ def test_memory_shares_starve_other_tenants(deployment: Deployment) -> None:
                 node, encode_request("POST", f"/db/tenant{index}/v3/pipeline", body)[:-1]))
             time.sleep(0.1)
         assert node.send_sql("acme", "SELECT zeroblob(1000000)").error is None
+
+
+@pytest.mark.parametrize("method, endpoint", [("POST", "v3/pipeline"), ("POST", "v1/execute"),
+                                              ("GET", "dump")])
+def test_revoked_token_holds_memory_share(deployment: Deployment, method: str,
+                                          endpoint: str) -> None:
+    deployment.environment |= TOKEN_ENVIRONMENT
+    node = deployment.start_node(*SMALL_NODE_OPTIONS)
+    node.create_database("acme")
+    token = sign_database_token("acme")
+    node.call_admin("POST", "acme/revoke")
+    request = encode_request(method, f"/db/acme/{endpoint}", b"{" + b" " * (23 << 20), token)
+    with start_request(node, request[:-1]), start_request(node, request[:-1]):
+        time.sleep(0.5)
+        assert node.send_sql("acme", "SELECT zeroblob(4000000)").error is None
+
+
+def test_revocation_ends_slow_body(deployment: Deployment) -> None:
+    deployment.environment |= TOKEN_ENVIRONMENT
+    node = deployment.start_node()
+    node.create_database("acme")
+    request = encode_request("POST", "/db/acme/v3/pipeline", b'{"baton": null' + b" " * (1 << 20),
+                             sign_database_token("acme"))
+    with start_request(node, request[:-1000]) as client:
+        wait_until(lambda: node.read_metric("coldpage_request_memory_bytes") >= 1 << 20)
+        node.call_admin("POST", "acme/revoke")
+        time.sleep(2.5)
+        client.sendall(b" ")
+        assert select.select([client], [], [], 8)[0] and client.recv(12) == b"HTTP/1.1 401"
 
 
 def test_http_1_0_gets_chunked_reply(deployment: Deployment) -> None:

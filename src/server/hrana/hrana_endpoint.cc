@@ -331,9 +331,11 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
     if (!access.is_admin && access.grant.database_name != database_name) {
       return MakeOtherDatabaseResponse();
     }
-    if (const Status status = exchange.BufferBody(node_.budget, database_name); !status.ok()) {
-      return MakeErrorResponse(status);
-    }
+    // A dump does not use its body, so that takes no memory.
+    const auto discard_bytes = [](std::string_view) { return Status(); };
+    Status status = is_dump ? exchange.ReadBody(kMaxRequestBodyBytes, discard_bytes) : Status();
+    if (status.ok()) status = exchange.BufferBody(node_.budget, database_name);
+    if (!status.ok()) return MakeErrorResponse(status);
     return is_dump ? StreamDump(node_.runner, exchange, access)
                    : HandleQuery(exchange, access, std::move(history));
   }();

@@ -3,6 +3,7 @@
 #include "cluster/peer_protocol.h"
 #include "server/admission/limits.h"
 #include "server/api/api_error.h"
+#include "util/cancellation.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -13,6 +14,11 @@ constexpr Duration kBlockingTimeout = std::chrono::milliseconds(100);
 // Discarding a longer body costs more than a new connection.
 constexpr uint64_t kMaxSkippedBodyBytes = 256 * kKiB;
 constexpr size_t kDiscardBufferBytes = 256 * kKiB;
+// A check can cost a store request. So the first one waits for the interval too, unless the tenant
+// holds more than the memory budget divided by kUncheckedMemoryDivisor.
+constexpr Duration kBodyRevocationCheckInterval = std::chrono::seconds(2);
+constexpr Duration kBodyRevocationCheckTimeout = std::chrono::seconds(1);
+constexpr int64_t kUncheckedMemoryDivisor = 32;
 constexpr Duration kRefusalReportInterval = std::chrono::milliseconds(500);
 
 void SetSocketTimeouts(Socket& socket, Duration timeout) {
@@ -64,6 +70,8 @@ std::optional<ClientConnection::Event> ClientConnection::RunState() {
       return ReceiveHead();
     case State::kBody:
       return ReceiveBody();
+    case State::kRevocationCheck:
+      return Event::kRequestReceived;
     case State::kSkippedBody:
       return SkipBody();
     case State::kRefused:
@@ -105,6 +113,11 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveHead() {
   route_ = std::get<HttpRoute>(std::move(result));
   ++request_count_;
   reported_body_bytes_ = 0;
+  next_revocation_check_time_.reset();
+  has_checked_revocation_ = false;
+  if (route_.buffers_body && route_.has_revocable_token) {
+    exchange_->SetPauseCondition([this] { return StartRevocationCheckIfDue(); });
+  }
   state_ = State::kBody;
   return std::nullopt;
 }
@@ -118,13 +131,46 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveBody() {
       reported_body_bytes_ = exchange_->GetBody().size();
       service_.handle_partial_body(exchange_->GetHeldBaton());
     }
-    return Event::kWouldBlock;
+    return state_ == State::kRevocationCheck ? Event::kRequestReceived : Event::kWouldBlock;
   }
   RefuseRequest(MakeErrorResponse(status));
   return std::nullopt;
 }
 
+bool ClientConnection::StartRevocationCheckIfDue() {
+  if (state_ != State::kBody || exchange_->GetBody().capacity() < MemoryAccount::kGranuleBytes) {
+    return false;
+  }
+  const TimePoint now = GetSystemRuntime().GetTime();
+  if (!next_revocation_check_time_)
+    next_revocation_check_time_ = now + kBodyRevocationCheckInterval;
+  const MemoryBudget& budget = *service_.memory_budget;
+  if (now >= *next_revocation_check_time_ ||
+      (!has_checked_revocation_ &&
+       budget.GetUsage(route_.tenant) > budget.GetLimit() / kUncheckedMemoryDivisor)) {
+    state_ = State::kRevocationCheck;
+  }
+  return state_ == State::kRevocationCheck;
+}
+
+// The handler checks the token again, so any other failure lets the body continue.
+void ClientConnection::RunRevocationCheck() {
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint deadline = runtime.GetTime() + kBodyRevocationCheckTimeout;
+  const CancellationCheck is_cancelled = [&] { return runtime.GetTime() >= deadline; };
+  const Status status = CatchExceptions([&]() -> Status {
+    ASSIGN_OR_RETURN(const auto running_request, service_.ReserveRunningRequest(route_.tenant));
+    const CancellationScope cancellation_scope(&is_cancelled);
+    return service_.check_revocation(exchange_->GetHead());
+  });
+  state_ = State::kBody;
+  has_checked_revocation_ = true;
+  next_revocation_check_time_ = runtime.GetTime() + kBodyRevocationCheckInterval;
+  if (status.code() == StatusCode::kTokenRevoked) RefuseRequest(MakeErrorResponse(status));
+}
+
 void ClientConnection::RunHandler() {
+  if (state_ == State::kRevocationCheck) return RunRevocationCheck();
   if (state_ == State::kRefused) return ReportRefusedBody();
   auto running_request = service_.ReserveRunningRequest(route_.tenant);
   if (!running_request.ok() && service_.is_writer_request(exchange_->GetHeldBaton())) {

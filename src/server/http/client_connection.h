@@ -15,6 +15,7 @@ struct HttpRoute {
   std::string tenant;  // The request counts against the shares of this tenant.
   // If false, `handle` starts before the body has arrived, and reads it with ReadBody.
   bool buffers_body = true;
+  bool has_revocable_token = false;  // If so, a large buffered body causes checks of it.
   std::function<HttpResponse(HttpExchange&)> handle;  // May block.
 };
 
@@ -89,7 +90,16 @@ class ClientConnection {
   uint64_t EstimateMemoryBytes();
 
  private:
-  enum class State { kIdle, kHead, kBody, kSkippedBody, kRefused, kResponse, kLingering };
+  enum class State {
+    kIdle,
+    kHead,
+    kBody,
+    kRevocationCheck,
+    kSkippedBody,
+    kRefused,
+    kResponse,
+    kLingering
+  };
 
   // One function for each state. Each returns nullopt if the next state can run at once.
   std::optional<Event> RunState();
@@ -100,6 +110,9 @@ class ClientConnection {
   std::optional<Event> SendResponse();
   std::optional<Event> DiscardInput();
 
+  // Enters kRevocationCheck and returns true if the buffered body needs that.
+  bool StartRevocationCheckIfDue();
+  void RunRevocationCheck();
   void SetResponse(HttpResponse response);
   // As SetResponse, for a request whose handler does not run.
   void RefuseRequest(HttpResponse response);
@@ -119,6 +132,8 @@ class ClientConnection {
   // The times of the first and the next call of HttpService::handle_refused_body.
   TimePoint first_report_time_;
   TimePoint next_report_time_;
+  std::optional<TimePoint> next_revocation_check_time_;
+  bool has_checked_revocation_ = false;
   size_t reported_body_bytes_ = 0;  // At the last call of HttpService::handle_partial_body.
   bool has_refused_body_ = false;   // See HttpService::handle_refused_body.
   bool skips_body_ = false;  // The whole body is discarded, so that the connection stays usable.

@@ -79,8 +79,11 @@ Status HttpExchange::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
     RETURN_IF_ERROR(CheckBodySize(received_body_bytes_, max_bytes));
     RETURN_IF_ERROR(consume(bytes));
     const WallTime now = GetSystemRuntime().GetWallTime();
-    if (std::chrono::system_clock::to_time_t(now) < token_expiry_seconds_) return {};
-    return {StatusCode::kTokenRevoked, "the token expired before the request's body had arrived"};
+    if (std::chrono::system_clock::to_time_t(now) >= token_expiry_seconds_) {
+      return {StatusCode::kTokenRevoked, "the token expired before the request's body had arrived"};
+    }
+    if (should_pause_ && should_pause_()) return {StatusCode::kUnavailable, "the body is paused"};
+    return {};
   });
 }
 

@@ -29,6 +29,10 @@ class HttpExchange {
 
   // Makes ReadBody refuse the bytes that arrive from then on. The time is in seconds since 1970.
   void SetTokenExpiryTime(int64_t expiry_seconds) { token_expiry_seconds_ = expiry_seconds; }
+  // Makes ReadBody return kUnavailable after each piece for which `should_pause` is true.
+  void SetPauseCondition(std::function<bool()> should_pause) {
+    should_pause_ = std::move(should_pause);
+  }
   // Passes the body to `consume`, in pieces. After kUnavailable, another call continues.
   Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
   // Discards the body up to its baton, also after ReadBody has failed. Returns kUnavailable after
@@ -72,6 +76,7 @@ class HttpExchange {
   HttpConnection* const connection_ = nullptr;
   const HttpHead& head_;
   const std::function<bool()> is_client_disconnected_;  // If there is no connection.
+  std::function<bool()> should_pause_;
   HttpHeaders common_fields_;
   std::optional<MemoryAccount> account_;
   std::string body_;
