@@ -195,6 +195,7 @@ Node::Node(NodeOptions options, Resources resources)
 }
 
 Node::~Node() {
+  memory_budget_.SetReclaimFunction(nullptr);
   server_->Stop();
   websockets_.Stop();
 }
@@ -220,6 +221,7 @@ Status Node::StartServer() {
       .memory_budget = &memory_budget_,
       .request_budget = &request_budget_,
       .writer_request_budget = &writer_request_budget_};
+  memory_budget_.SetReclaimFunction(std::bind_front(&HttpServer::ReclaimMemory, server_.get()));
   return server_->Start(service_, options_.http);
 }
 

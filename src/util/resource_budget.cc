@@ -1,6 +1,7 @@
 #include "util/resource_budget.h"
 
 #include <algorithm>
+#include <map>
 
 namespace coldpage {
 namespace {
@@ -46,6 +47,18 @@ int64_t ResourceBudget::GetUsage(const std::string& tenant) const {
   const MutexLock lock(mutex_);
   const auto entry = usage_by_tenant_.find(tenant);
   return entry == usage_by_tenant_.end() ? 0 : entry->second;
+}
+
+std::vector<std::string> ResourceBudget::ListTenantsAbove(int64_t amount) const {
+  std::multimap<int64_t, std::string, std::greater<>> tenants_by_usage;
+  MutexLock lock(mutex_);
+  for (const auto& [tenant, usage] : usage_by_tenant_) {
+    if (usage > amount) tenants_by_usage.emplace(usage, tenant);
+  }
+  lock.unlock();
+  std::vector<std::string> tenants;
+  for (auto& [usage, tenant] : tenants_by_usage) tenants.push_back(std::move(tenant));
+  return tenants;
 }
 
 }  // namespace coldpage

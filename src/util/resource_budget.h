@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "util/mutex.h"
 
@@ -29,6 +30,8 @@ class ResourceBudget {
   int64_t GetShare(int64_t other_usage = 0) const;
   int64_t GetUsage() const;
   int64_t GetUsage(const std::string& tenant) const;
+  // Returns the tenants that hold more than `amount`, in descending order of usage.
+  std::vector<std::string> ListTenantsAbove(int64_t amount) const;
 
  private:
   std::atomic<int64_t> limit_;
@@ -57,6 +60,7 @@ class ResourceReservation {
     return true;
   }
   int64_t GetAmount() const { return amount_; }
+  const std::string& GetTenant() const { return tenant_; }
 
  private:
   ResourceBudget* const budget_;

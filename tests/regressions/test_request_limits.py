@@ -10,6 +10,7 @@ from support.deployment import Deployment
 from support.hrana import make_execute_request
 from support.processes import wait_until
 from support.sockets import WebSocketStream, encode_request, start_request
+from support.streams import encode_pipeline
 from support.tokens import TOKEN_ENVIRONMENT, sign_database_token, sign_token
 
 SMALL_NODE_OPTIONS = ["--memory-limit", "256MiB"]  # For 256 running requests.
@@ -74,6 +75,22 @@ def test_memory_shares_starve_other_tenants(deployment: Deployment) -> None:
             connections.enter_context(start_request(
                 node, encode_request("POST", f"/db/tenant{index}/v3/pipeline", body)[:-1]))
             time.sleep(0.1)
+        assert node.send_sql("acme", "SELECT zeroblob(1000000)").error is None
+
+
+def test_unread_responses_starve_other_tenants(deployment: Deployment) -> None:
+    node = deployment.start_node(*SMALL_NODE_OPTIONS)
+    node.create_database("acme")
+    with ExitStack() as connections:
+        for index in range(6):
+            node.create_database(f"tenant{index}")
+        for index in range(6):
+            for byte_count in [8_000_000] * 4 + [2_000_000] * 4 + [500_000] * 4 + [200_000] * 3:
+                client = connections.enter_context(start_request(node, encode_request(
+                    "POST", f"/db/tenant{index}/v3/pipeline",
+                    encode_pipeline(f"SELECT zeroblob({byte_count})"))))
+                client.recv(1)
+        time.sleep(1.5)
         assert node.send_sql("acme", "SELECT zeroblob(1000000)").error is None
 
 

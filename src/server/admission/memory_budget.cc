@@ -1,12 +1,37 @@
 #include "server/admission/memory_budget.h"
 
 namespace coldpage {
+namespace {
+
+// With 1, databases of similar usage would keep ending each other's requests.
+constexpr int64_t kReclaimUsageFactor = 2;
+
+}  // namespace
+
+void MemoryBudget::SetReclaimFunction(ReclaimFunction reclaim) {
+  const MutexLock lock(reclaim_mutex_);
+  reclaim_ = std::move(reclaim);
+}
+
+bool MemoryBudget::TryResize(ResourceReservation& reservation, int64_t byte_count) {
+  if (reservation.TryResize(byte_count)) return true;
+  const MutexLock lock(reclaim_mutex_);
+  if (!reclaim_) return false;
+  const int64_t max_kept_bytes = kReclaimUsageFactor * (GetUsage(reservation.GetTenant()) +
+                                                        byte_count - reservation.GetAmount());
+  for (const std::string& database_name : ListTenantsAbove(max_kept_bytes)) {
+    do {
+      if (reservation.TryResize(byte_count)) return true;
+    } while (GetUsage(database_name) > max_kept_bytes && reclaim_(database_name));
+  }
+  return false;
+}
 
 bool MemoryAccount::TryAdd(int64_t byte_count) {
   // A thread can free memory that another account allocated, such as a shared schema.
   const int64_t new_used_bytes = std::max<int64_t>(used_bytes_ + byte_count, 0);
   if (new_used_bytes > limit_bytes_ ||
-      !reservation_.TryResize(new_used_bytes / kGranuleBytes * kGranuleBytes)) {
+      !budget_.TryResize(reservation_, new_used_bytes / kGranuleBytes * kGranuleBytes)) {
     has_exceeded_own_limit_ = new_used_bytes > limit_bytes_;
     return false;
   }

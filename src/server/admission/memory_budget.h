@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "util/bytes.h"
 #include "util/resource_budget.h"
@@ -17,6 +18,18 @@ class MemoryBudget : public ResourceBudget {
   bool IsMajorConsumer(const std::string& database_name) const {
     return GetUsage(database_name) > GetLimit() / 8;
   }
+
+  // Ends one request of a database to free its memory, or returns false. It is called inside
+  // allocations, so it must neither wait nor add to an account.
+  using ReclaimFunction = std::function<bool(const std::string& database_name)>;
+  void SetReclaimFunction(ReclaimFunction reclaim);
+  // As ResourceReservation::TryResize. Past the share, it first reclaims memory of the databases
+  // that hold much more than this one would, since enough of them leave any other no share.
+  bool TryResize(ResourceReservation& reservation, int64_t byte_count);
+
+ private:
+  Mutex reclaim_mutex_;
+  ReclaimFunction reclaim_ GUARDED_BY(reclaim_mutex_);
 };
 
 // Counts the memory of one request or SQLite connection. Not thread-safe.
@@ -40,7 +53,7 @@ class MemoryAccount {
   int64_t GetUsedBytes() const { return used_bytes_; }
 
  private:
-  const MemoryBudget& budget_;
+  MemoryBudget& budget_;
   ResourceReservation reservation_;
   const int64_t limit_bytes_;
   int64_t used_bytes_ = 0;

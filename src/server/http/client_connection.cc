@@ -19,6 +19,7 @@ constexpr size_t kDiscardBufferBytes = 256 * kKiB;
 constexpr Duration kBodyRevocationCheckInterval = std::chrono::seconds(2);
 constexpr Duration kBodyRevocationCheckTimeout = std::chrono::seconds(1);
 constexpr int64_t kUncheckedMemoryDivisor = 32;
+constexpr Duration kMinReclaimedResponseAge = std::chrono::seconds(1);
 constexpr Duration kRefusalReportInterval = std::chrono::milliseconds(500);
 
 void SetSocketTimeouts(Socket& socket, Duration timeout) {
@@ -70,6 +71,13 @@ std::optional<ClientConnection::Event> ClientConnection::RunState() {
       return ReceiveHead();
     case State::kBody:
       return ReceiveBody();
+    case State::kReclaimedBody:
+      RefuseRequest(MakeErrorResponse(
+          Status(StatusCode::kOverloaded,
+                 "the node is short of request memory, and this database holds much of it")));
+      return std::nullopt;
+    case State::kReclaimedResponse:
+      return Event::kClosed;
     case State::kRevocationCheck:
       return Event::kRequestReceived;
     case State::kSkippedBody:
@@ -237,6 +245,7 @@ void ClientConnection::StartResponse(bool is_request_read) {
                    exchange_->GetHead().method != std::string_view("HEAD");
   connection_.QueueResponse(response_, is_keep_alive_);
   state_ = State::kResponse;
+  wait_start_time_.reset();
 }
 
 std::optional<ClientConnection::Event> ClientConnection::SendResponse() {
@@ -294,6 +303,20 @@ TimePoint ClientConnection::GetDeadline() {
   if (state_ == State::kLingering) return GetWaitStartTime() + kLingerTimeout;
   const bool is_idle = state_ == State::kIdle && !GetSocket().IsInTlsHandshake();
   return GetWaitStartTime() + (is_idle ? kConnectionIdleTimeout : kHttpHeadTimeout);
+}
+
+uint64_t ClientConnection::GetReclaimableBytes() {
+  if (state_ == State::kBody) return exchange_->GetBody().capacity();
+  const bool is_stalled =
+      state_ == State::kResponse &&
+      GetSystemRuntime().GetTime() - GetWaitStartTime() >= kMinReclaimedResponseAge;
+  return is_stalled ? response_.body.size() : 0;
+}
+
+void ClientConnection::ReclaimMemory() {
+  state_ = state_ == State::kBody ? State::kReclaimedBody : State::kReclaimedResponse;
+  std::string().swap(response_.body);
+  exchange_->ReleaseMemory(/*kept_bytes=*/0);
 }
 
 uint64_t ClientConnection::EstimateMemoryBytes() {

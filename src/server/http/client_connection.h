@@ -88,12 +88,18 @@ class ClientConnection {
   const std::string& GetTenant() const { return route_.tenant; }
   // Estimates the memory of a suspended connection that no MemoryAccount counts.
   uint64_t EstimateMemoryBytes();
+  // Returns the size of a suspended connection's unfinished body, or of its stalled response.
+  uint64_t GetReclaimableBytes();
+  // Frees those bytes. Advance then refuses the request, or closes the connection.
+  void ReclaimMemory();
 
  private:
   enum class State {
     kIdle,
     kHead,
     kBody,
+    kReclaimedBody,
+    kReclaimedResponse,
     kRevocationCheck,
     kSkippedBody,
     kRefused,

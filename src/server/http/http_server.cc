@@ -161,6 +161,19 @@ void HttpServer::RunEventLoop() {
   }
 }
 
+bool HttpServer::ReclaimMemory(const std::string& tenant) {
+  const MutexLock lock(mutex_);
+  std::pair<uint64_t, ConnectionId> largest;
+  for (const ConnectionId connection_id : waiting_connections_.ListTenantConnections(tenant)) {
+    largest = std::max(largest, {clients_.at(connection_id).GetReclaimableBytes(), connection_id});
+  }
+  if (largest.first < MemoryAccount::kGranuleBytes) return false;
+  clients_.at(largest.second).ReclaimMemory();
+  ready_connection_ids_.push_back(largest.second);
+  eventfd_write(wake_event_.get(), 1);
+  return true;
+}
+
 void HttpServer::SetTlsContext(TlsContext tls_context) {
   const MutexLock lock(mutex_);
   tls_context_ = std::move(tls_context);

@@ -44,6 +44,8 @@ class HttpServer {
   ConnectionId GetLastConnectionId() const;
 
   Status Start(HttpService service, const HttpServerLimits& limits);
+  // Implements MemoryBudget::ReclaimFunction, with the requests that wait for their client.
+  bool ReclaimMemory(const std::string& tenant);
   // Applies to new connections.
   void SetTlsContext(TlsContext tls_context);
   // Makes every later response close its connection.

@@ -32,6 +32,17 @@ std::optional<ConnectionId> WaitingConnections::FindEvictionCandidate() const {
   return tenants_.at(tenants_by_weight_.rbegin()->second).connections.begin()->second;
 }
 
+std::vector<ConnectionId> WaitingConnections::ListTenantConnections(
+    const std::string& tenant) const {
+  std::vector<ConnectionId> connection_ids;
+  if (const auto entry = tenants_.find(tenant); entry != tenants_.end()) {
+    for (const auto& [start_time, connection_id] : entry->second.connections) {
+      connection_ids.push_back(connection_id);
+    }
+  }
+  return connection_ids;
+}
+
 std::vector<ConnectionId> WaitingConnections::ListExpired(TimePoint now) const {
   std::vector<ConnectionId> connection_ids;
   for (const auto& [connection_id, entry] : entries_) {

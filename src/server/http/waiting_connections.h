@@ -31,6 +31,7 @@ class WaitingConnections {
   // Returns the oldest connection of the tenant with the most weight, so that a tenant that exceeds
   // the limits loses its own connections.
   std::optional<ConnectionId> FindEvictionCandidate() const;
+  std::vector<ConnectionId> ListTenantConnections(const std::string& tenant) const;
   std::vector<ConnectionId> ListExpired(TimePoint now) const;
 
  private:
