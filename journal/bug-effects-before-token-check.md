@@ -19,7 +19,9 @@ statements with the current one. A resent copy still settles its outcome. `Sessi
 for it, since they check the token themselves and a cold query would take one more round. A socket that holds 64 KiB repeats the
 check at each ping. Each check of a database token costs a manifest read, except on the owner.
 
-**What remains.** An unfinished HTTP body of a revoked token counts against its database's share.
+**Unfinished HTTP bodies** of a revoked token could hold their database's memory share. A body above 64 KiB now pauses for the
+check every 2 s, and at once if its database holds over 1/32 of the request memory. Smaller and faster bodies pay no manifest
+read. A dump discards its body. Tests: `test_revoked_token_holds_memory_share`, `test_revocation_ends_slow_body`.
 
 **Tests.** `test_revoked_token_effects`, `test_read_only_token_commit`, `test_expired_token_slow_body` and
 `test_create_token_issue_time` in `tests/regressions/`; `test_revoked_token_opens_websocket`.

@@ -29,9 +29,24 @@ nodes reach only the store. A read transaction ends when its node's lease is rev
 
 A refused JSON object without a baton is read to its end. After 30 s, its connection closes without a reply.
 
-**Not covered.** A request whose HTTP head or chunk framing cannot be parsed has no readable baton. A request
-that is refused before its handler runs gets one attempt to reach the holder, since it may have no valid token.
-
 **Tests.** `test_expired_stream_stays_open`, `test_stream_expired_without_rollback` and
 `test_refused_request_keeps_stream` in `tests/regressions/`; `tests/cluster/test_stream_closing.py`;
 `test_late_body_keeps_stream`, `test_refused_body_with_trailing_baton_keeps_stream` and `test_refused_chunked_body_keeps_stream`.
+
+## Invalid HTTP messages, and refusals while the holder is unreachable
+
+A model that reviewed the fix found both. An invalid head was answered before any body was read, and a request that was
+refused before its handler ran got one attempt to reach the holder.
+
+**Fix.** Every error now takes the same path. A head is parsed up to 128 KiB, so that the body of an oversized one keeps its
+framing. After a parse error, the raw bytes are scanned until the baton, or until they pause for 1 s. A refusal repeats its
+attempt to reach the holder until the idle timeout has passed. It waits without a thread and reads no lease, since it may have
+no valid token.
+
+**Cost.** The error of a malformed POST without a baton takes 1 to 2 s. A refusal for a transaction on a failed node takes about
+12 s.
+
+**Open.** A proxy's own error never reaches a node, and a baton that malformed framing splits or delays cannot be read.
+`test_baton_split_by_malformed_framing_keeps_stream` is an expected failure.
+
+**Tests.** `test_invalid_http_message_closes_stream`, `test_refusal_waits_for_stream_on_unreachable_node`.

@@ -91,10 +91,10 @@ def test_invalid_http_message_closes_stream(cluster: Cluster) -> None:
         head = encode_request("POST", target, token=nodes[0].token,
                               framing_field=fields.format(length=len(body)))
         body = chunk_header.format(length=len(body)).encode() + body
-        with start_request(nodes[index % 2], head + (b"" if body_delay_seconds else body)) as client:
-            if body_delay_seconds:
-                time.sleep(body_delay_seconds)
-                client.sendall(body)
+        first_bytes, delayed_bytes = (head, body) if body_delay_seconds else (head + body, b"")
+        with start_request(nodes[index % 2], first_bytes) as client:
+            time.sleep(body_delay_seconds)
+            client.sendall(delayed_bytes)
             assert client.recv(12) == f"HTTP/1.1 {expected_status}".encode()
         assert_stream_expired(nodes[0], baton)
 

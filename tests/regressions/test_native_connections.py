@@ -17,7 +17,8 @@ PRELUDE = """
         return error.message.match(/STREAM_EXPIRED|UNSUPPORTED/)?.[0] ?? error.message;
       }
     };
-    const insert = (id) => getCode(() => database.prepare("INSERT INTO items VALUES (?)").run([id]));
+    const insert = (id) =>
+      getCode(() => database.prepare(`INSERT INTO items VALUES (${id})`).run());
     const execute = (sql) => getCode(() => database.exec(sql));"""
 
 
@@ -77,7 +78,8 @@ def test_native_exec_ignores_foreign_keys_off(deployment: Deployment) -> None:
     node = deployment.start_node()
     node.create_database("acme", """
         CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES (1);
-        CREATE TABLE notes(user REFERENCES users ON DELETE CASCADE); INSERT INTO notes VALUES (1)""")
+        CREATE TABLE notes(user REFERENCES users ON DELETE CASCADE);
+        INSERT INTO notes VALUES (1)""")
     deployment.run_javascript(PRELUDE + """
         if (execute("PRAGMA foreign_keys = OFF") == "ok") execute("REPLACE INTO users VALUES (1)");
         """, f"{node.url}/db/acme/")

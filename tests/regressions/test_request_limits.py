@@ -94,6 +94,37 @@ def test_unread_responses_starve_other_tenants(deployment: Deployment) -> None:
         assert node.send_sql("acme", "SELECT zeroblob(1000000)").error is None
 
 
+def test_running_statements_starve_other_tenants(deployment: Deployment) -> None:
+    """Each statement holds its argument while it waits for a page of its database."""
+    for index in range(8):
+        deployment.import_database(f"tenant{index}", "CREATE TABLE notes(body)")
+    node = deployment.start_node(*SMALL_NODE_OPTIONS)
+    node.create_database("acme")
+    deployment.rig.add_fault(action="delay", method="GET", key="*-tenant*/*", delay_ms=20_000)
+    with ExitStack() as connections:
+        for index in range(8):
+            for byte_count in [2_000_000] * 6 + [500_000] * 4 + [100_000] * 4:
+                request = make_execute_request("SELECT ? FROM notes", ["x" * byte_count])
+                connections.enter_context(start_request(node, encode_request(
+                    "POST", f"/db/tenant{index}/v3/pipeline", encode_pipeline(request))))
+                time.sleep(0.02)
+        assert node.send_sql("acme", "SELECT zeroblob(1000000)").error is None
+
+
+def test_baton_split_by_malformed_framing_keeps_stream(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE notes(body)")
+    stream = node.open_stream("acme")
+    stream.run_sql("BEGIN", "INSERT INTO notes VALUES (1)")
+    body = encode_pipeline("INSERT INTO notes VALUES (2)", baton=stream.baton)
+    offset = body.index(b'"baton"') + 20
+    chunks = b"%x\r\n%s\r\ninvalid\r\n%s" % (offset, body[:offset], body[offset:])
+    with start_request(node, encode_request("POST", "/db/acme/v3/pipeline", chunks,
+                                            framing_field="Transfer-Encoding: chunked")) as client:
+        assert client.recv(12) == b"HTTP/1.1 400"
+    assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"
+
+
 @pytest.mark.parametrize("method, endpoint", [("POST", "v3/pipeline"), ("POST", "v1/execute"),
                                               ("GET", "dump")])
 def test_revoked_token_holds_memory_share(deployment: Deployment, method: str,
