@@ -61,6 +61,30 @@ bool MayHaveCopiedEntries(sqlite3* connection, bool trusts_temporary_tables) {
   return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
 }
 
+// CREATE INDEX reads a STORED column without computing it, and nothing checks a column without an
+// index. Returns the members of `indexes` that are such new indexes of a table with rows.
+Result<std::vector<ComputedIndex>> ListNewStoredColumnIndexes(
+    PageSource& pages, std::vector<ComputedIndex> indexes,
+    const IndexGuard::IndexesByRootPage& base_indexes) {
+  std::erase_if(indexes, [&](const ComputedIndex& index) {
+    const auto base = base_indexes.find(index.root_page);
+    return !index.uses_stored_column ||
+           (base != base_indexes.end() && base->second.uses_stored_column &&
+            base->second.name == index.name);
+  });
+  if (indexes.empty()) return indexes;
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
+  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
+  std::vector<ComputedIndex> new_indexes;
+  for (const ComputedIndex& index : indexes) {
+    const PageNumber root_page = schema[index.table_entry_index].root_page;
+    ASSIGN_OR_RETURN(const Bytes image, pages.ReadPage(root_page));
+    const auto page = BtreePage::Parse(image.view(), root_page, header.usable_size);
+    if (!page || page->GetCellCount() != 0) new_indexes.push_back(index);
+  }
+  return new_indexes;
+}
+
 Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session& session,
                                                     std::span<const IndexMismatch> indexes,
                                                     IndexGuard::ProgressCheck check_progress) {
@@ -330,6 +354,7 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
   const bool has_schema_changed = schema_cookie_ != LoadBigEndian32(&header[kSchemaCookieOffset]);
   bool needs_version = !all_indexes_.empty();
   uint32_t version_number = 0;
+  std::vector<ComputedIndex> unchecked_indexes;
   if (has_schema_changed) {
     // A backup and VACUUM INTO copy the index entries of another file.
     const SqlToken keyword = GetRunningKeyword(connection);
@@ -337,9 +362,11 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
     ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
                      ReadComputedIndexes(changes, IndexDependency::kVersionOrTextFunction));
     needs_version = !is_copy && !indexes.empty();
-    has_unchecked_page_ |= is_copy && !indexes.empty();
-    if (is_copy && std::ranges::any_of(indexes, &ComputedIndex::calls_text_function)) {
-      version_number = kUnknownFunctionsVersion;
+    if (is_copy) {
+      unchecked_indexes = indexes;
+    } else {
+      ASSIGN_OR_RETURN(unchecked_indexes,
+                       ListNewStoredColumnIndexes(changes, indexes, all_indexes_));
     }
   }
   if (needs_version) {
@@ -352,10 +379,15 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
       if (MayHaveReplacedFunctions(new_version)) unknown_version = kUnknownFunctionsVersion;
       version_number = version_number == own_version_ ? new_version : unknown_version;
     }
-    if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_)) {
+    if (!unchecked_indexes.empty() ||
+        MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_)) {
       version_number = unknown_version;
       has_unchecked_page_ = true;
     }
+  }
+  has_unchecked_page_ |= !unchecked_indexes.empty();
+  if (std::ranges::any_of(unchecked_indexes, &ComputedIndex::calls_text_function)) {
+    version_number = kUnknownFunctionsVersion;
   }
   const std::string field = FormatIndexVersionField(header, version_number);
   if (header.compare(kIndexVersionFieldOffset, field.size(), field) == 0) return {};

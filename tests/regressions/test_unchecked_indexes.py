@@ -70,6 +70,32 @@ def test_recomputed_column_detects_each_orphan(deployment: Deployment, script: s
     assert deployment.run_sql("acme", "SELECT code FROM prices NOT INDEXED") == "2.68"
 
 
+STORED_TABLE = "(net, status, total AS (round(net, 2)) STORED)"
+
+
+@pytest.mark.parametrize("statements", [
+    ["CREATE INDEX i ON t(total)", "UPDATE t SET status = 1"],
+    ["BEGIN; CREATE INDEX i ON t(total); UPDATE t SET status = 1; COMMIT"],
+    [f"""BEGIN; CREATE TABLE copy{STORED_TABLE}; INSERT INTO copy SELECT * FROM t; DROP TABLE t;
+         ALTER TABLE copy RENAME TO t; CREATE INDEX i ON t(total); COMMIT""",
+     "UPDATE t SET status = 1"]], ids=["separate", "transaction", "copied_table"])
+def test_index_on_old_stored_column(deployment: Deployment, statements: list[str]) -> None:
+    deployment.import_database(
+        "acme", f"CREATE TABLE t{STORED_TABLE}; INSERT INTO t VALUES (2.675, 0)")
+    node = deployment.start_node()
+    for sql in statements:
+        node.run_sql("acme", *sql.split(";"))
+    assert node.run_sql("acme", "SELECT status FROM t WHERE total = 2.67") == [(1,)]
+    assert node.run_sql("acme", "PRAGMA integrity_check") == [("ok",)]
+
+
+def test_transaction_reads_new_index_on_old_stored_column(deployment: Deployment) -> None:
+    deployment.import_database(
+        "acme", f"CREATE TABLE t{STORED_TABLE}; INSERT INTO t VALUES (2.675, 0)")
+    assert deployment.run_sql("acme", """BEGIN; CREATE INDEX i ON t(total); UPDATE t SET status = 1;
+        SELECT status FROM t WHERE total = 2.67; COMMIT""") == "1"
+
+
 def test_stale_column_outside_partial_index(deployment: Deployment) -> None:
     deployment.import_database("acme", """
         CREATE TABLE t(net, stock, total AS (round(net, 2)) STORED);
