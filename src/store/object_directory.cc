@@ -20,6 +20,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kStagingDirectoryName = ".staging";
 // The writer of a staged file with this extension locks it from before its first byte.
 constexpr const char* kLockedFileExtension = ".locked";
+// A staged link shares its file with the source and other copies, so its writer has a shared lock.
+constexpr const char* kLinkExtension = ".link";
 constexpr auto kAbandonedFileAge = std::chrono::hours(24);
 // A change takes microseconds, unless its process is suspended.
 constexpr auto kLockTimeout = std::chrono::seconds(2);
@@ -116,9 +118,19 @@ Result<FileDescriptor> WriteNewFile(const fs::path& path, std::string_view body)
   return MakeFileError("write", path);
 }
 
+// The file is locked while the returned descriptor is open. That is closed if there is no link.
+FileDescriptor CreateLockedLink(const fs::path& source_path, const fs::path& link_path) {
+  FileDescriptor file = OpenFile(source_path, O_RDONLY | O_NONBLOCK);
+  const bool is_linked = file.IsOpen() && flock(file.get(), LOCK_SH | LOCK_NB) == 0 &&
+                         link(source_path.c_str(), link_path.c_str()) == 0;
+  return is_linked ? std::move(file) : FileDescriptor();
+}
+
 bool HasWriterEnded(const fs::path& staged_path, uint64_t file_size) {
-  return staged_path.extension() == kLockedFileExtension && file_size > 0 &&
-         flock(OpenFile(staged_path, O_RDONLY | O_NONBLOCK).get(), LOCK_SH | LOCK_NB) == 0;
+  const bool is_link = staged_path.extension() == kLinkExtension;
+  return (is_link || staged_path.extension() == kLockedFileExtension) && file_size > 0 &&
+         flock(OpenFile(staged_path, O_RDONLY | O_NONBLOCK).get(),
+               (is_link ? LOCK_EX : LOCK_SH) | LOCK_NB) == 0;
 }
 
 // Orders the changes of one object without a lock, which a paused process would keep.
@@ -302,17 +314,20 @@ Result<StoreResponse> ObjectDirectory::ReadObject(const StoreRequest& request) c
 Result<StoreResponse> ObjectDirectory::WriteObject(const StoreRequest& request) const {
   RETURN_IF_ERROR(CreateDirectories(staging_path_));
   std::call_once(abandoned_files_removed_, [this] { RemoveAbandonedFiles(); });
-  const fs::path staged_path =
-      staging_path_ / fmt::format("{:016x}{}", GetSystemRuntime().GenerateRandom(),
-                                  request.method == StoreMethod::kPut ? kLockedFileExtension : "");
+  fs::path staged_path =
+      staging_path_ /
+      fmt::format("{:016x}{}", GetSystemRuntime().GenerateRandom(),
+                  request.method == StoreMethod::kPut ? kLockedFileExtension : kLinkExtension);
   const auto stage_and_publish = [&]() -> Result<StoreResponse> {
     FileDescriptor locked_file;
     if (request.method == StoreMethod::kPut) {
       ASSIGN_OR_RETURN(locked_file, WriteNewFile(staged_path, request.body.view()));
-    } else if (link((root_path_ / request.source_key).c_str(), staged_path.c_str()) != 0) {
+    } else if (locked_file = CreateLockedLink(root_path_ / request.source_key, staged_path);
+               !locked_file.IsOpen()) {
       // The link count of a file is limited, to 65,000 on ext4.
       ASSIGN_OR_RETURN(const StoreResponse source, ReadObject({.key = request.source_key}));
-      RETURN_IF_ERROR(WriteNewFile(staged_path, source.body.view()));
+      staged_path.replace_extension(kLockedFileExtension);
+      ASSIGN_OR_RETURN(locked_file, WriteNewFile(staged_path, source.body.view()));
     }
     ASSIGN_OR_RETURN(const ListedObject staged, ReadMetadata(staged_path));
     RETURN_IF_ERROR(PublishFile(request, staged_path));
