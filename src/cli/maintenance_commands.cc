@@ -58,6 +58,7 @@ Status RunCleanup(Engine& engine, const MaintenanceArguments& arguments) {
 
 void AddMaintenanceCommands(CommandLine& command_line) {
   const auto arguments = std::make_shared<MaintenanceArguments>();
+  arguments->engine.retention.applies_to_all_databases = false;
   CLI::App& compact = command_line.AddCommand(
       "compact", "Fold recent commits into groups by role", [&command_line, arguments] {
         return RunWithEngine(command_line, arguments->engine, [&](Engine& engine) {

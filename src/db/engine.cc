@@ -212,6 +212,7 @@ void Engine::RunDueCleanups(bool is_background) {
       return false;
     }
     if (database && database->GetMaintenance().GetOwnedQueue()) return true;
+    if (!context_.options.retention.applies_to_all_databases) return false;
     // A node, or an owner that still runs, is never this late.
     return overdue_time > 2 * interval && (is_background || ++other_count <= kMaxOtherCleanupCount);
   };

@@ -48,6 +48,9 @@ struct RetentionOptions {
   // stay unpublished for this long count as abandoned.
   Duration reader_grace_period = std::chrono::minutes(10);
   Duration cleanup_interval = std::chrono::minutes(5);  // Between searches for due cleanups.
+  // False if these values are meant for the databases that a command names. Automatic cleanup then
+  // omits the others.
+  bool applies_to_all_databases = true;
 };
 
 // The simulator lowers these.
