@@ -19,7 +19,10 @@ A query on the placement node fenced a running script in the same way. The same 
 after every command. Instead, `sql` sets `read_takeover_time` in each commit that a later statement may follow with another,
 as the extension does in every commit. The last write's commit clears it.
 
-**Cost.** If a script fails, or its last write or pragma commits nothing, the node's reads each take a manifest request for up
-to a minute, or until it writes. A script that commits nothing for a minute can still be fenced.
+That time is a minute ahead, so a script that committed nothing for a minute was still fenced, and exited with 6. A flush during its last
+transaction also cleared the time. Now only a commit ends the expectation of another one, and until then the command renews the time.
 
-**Test.** `test_read_fences_running_script`.
+**Cost.** If a script fails, or its last write or pragma commits nothing, the node's reads each take a manifest request for up
+to a minute, or until it writes. A script that commits nothing writes the manifest every 30 s, which takes a version number.
+
+**Tests.** `test_read_fences_running_script`, `LeaseTest.ReadsDoNotFenceScriptDuringLongTransaction`.

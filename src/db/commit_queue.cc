@@ -167,8 +167,10 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
   }
   group.is_final = change.is_final;
   const EngineOptions& options = engine_.options;
-  group.precedes_commit =
-      !options.is_short_lived || (options.expects_later_commit && options.expects_later_commit());
+  // A flush during the last transaction of a script does not end the expectation of its commit.
+  expects_commit_ = (expects_commit_ && !change.state_id) ||
+                    (options.expects_later_commit && options.expects_later_commit());
+  group.precedes_commit = !options.is_short_lived || expects_commit_;
   if (change.is_final) close_reason_ = MakeReplacedError(database_name_);
   if (!change.is_deferred) StartPublisherLocked();
   return group.outcome;
@@ -177,6 +179,15 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
 void CommitQueue::RequestPublish() {
   const MutexLock lock(mutex_);
   StartPublisherLocked();
+}
+
+void CommitQueue::RenewReadTakeoverDelayIfDue() {
+  MutexLock lock(mutex_);
+  const bool is_due = !engine_.lease && expects_commit_ && !is_publishing_ &&
+                      base_->manifest.epoch() == epoch_ &&
+                      engine_.runtime.GetTime() > write_start_time_ + kReadTakeoverDelay / 2;
+  lock.unlock();
+  if (is_due && IsOpen()) Enqueue({});
 }
 
 void CommitQueue::StartPublisherLocked() {

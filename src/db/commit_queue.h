@@ -78,6 +78,9 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   // Does not block.
   PublishOutcome Enqueue(ManifestChange change);
   void RequestPublish();
+  // Writes the manifest again before its `read_takeover_time`, until the commit that
+  // EngineOptions::expects_later_commit announced is queued. Does not block.
+  void RenewReadTakeoverDelayIfDue();
   // Blocks for at most the commit timeout from `start_time` (default: now), after which the result
   // is kCommitUnknown.
   Result<ManifestPointer> WaitForOutcome(const PublishOutcome& outcome,
@@ -145,6 +148,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   RequestRecords request_records_ GUARDED_BY(mutex_);  // Of the head.
   std::optional<Group> next_group_ GUARDED_BY(mutex_);
   bool is_publishing_ GUARDED_BY(mutex_) = false;
+  bool expects_commit_ GUARDED_BY(mutex_) = false;
   uint64_t in_flight_commit_id_ GUARDED_BY(mutex_) = 0;
   std::optional<PublishOutcome> in_flight_outcome_ GUARDED_BY(mutex_);
   TimePoint write_start_time_ GUARDED_BY(mutex_);

@@ -144,6 +144,13 @@ Status Engine::Start() {
   const ProtocolLimits& limits = context_.options.limits;
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
     if (preloader_) preloader_->StartPassesIfDue();
+    if (context_.options.expects_later_commit) {
+      for (const auto& database : registry_.ListDatabases()) {
+        if (const auto queue = database->GetOwnership().GetQueue()) {
+          queue->RenewReadTakeoverDelayIfDue();
+        }
+      }
+    }
     if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
       const TimePoint now = context_.runtime.GetTime();
       registry_.RunIdleWork(now - limits.boot_hint_delay, now - limits.idle_timeout * 4 / 5);

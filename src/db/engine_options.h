@@ -82,8 +82,8 @@ struct EngineOptions {
   // True for a process that exits after its work, such as the CLI. Otherwise, without a lease,
   // reads on a node do not replace this writer for a minute after each of its commits.
   bool is_short_lived = false;
-  // Optional. A short-lived process gets that minute too for the changes that it queues while this
-  // returns true. Any thread can call it, and it must not block.
+  // Optional. After a change that a short-lived process queues while this returns true, it renews
+  // that minute until its next commit. Any thread can call it, and it must not block.
   std::function<bool()> expects_later_commit;
   size_t transfer_concurrency = 12;  // Tasks of one import, export or large commit.
   // The memory for which operations wait in a MemoryPool. Zero for no limit.

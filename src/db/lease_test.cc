@@ -204,6 +204,25 @@ TEST_F(LeaseTest, ReadsDoNotFenceAnActiveUnleasedWriter) {
   }
 }
 
+TEST_F(LeaseTest, ReadsDoNotFenceScriptDuringLongTransaction) {
+  const auto has_later_write = std::make_shared<bool>(true);
+  options_.expects_later_commit = [has_later_write] { return *has_later_write; };
+  TestProcess& script = StartProcess();
+  ASSERT_OK(script.Increment());
+  *has_later_write = false;
+  auto transaction = GetValueOrThrow(script.BeginWrite());
+  for (int read_count = 0; read_count < 20; ++read_count) {
+    runtime_.SleepFor(10s);
+    EXPECT_VALUE(contender_.Read(), 2);
+  }
+  ASSERT_OK(CommitIncrement(*transaction));
+  transaction.reset();
+  EXPECT_EQ(GetManifest().read_takeover_time(), 0);
+  script.store->ResetCounters();
+  runtime_.SleepFor(2min);
+  EXPECT_EQ(script.CountRequests(StoreMethod::kPut, "/manifest"), 0);
+}
+
 TEST_F(LeaseTest, HolderWithoutUrlReleasesThroughTheStore) {
   TestProcess& program = StartProcess(LeaseOptions{.node_id = "program"});
   ASSERT_OK(program.Increment());
