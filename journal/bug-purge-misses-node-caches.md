@@ -8,11 +8,18 @@
 **Cause:** a node that stops clears its URL, which made it look like a program. Reads outlived the closed
 database. The previous release advanced the deletion sequence without knowing preload files.
 
-**Fix:** an ended lease says that its holder was a node. Erasure cancels the database's reads in flight. This
-release has its own sequence file, and until the store is finalized deletes its preload files when it stops.
+**Fix:** a lease says whether its holder is a node. An ended lease of an earlier release does not, so it counts as a node's unless
+a command or the extension generated its id. Erasure cancels the database's reads in flight. This release has its own sequence file.
 
-**Cost:** one byte in the lease. A purge is unconfirmed for a day after a node has left. Until finalization,
-each restart preloads again. A killed node that is rolled back keeps its preload files until it is upgraded,
-and a stopped node of an earlier release is still not named.
+Preload files moved from `preload/` to the cache directory itself, with the extension `.coldpage-cache`. Every release deletes
+the files with that extension that it does not know when it starts, so a rollback removes them however the node ended.
+An upgrade moves the files of 0.2.0.
 
-**Tests:** `test_NAME` in `tests/regressions/` for each report.
+**Failed attempt:** a node deleted its preload files when it stopped, until the store was finalized. That missed a killed node,
+and made each restart preload again.
+
+**Cost:** one byte in the lease. A purge is unconfirmed for a day after a node has left, or a program of an earlier release with its own `node_id`.
+A rollback to 0.2.0 preloads again.
+
+**Tests:** `test_NAME` in `tests/regressions/` for each report, `test_purge_misses_killed_rolled_back_node` and
+`test_purge_names_stopped_node_of_previous_release`.

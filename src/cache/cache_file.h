@@ -12,6 +12,11 @@
 
 namespace coldpage {
 
+// At its start, every release deletes the files with this extension that it does not use.
+inline constexpr std::string_view kCacheFileExtension = ".coldpage-cache";
+// Precedes that extension in the name of a file of the PreloadStore.
+inline constexpr std::string_view kPreloadStemSuffix = ".preload";
+
 // An append-only file of checksummed records. Appends are not synced: a record that is torn or
 // damaged reads as absent. ReadRecord and EraseRecords are thread-safe, and one thread at a time
 // may call the others.

@@ -16,7 +16,6 @@ constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
 constexpr uint64_t kIndexBytesPerRecord = 256;
 // Writes start after the query that fetched the values has ended, and are batched.
 constexpr Duration kWriteDelay = std::chrono::milliseconds(250);
-constexpr std::string_view kFileExtension = ".coldpage-cache";
 
 }  // namespace
 
@@ -57,8 +56,9 @@ void DiskCache::LoadFiles() {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
        entry.increment(error)) {
-    if (entry->path().extension() != kFileExtension) continue;
+    if (entry->path().extension() != kCacheFileExtension) continue;
     const std::string stem = entry->path().stem();
+    if (stem.ends_with(kPreloadStemSuffix)) continue;
     if (!stem.starts_with(metadata_.file_prefix)) {
       unlink(entry->path().c_str());
       continue;
@@ -247,8 +247,8 @@ void DiskCache::WriteBatch(Pool& pool) {
   }
   if (!pool.is_last_file_writable || pool.files.back().size >= file_bytes ||
       pool.files.back().records.size() >= max_record_count_ / kFileCount) {
-    auto file = CacheFile::Open(
-        directory_ / fmt::format("{}{}{}", pool.file_prefix, next_file_number_++, kFileExtension));
+    auto file = CacheFile::Open(directory_ / fmt::format("{}{}{}", pool.file_prefix,
+                                                         next_file_number_++, kCacheFileExtension));
     if (!file) return;
     pool.files.push_back({.file = std::move(file)});
     pool.is_last_file_writable = true;

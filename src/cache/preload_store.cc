@@ -5,6 +5,7 @@
 
 #include <charconv>
 
+#include "cache/cache_file.h"
 #include "util/checksum.h"
 #include "util/checksummed_payload.h"
 #include "util/file_io.h"
@@ -20,6 +21,13 @@ constexpr uint64_t kIndexEntryBytes = 3 * sizeof(uint64_t);
 
 uint64_t RoundUpToDiskBlock(uint64_t byte_count) {
   return (byte_count + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+}
+
+uint64_t ParseDatabaseId(const std::filesystem::path& path) {
+  const std::string stem = path.stem();
+  uint64_t database_id = 0;
+  std::from_chars(stem.data(), stem.data() + stem.size(), database_id, 16);
+  return database_id;
 }
 
 std::string EncodePreloadIndex(const PreloadIndex& index) {
@@ -79,7 +87,8 @@ Bytes ReadVerifiedBlob(const FileDescriptor& file, ByteRange range, uint64_t che
 PreloadStore::Writer::Writer(PreloadStore& store, uint64_t database_id)
     : store_(store),
       database_id_(database_id),
-      temporary_path_(store.GetPath(database_id).replace_extension("new")) {
+      temporary_path_(store.directory_ /
+                      fmt::format("{:016x}.new{}", database_id, kCacheFileExtension)) {
   const MutexLock lock(store_.mutex_);
   store_.writer_ids_.insert(database_id_);
 }
@@ -139,15 +148,22 @@ PreloadStore::PreloadStore(std::filesystem::path directory) : directory_(std::mo
   const MutexLock lock(mutex_);
   std::error_code error;
   mkdir(directory_.c_str(), S_IRWXU);
+  // Release 0.2.0 keeps its files in a subdirectory.
+  const std::filesystem::path previous_directory = directory_ / "preload";
+  for (std::filesystem::directory_iterator entry(previous_directory, error), end; entry != end;
+       entry.increment(error)) {
+    const std::filesystem::path& path = entry->path();
+    if (path.extension() == ".coldpage-preload") {
+      std::filesystem::rename(path, GetPath(ParseDatabaseId(path)), error);
+    }
+    if (path.extension() == ".new") unlink(path.c_str());
+  }
+  rmdir(previous_directory.c_str());
   for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
        entry.increment(error)) {
-    const std::string stem = entry->path().stem();
-    uint64_t database_id = 0;
-    std::from_chars(stem.data(), stem.data() + stem.size(), database_id, 16);
-    std::filesystem::path path = GetPath(database_id);
+    const uint64_t database_id = ParseDatabaseId(entry->path());
     const uint64_t file_bytes = entry->file_size(error);
-    if (entry->path() == path && !error) SetFileBytes(database_id, file_bytes);
-    if (entry->path() == path.replace_extension("new")) unlink(path.c_str());
+    if (entry->path() == GetPath(database_id) && !error) SetFileBytes(database_id, file_bytes);
   }
 }
 
@@ -222,7 +238,8 @@ uint64_t PreloadStore::GetUsedBytes() const {
 }
 
 std::filesystem::path PreloadStore::GetPath(uint64_t database_id) const {
-  return directory_ / fmt::format("{:016x}.coldpage-preload", database_id);
+  return directory_ /
+         fmt::format("{:016x}{}{}", database_id, kPreloadStemSuffix, kCacheFileExtension);
 }
 
 FileDescriptor PreloadStore::OpenFile(uint64_t database_id) const {

@@ -5,6 +5,9 @@
 //   blobs, the manifest, a checksummed PreloadIndex, the size of that index (4 bytes)
 //
 // Files are not synced. Blobs are found by their checksum, so damage only makes them absent.
+//
+// They share the directory and the file extension of the DiskCache. So that deletes the temporary
+// files of a killed process, and after a rollback all files, which the older release cannot purge.
 
 #include <filesystem>
 #include <map>

@@ -10,7 +10,7 @@ constexpr int kMaxLeaseAttemptCount = 16;
 // Lease objects are never deleted, so the ids of finished commands are reused.
 Result<std::string> FindUnusedNodeId(FetchScheduler& scheduler) {
   for (int index = 0;; ++index) {
-    std::string node_id = fmt::format("coldpage-command-{}", index);
+    std::string node_id = fmt::format("{}{}", kCommandNodeIdPrefix, index);
     ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(scheduler, node_id));
     if (lease.etag.empty() || (lease.record && lease.record->state == LeaseState::kEnded))
       return node_id;

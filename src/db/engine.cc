@@ -77,7 +77,7 @@ void Engine::OpenPreloadStore() {
   const EngineOptions& options = context_.options;
   if (options.cache.disk_directory.empty() || !options.lease || !options.lease->list_member_ids)
     return;
-  auto store = std::make_shared<PreloadStore>(options.cache.disk_directory + "/preload");
+  auto store = std::make_shared<PreloadStore>(options.cache.disk_directory);
   // Files of an earlier run would outlive the deletion of their databases.
   if (!options.preloads_indexes) return store->Clear();
   context_.cache->ReserveDiskBytes(store->GetUsedBytes());
@@ -306,9 +306,6 @@ Status Engine::Shutdown() {
   if (const Status log_status = context_.change_log.StoreChanges(); !log_status.ok()) {
     GetLogger().info("nodes will not preload the changed databases: {}", log_status.ToString());
   }
-  // After a rollback, the previous release would keep the preload files of purged databases.
-  if (preloader_ && GetWritableFormat() < kNewestStoreFormat)
-    preloader_->StopPreload(Duration::max());
   context_.marker_deletions.WaitForTasks();
   shutdown_result_.SetValue(status);
   return status;

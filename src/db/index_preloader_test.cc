@@ -51,7 +51,8 @@ class IndexPreloaderTest : private TemporaryDirectory, public EngineFixture {
     }
   }
   std::string GetPreloadPath(const std::string& node_id) {
-    return std::filesystem::directory_iterator(GetPath(node_id + "/preload"))->path();
+    return GetPath(
+        fmt::format("{}/{:016x}.preload.coldpage-cache", node_id, ComputeChecksum(kTenant)));
   }
 
   static std::string GetForkName(size_t index) { return fmt::format("fork-{}", index); }

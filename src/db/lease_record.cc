@@ -10,6 +10,13 @@ constexpr uint8_t kLeaseFormatVersion = 1;
 
 }  // namespace
 
+bool LeaseRecord::CanBeNode() const {
+  if (!url.empty()) return true;
+  return had_url.value_or(state == LeaseState::kEnded &&
+                          !node_id.starts_with(kCommandNodeIdPrefix) &&
+                          !node_id.starts_with(kExtensionNodeIdPrefix));
+}
+
 Bytes EncodeLeaseRecord(const LeaseRecord& record, uint64_t nonce) {
   std::string payload;
   AppendFixed(payload, kLeaseFormatVersion);
@@ -30,7 +37,7 @@ Bytes EncodeLeaseRecord(const LeaseRecord& record, uint64_t nonce) {
     AppendFixed(payload, request.nonce);
     AppendLengthPrefixed(payload, request.database_name);
   }
-  if (record.had_url) AppendFixed<uint8_t>(payload, 1);
+  if (record.had_url) AppendFixed<uint8_t>(payload, *record.had_url ? 1 : 0);
   std::string bytes;
   AppendFixed(bytes, ComputeChecksum(payload));
   return Bytes(bytes + payload);
@@ -63,7 +70,7 @@ Result<LeaseRecord> DecodeLeaseRecord(std::string_view bytes) {
       record.release_requests.push_back(
           {reader.ReadFixed<uint64_t>(), std::string(reader.ReadLengthPrefixed())});
     }
-    record.had_url = !reader.IsAtEnd() && reader.ReadFixed<uint8_t>() != 0;
+    if (!reader.IsAtEnd()) record.had_url = reader.ReadFixed<uint8_t>() != 0;
   }
   if (!reader.ok() || record.duration <= Duration::zero() || record.duration > kMaxLeaseDuration ||
       record.revocation_delay < Duration::zero() || record.revocation_delay > kMaxLeaseDuration) {

@@ -2,6 +2,7 @@
 
 // The content of a lease object. See docs/storage-format.md.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,9 @@ namespace coldpage {
 
 // Lease objects are nodes/<node_id>.
 inline constexpr std::string_view kLeasePrefix = "nodes/";
+// The ids that commands and the extension generate, in every release.
+inline constexpr std::string_view kCommandNodeIdPrefix = "coldpage-command-";
+inline constexpr std::string_view kExtensionNodeIdPrefix = "embedded-";
 inline constexpr Duration kMaxLeaseDuration = std::chrono::hours(1);
 inline constexpr Duration kMaxRevocationDelay = std::chrono::seconds(1);
 
@@ -32,6 +36,8 @@ struct ReleaseRequest {
 struct LeaseRecord {
   // False for a holder of the previous release, which only renews its lease.
   bool IsPolled() const { return revocation_delay > Duration::zero(); }
+  // Returns false only if the holder is known to be a command or a program.
+  bool CanBeNode() const;
 
   std::string node_id;
   std::string url;  // Empty for a program that holds a lease and serves no requests.
@@ -41,7 +47,8 @@ struct LeaseRecord {
   BuildInfo build;
   Duration revocation_delay{0};  // They also end within this time of a revocation.
   std::vector<ReleaseRequest> release_requests;
-  bool had_url = false;  // The holder was a node, and cleared `url` when it ended.
+  // Whether the holder is a node, which clears `url` when it ends. Earlier releases omit it.
+  std::optional<bool> had_url;
 };
 
 Bytes EncodeLeaseRecord(const LeaseRecord& record, uint64_t nonce);

@@ -276,7 +276,6 @@ Status NodeLease::EndOwnLease() {
   if (incarnation == 0) return {};
   LeaseRecord record = CreateRecord(incarnation);
   record.state = LeaseState::kEnded;
-  record.had_url = !record.url.empty();
   record.url.clear();  // To the previous release, this shows a graceful exit.
   const Bytes body = EncodeLeaseRecord(record, runtime_.GenerateRandom());
   ObservedLease lease = GetKnownLease();
@@ -303,7 +302,8 @@ LeaseRecord NodeLease::CreateRecord(uint64_t incarnation) {
           .incarnation = incarnation,
           .duration = now < short_duration_end_time_ ? options_.duration : kMaxLeaseDuration,
           .build = build_,
-          .revocation_delay = options_.revocation_delay};
+          .revocation_delay = options_.revocation_delay,
+          .had_url = !options_.url.empty()};
 }
 
 }  // namespace coldpage

@@ -156,8 +156,7 @@ Status EraseNodeCaches(EngineContext& engine, const std::string& database_name,
       RunInParallel(engine.runtime, leases.size(), kPurgeConcurrency, [&](size_t index) -> Status {
         const std::string node_id = leases[index].key.substr(kLeasePrefix.size());
         ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(engine.scheduler, node_id));
-        const bool is_node = !lease.record || !lease.record->url.empty() || lease.record->had_url;
-        if (!is_node) return {};
+        if (lease.record && !lease.record->CanBeNode()) return {};
         const Status status = RequestNodeErasure(engine, lease, database_name);
         const MutexLock lock(mutex);
         if (status.ok()) {

@@ -48,7 +48,8 @@ def cache_rows(node: Node, database_name: str) -> list[bytes]:
 
 
 def count_cached_values(cluster: Cluster, node: Node, values: list[bytes]) -> int:
-    paths = (cluster.work_directory / node.node_id).glob("*.coldpage-cache")
+    directory = cluster.work_directory / node.node_id
+    paths = [*directory.glob("frames*.coldpage-cache"), *directory.glob("metadata*.coldpage-cache")]
     content = b"".join(path.read_bytes() for path in paths)
     return sum(value in content for value in values)
 

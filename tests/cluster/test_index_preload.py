@@ -31,7 +31,7 @@ def programs(build_directory: Path, store_environment: dict[str, str], shop_path
 
 
 def list_preload_files(cluster: Cluster, node: Node) -> list[Path]:
-    return list((cluster.work_directory / node.node_id / "preload").iterdir())
+    return list((cluster.work_directory / node.node_id).glob("*.preload.coldpage-cache"))
 
 
 def test_unknown_join_takes_one_round_after_restart(cluster: Cluster, programs: Programs) -> None:

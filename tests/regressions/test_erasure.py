@@ -1,5 +1,7 @@
 """Purged or expired rows must not stay on a node, in the store or in a backup."""
 
+import fcntl
+import json
 import os
 import time
 from contextlib import closing, suppress
@@ -199,3 +201,52 @@ def test_purge_misses_killed_rolled_back_node(deployment: Deployment,
                           executable=previous_release.executable)
     deployment.try_command("delete", "acme", "--purge")
     assert poll_until(lambda: not has_cached_rows(deployment, node), 12, 0.5)
+
+
+def test_killed_fork_keeps_purged_rows(deployment: Deployment, tmp_path: Path) -> None:
+    """A lock on the destination's directory stops the fork after it has staged its link."""
+    store_path = tmp_path / "embedded"
+    deployment.environment["COLDPAGE_STORE"] = f"file://{store_path}"
+    import_marked_rows(deployment, "acme")
+    import_marked_rows(deployment, "copy")
+    deployment.run_command("delete", "copy", "--purge")
+    descriptor = os.open(next(store_path.glob("*-copy/objects")), os.O_RDONLY)
+    deployment.exit_stack.callback(os.close, descriptor)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    fork = deployment.start_command("fork", "acme", "copy")
+    source_paths = list(store_path.glob("*-acme/objects/*"))
+    wait_until(lambda: all(path.stat().st_nlink > 1 for path in source_paths))
+    fork.kill()
+    fork.wait()
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
+    for name in ("copy", "acme"):
+        deployment.run_command("delete", name, "--purge")
+    assert not [path for path in store_path.rglob("*")
+                if path.is_file() and ROW_MARKER in path.read_bytes()]
+
+
+def test_purge_names_stopped_node_of_previous_release(deployment: Deployment,
+                                                      previous_release: Programs) -> None:
+    previous_release.create_database("acme")
+    node = deployment.start_node("--drain-time", "0s", executable=previous_release.executable)
+    node.terminate()
+    program = "connect('acme', '&lease=on{}').execute('PRAGMA user_version = 1').connection.close()"
+    previous_release.run_python(program.format(""))
+    deployment.run_python(program.format("&node_id=worker"))
+    purge = deployment.run_command("delete", "acme", "--purge", "--json", exit_code=6)
+    assert len(json.loads(purge.stdout)["unconfirmed_nodes"]) == 1
+    assert node.node_id in purge.stderr
+
+
+@pytest.mark.parametrize("command", ["gc", "compact"])
+def test_gc_window_erases_other_databases(deployment: Deployment, command: str) -> None:
+    for name in ("acme", "deleted"):
+        import_marked_rows(deployment, name)
+    deployment.run_sql("acme", "DELETE FROM notes")
+    deployment.run_command("compact", "acme")
+    deployment.run_command("delete", "deleted")
+    marker_prefix = min(deployment.rig.list_objects("/cleanup/")).partition("/cleanup/")[0]
+    deployment.rig.send_request("PUT", f"{marker_prefix}/cleanup/{1:015}/deleted", b"")
+    time.sleep(1.2)  # Modification times have whole seconds.
+    deployment.run_command(command, "acme", "--restore-window", "0s", "--reader-grace-period", "0s")
+    deployment.run_command("undelete", "deleted")

@@ -114,7 +114,7 @@ Result<std::unique_ptr<Engine>> CreateEngine(const std::string& key,
   cache.hydrates = ApplyDefault(settings.hydrates, cache.hydrates);
   if (ApplyDefault(settings.holds_lease, false)) {
     const std::string random_id =
-        fmt::format("embedded-{:016x}", options.runtime->GenerateRandom());
+        fmt::format("{}{:016x}", kExtensionNodeIdPrefix, options.runtime->GenerateRandom());
     const std::string node_id = ApplyDefault(settings.node_id, random_id);
     options.lease = LeaseOptions{.node_id = is_node_id_used ? random_id : node_id};
   }
