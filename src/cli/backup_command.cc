@@ -72,6 +72,7 @@ void AddBackupCommand(CommandLine& command_line) {
       ->allow_extra_args(false);
   AddBulkOptions(command, arguments->bulk);
   AddShardOption(command, arguments->bulk.shard);
+  command_line.LogAsAdminAction(command);
 }
 
 }  // namespace coldpage

@@ -1,8 +1,14 @@
 #include "cli/command_line.h"
 
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
 #include "cli/sqlite_extensions.h"
 #include "cli/terminal.h"
+#include "db/version_selector.h"
 #include "server/api/api_error.h"
+#include "server/api/json_writer.h"
 #include "util/exceptions.h"
 #include "version/build_version.h"
 
@@ -35,6 +41,25 @@ int GetExitCode(StatusCode code) {
   }
 }
 
+// A mistyped store URL can contain a secret key, before an '@' or in a query or comment.
+std::string RedactStoreUrl(const std::string& argument) {
+  const bool can_have_secret = argument.find("://") != std::string::npos &&
+                               argument.find_first_of("@?#; ") != std::string::npos;
+  return can_have_secret ? "(redacted URL)" : argument;
+}
+
+void PrintAdminAction(std::span<const char* const> arguments, int exit_code) {
+  std::vector<std::string> redacted_arguments;
+  std::ranges::transform(arguments, std::back_inserter(redacted_arguments), RedactStoreUrl);
+  PrintDiagnostic("{}\n", FormatJson(nlohmann::ordered_json{
+                              {"time", FormatWallTime(GetSystemRuntime().GetWallTime())},
+                              {"level", "info"},
+                              {"message", "admin action"},
+                              {"arguments", redacted_arguments},
+                              {"exit_code", exit_code},
+                              {"user_id", getuid()}}));
+}
+
 }  // namespace
 
 std::string RefuseEmptyValue(const std::string& value) {
@@ -65,6 +90,13 @@ CLI::App& CommandLine::AddCommand(const std::string& name, const std::string& de
   return *command;
 }
 
+bool CommandLine::IsAdminAction() const {
+  return std::ranges::any_of(admin_action_checks_, [](const auto& entry) {
+    const auto& [command, is_action] = entry;
+    return command->parsed() && (!is_action || is_action());
+  });
+}
+
 int CommandLine::Run(int argument_count, const char* const* arguments) {
   try {
     application_.parse(argument_count, arguments);
@@ -80,6 +112,10 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
     return selected_command_();
   });
   if (Status flushed = FlushOutput(); status.ok()) status = std::move(flushed);
+  // A terminal keeps no log. The error stays the last line.
+  if (IsAdminAction() && isatty(STDERR_FILENO) == 0) {
+    PrintAdminAction({arguments + 1, arguments + argument_count}, GetExitCode(status.code()));
+  }
   if (!status.ok()) PrintDiagnostic("coldpage: {}\n", status.ToString());
   return GetExitCode(status.code());
 }

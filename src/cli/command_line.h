@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <map>
 #include <string>
 
 #include "util/status.h"
@@ -18,6 +19,12 @@ class CommandLine {
   CLI::App& AddCommand(const std::string& name, const std::string& description,
                        std::function<Status()> run);
 
+  // Logs each run of `command` for which `is_action` is null or returns true: those that change or
+  // export something, as the admin API does.
+  void LogAsAdminAction(const CLI::App& command, std::function<bool()> is_action = nullptr) {
+    admin_action_checks_[&command] = std::move(is_action);
+  }
+
   // The value of --store, for OpenObjectStore. Empty if it was not given. Valid after parsing.
   const std::string& GetStoreUrl() const { return store_url_; }
 
@@ -25,7 +32,10 @@ class CommandLine {
   int Run(int argument_count, const char* const* arguments);
 
  private:
+  bool IsAdminAction() const;
+
   CLI::App application_;
+  std::map<const CLI::App*, std::function<bool()>> admin_action_checks_;
   std::string store_url_;
   std::vector<std::string> sqlite_extensions_;
   std::function<Status()> selected_command_;

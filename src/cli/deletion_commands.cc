@@ -85,6 +85,7 @@ void AddDeletionCommands(CommandLine& command_line) {
       command_line, "delete", "Delete a database. It can be undeleted within the restore window",
       [arguments](Engine& engine) { return RunDelete(engine, *arguments); });
   AddDatabaseArgument(deletion, arguments->database_name);
+  command_line.LogAsAdminAction(deletion);
   deletion.add_flag("--force", arguments->is_forced,
                     "Delete it even if it has labels, or the delete cannot be undone");
   CLI::Option* const purge = deletion.add_flag(
@@ -96,6 +97,7 @@ void AddDeletionCommands(CommandLine& command_line) {
       command_line, "undelete", "Undo a delete, with the database's history and labels",
       [arguments](Engine& engine) { return RunUndelete(engine, *arguments); });
   AddDatabaseArgument(undeletion, arguments->database_name);
+  command_line.LogAsAdminAction(undeletion, [arguments] { return !arguments->should_list; });
   CLI::Option* const list = undeletion.add_flag("--list", arguments->should_list,
                                                 "Only list the deletes that can be undone");
   undeletion.add_option("VERSION", arguments->version, "A version of --list. Default: the newest")

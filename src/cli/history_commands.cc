@@ -82,8 +82,12 @@ void AddHistoryCommands(CommandLine& command_line) {
       add_command("snapshot", "Retain the current version under a label", RunSnapshot);
   snapshot.add_option("LABEL", arguments->selector, "The label")->required();
   snapshot.add_flag("--delete", arguments->deletes_label, "Remove the label");
+  command_line.LogAsAdminAction(snapshot);
 
-  add_command("restore", "Publish a retained version as the new current version", RunRestore)
+  CLI::App& restore =
+      add_command("restore", "Publish a retained version as the new current version", RunRestore);
+  command_line.LogAsAdminAction(restore);
+  restore
       .add_option("VERSION", arguments->selector, "A label, a version number or an RFC 3339 time")
       ->required();
 }

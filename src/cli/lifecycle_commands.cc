@@ -12,6 +12,7 @@ void AddCreateCommand(CommandLine& command_line) {
       AddEngineCommand(command_line, "create", "Create an empty database",
                        [=](Engine& engine) { return CreateDatabase(engine, *database_name); });
   AddDatabaseArgument(command, *database_name);
+  command_line.LogAsAdminAction(command);
 }
 
 Status PrintDatabaseNames(Engine& engine) {
@@ -43,6 +44,7 @@ void AddForkCommand(CommandLine& command_line) {
   AddDatabaseArgument(command, arguments->database_name);
   command.add_flag("--force", arguments->options.should_overwrite, "Replace an existing database");
   AddVersionOption(command, arguments->options.version_selector);
+  command_line.LogAsAdminAction(command);
 }
 
 }  // namespace

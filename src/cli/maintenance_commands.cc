@@ -68,6 +68,7 @@ void AddMaintenanceCommands(CommandLine& command_line) {
       });
   AddDatabaseArgument(compact, arguments->database_name);
   AddRetentionOptions(compact, arguments->engine.retention);
+  command_line.LogAsAdminAction(compact);
 
   CLI::App& cleanup = command_line.AddCommand(
       "gc", "Expire old versions and delete unreferenced objects", [&command_line, arguments] {
@@ -81,6 +82,7 @@ void AddMaintenanceCommands(CommandLine& command_line) {
   cleanup.add_flag("--all", arguments->selects_all, "Every database, deleted ones included");
   cleanup.add_flag("--dry-run", arguments->is_dry_run, "Report, and change nothing");
   AddRetentionOptions(cleanup, arguments->engine.retention);
+  command_line.LogAsAdminAction(cleanup, [arguments] { return !arguments->is_dry_run; });
 }
 
 }  // namespace coldpage

@@ -26,6 +26,9 @@ void AddSettingsCommands(CommandLine& command_line) {
         return {};
       });
   AddDatabaseArgument(configure, arguments->database_name);
+  command_line.LogAsAdminAction(configure, [arguments] {
+    return arguments->max_bytes != UINT64_MAX || !arguments->write_mode.empty();
+  });
   AddSizeOption(configure, "--max-size", arguments->max_bytes,
                 "The size beyond which no commit grows the database; 0 for no limit");
   configure.add_option("--writes", arguments->write_mode, "Whether commits are refused")
@@ -37,6 +40,7 @@ void AddSettingsCommands(CommandLine& command_line) {
         return ChangeSettings(engine, arguments->database_name, {.revokes_tokens = true}).status();
       });
   AddDatabaseArgument(revoke, arguments->database_name);
+  command_line.LogAsAdminAction(revoke);
 }
 
 }  // namespace coldpage

@@ -131,6 +131,7 @@ void AddImportCommand(CommandLine& command_line) {
       ->excludes("NAME");
   AddBulkOptions(command, arguments->bulk);
   AddShardOption(command, arguments->bulk.shard)->excludes("NAME");
+  command_line.LogAsAdminAction(command);
 }
 
 void AddExportCommand(CommandLine& command_line) {
@@ -149,6 +150,7 @@ void AddExportCommand(CommandLine& command_line) {
           ->excludes("--at");
   AddBulkOptions(command, arguments->bulk);
   AddShardOption(command, arguments->bulk.shard)->needs(all);
+  command_line.LogAsAdminAction(command);
   command.parse_complete_callback([file, all] {
     if (file->empty() && all->empty()) throw CLI::RequiredError("FILE");
   });

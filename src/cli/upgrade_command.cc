@@ -32,18 +32,20 @@ Status PrintUpgradeStatus(Engine& engine) {
 
 void AddUpgradeCommand(CommandLine& command_line) {
   const auto should_finalize = std::make_shared<bool>(false);
-  AddEngineCommand(command_line, "upgrade", "Show the store's format and the nodes' versions",
-                   [should_finalize](Engine& engine) -> Status {
-                     if (!*should_finalize) return PrintUpgradeStatus(engine);
-                     RETURN_IF_ERROR(FinalizeUpgrade(engine));
-                     if (const Status status = PrintUpgradeStatus(engine); !status.ok()) {
-                       GetLogger().warn("the store is finalized, but its status cannot be read: {}",
-                                        status.ToString());
-                     }
-                     return {};
-                   })
-      .add_flag("--finalize", *should_finalize,
-                "Change the store to this build's format. No rollback is possible afterwards");
+  CLI::App& command = AddEngineCommand(
+      command_line, "upgrade", "Show the store's format and the nodes' versions",
+      [should_finalize](Engine& engine) -> Status {
+        if (!*should_finalize) return PrintUpgradeStatus(engine);
+        RETURN_IF_ERROR(FinalizeUpgrade(engine));
+        if (const Status status = PrintUpgradeStatus(engine); !status.ok()) {
+          GetLogger().warn("the store is finalized, but its status cannot be read: {}",
+                           status.ToString());
+        }
+        return {};
+      });
+  command.add_flag("--finalize", *should_finalize,
+                   "Change the store to this build's format. No rollback is possible afterwards");
+  command_line.LogAsAdminAction(command, [should_finalize] { return *should_finalize; });
 }
 
 }  // namespace coldpage

@@ -1,11 +1,13 @@
 """An operator's actions beside settings, held streams and short stalls of the peer network."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.deployment import Deployment
+from support.rig import BACKUP_URL
 
 NOTES_SCHEMA = "CREATE TABLE notes(body); INSERT INTO notes VALUES (1)"
 
@@ -35,8 +37,24 @@ def test_held_stream_fails_after_encoding_change(deployment: Deployment) -> None
 
 
 def test_command_logs_no_admin_action(deployment: Deployment) -> None:
-    deployment.create_database("acme")
-    assert "admin action" in deployment.run_command("delete", "acme").stderr
+    def read_log(*arguments: str) -> list[tuple[str, list[str], int]]:
+        stderr = deployment.run_process([deployment.executable, *arguments], exit_code=None).stderr
+        records = [json.loads(line) for line in stderr.splitlines() if line.startswith("{")]
+        return [(record["message"], record["arguments"], record["exit_code"]) for record in records]
+
+    path = deployment.work_directory / 'line\n"break.db'
+    for arguments in (
+            ["create", "acme"], ["export", "acme", str(path)], ["import", str(path), "imported"],
+            ["fork", "acme", "copy"], ["snapshot", "copy", "first"], ["restore", "copy", "first"],
+            ["compact", "copy"], ["gc", "--all"], ["configure", "copy", "--writes", "blocked"],
+            ["backup", BACKUP_URL], ["upgrade", "--finalize"], ["delete", "acme"],
+            ["undelete", "acme"]):
+        assert read_log(*arguments) == [("admin action", arguments, 0)]
+    assert read_log("revoke", "absent") == [("admin action", ["revoke", "absent"], 3)]
+    assert "secret" not in str(read_log("delete", "acme", "--store=http://key:secret@store"))
+    for arguments in (["list"], ["configure", "acme"], ["undelete", "acme", "--list"], ["upgrade"],
+                      ["gc", "acme", "--dry-run"], ["sql", "acme", "SELECT 1"]):
+        assert read_log(*arguments) == []
 
 
 @pytest.mark.slow

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import sqlite3
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from pathlib import Path
 from typing import Any, Mapping, Sequence
 
 COMMAND_TIMEOUT_SECONDS = 120.0
+ADMIN_ACTION_PATTERN = re.compile(r'^\{"time":.*"message":"admin action".*\n', re.MULTILINE)
 
 PYTHON_PROLOGUE = """
 import os, sqlite3, sys
@@ -51,7 +53,10 @@ class Programs:
 
     def run_command(self, *arguments: str | Path, input_text: str = "",
                     exit_code: int | None = 0) -> Completed:
-        return self.run_process([self.executable, *arguments], input_text, exit_code)
+        """The result's `stderr` has the warnings and errors, without the admin action's record."""
+        completed = self.run_process([self.executable, *arguments], input_text, exit_code)
+        completed.stderr = ADMIN_ACTION_PATTERN.sub("", completed.stderr, count=1)
+        return completed
 
     def try_command(self, *arguments: str | Path, input_text: str = "") -> Completed:
         return self.run_command(*arguments, input_text=input_text, exit_code=None)
