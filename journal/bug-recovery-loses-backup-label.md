@@ -22,3 +22,7 @@ listings and checks once.
 
 A model testing this fix found `preserved_version_has_invalid_level`: it worked only for a database that had never been
 compacted, because the preserved manifest kept its archive, which a leaf may not have. The test of that name shows it.
+
+A model that read this fix saw that `versions` ignored the preserved copies. In fact it failed there with `CORRUPT_OBJECT`, at the lost leaf,
+although `--at` read those versions. It now merges each copy's versions, for one GET a copy. In a manifest with such copies it skips
+lost leaves, which `verify` still reports. `test_backup_lists_preserved_versions` shows it.

@@ -58,20 +58,25 @@ Status ArchiveReader::VisitChildren(const Manifest& manifest, const Manifest& pa
     return IsReferenced(manifest, entry) ? select_action(entry) : Action::kSkip;
   };
   std::vector<int> read_indexes;
+  std::vector<bool> may_be_lost;
   for (int index = 0; index < parent.archive_size(); ++index) {
-    if (get_action(parent.archive(index)) == Action::kRead) read_indexes.push_back(index);
+    const Action action = get_action(parent.archive(index));
+    may_be_lost.push_back(action == Action::kReadIfIntact);
+    if (action == Action::kRead || may_be_lost.back()) read_indexes.push_back(index);
   }
   std::vector<NodePointer> nodes(parent.archive_size());
   const auto read_node = [&](size_t position) -> Status {
     const int index = read_indexes[position];
-    ASSIGN_OR_RETURN(nodes[index], ReadNode(manifest, parent.archive(index)));
-    return {};
+    const Result<NodePointer> node = ReadNode(manifest, parent.archive(index));
+    if (node.ok()) nodes[index] = *node;
+    return node.status().code() == StatusCode::kCorrupt && may_be_lost[index] ? Status()
+                                                                              : node.status();
   };
   RETURN_IF_ERROR(
       RunInParallel(scheduler_.GetRuntime(), read_indexes.size(), kReadConcurrency, read_node));
   for (int index = 0; index < parent.archive_size(); ++index) {
     const ArchiveEntry& entry = parent.archive(index);
-    if (get_action(entry) == Action::kSkip) continue;
+    if (get_action(entry) == Action::kSkip || (may_be_lost[index] && !nodes[index])) continue;
     const NodePointer node = std::move(nodes[index]);
     RETURN_IF_ERROR(visit(entry, node.get()));
     if (node) RETURN_IF_ERROR(VisitChildren(manifest, *node, select_action, visit));

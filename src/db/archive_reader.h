@@ -12,8 +12,9 @@ class ArchiveReader {
  public:
   enum class Action {
     kSkip,
-    kList,  // Visits the entry, and does not read its object.
-    kRead,  // Visits the entry with its object, and then the entries of an index node.
+    kList,          // Visits the entry, and does not read its object.
+    kRead,          // Visits the entry with its object, and then the entries of an index node.
+    kReadIfIntact,  // As kRead, but skips the entry if its object is lost or damaged.
   };
   using ActionSelector = std::function<Action(const ArchiveEntry&)>;
   // `node` is null after kList.

@@ -63,6 +63,23 @@ Result<std::optional<FoundVersion>> FindPrecedingVersion(ArchiveReader& reader,
   return FoundVersion{*archived, leaf};
 }
 
+// Returns `manifest.retained` and the versions in the copies that a backup has preserved, in order.
+Result<std::vector<RetainedVersion>> ReadListedVersions(ArchiveReader& reader,
+                                                        const Manifest& manifest) {
+  std::vector<RetainedVersion> versions(manifest.retained().begin(), manifest.retained().end());
+  std::set<ObjectId> copy_ids;
+  for (const RetainedVersion& retained : manifest.retained()) {
+    if (!IsPreserved(retained) || !copy_ids.insert(GetObjectId(retained.manifest_copy())).second) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(const auto copy, reader.ReadCopy(manifest, retained.manifest_copy()));
+    std::ranges::copy_if(copy->retained(), std::back_inserter(versions),
+                         [&](const auto& logged) { return !HasExpired(manifest, logged); });
+  }
+  std::ranges::stable_sort(versions, {}, &RetainedVersion::version);
+  return versions;
+}
+
 Status MakeGapError(ArchiveReader& reader, const Manifest& manifest, const std::string& selector,
                     const std::optional<FoundVersion>& preceding) {
   std::vector<std::string> nearest;
@@ -135,10 +152,13 @@ Status VisitVersions(ArchiveReader& reader, const Manifest& manifest, const std:
     --max_count;
     return visit(retained);
   };
-  auto listed = manifest.retained().begin();
+  ASSIGN_OR_RETURN(const auto listed_versions, ReadListedVersions(reader, manifest));
+  // A backup preserves versions because both stores lack objects, which `verify` reports.
+  const Action read_action =
+      std::ranges::any_of(manifest.retained(), IsPreserved) ? Action::kReadIfIntact : Action::kRead;
+  auto listed = listed_versions.begin();
   const auto merge_version = [&](const RetainedVersion& retained) -> Status {
-    for (; listed != manifest.retained().end() && listed->version() <= retained.version();
-         ++listed) {
+    for (; listed != listed_versions.end() && listed->version() <= retained.version(); ++listed) {
       RETURN_IF_ERROR(visit_version(*listed));
     }
     return visit_version(retained);
@@ -149,7 +169,7 @@ Status VisitVersions(ArchiveReader& reader, const Manifest& manifest, const std:
         const bool is_skipped =
             max_count == 0 || HasExpired(manifest, entry) ||
             position.IsAtOrAfter(entry.last_version() + 1, entry.replaced_time());
-        return is_skipped ? Action::kSkip : Action::kRead;
+        return is_skipped ? Action::kSkip : read_action;
       },
       [&](const ArchiveEntry& entry, const Manifest* node) -> Status {
         if (entry.level() > 0) return {};
