@@ -9,3 +9,15 @@ Found by the fault test and the scale runs, and listed by a model that reviewed 
 | Until finalization, one node of format 1 stops every new node | Unchanged. It is the promised behavior, which `test_node_converts_nothing_beside_format_1` asserts; [upgrades.md](upgrades.md) has the alternatives. Finalization ends it |
 | A working set above the disk cache takes a round trip for each miss | Slow, with no failed request reported. Unchanged |
 | An unfinished preload; expired leases at a start of 800 nodes; failed writes on 32 nodes | Not run again, since they need a fleet. [scale.md](scale.md) has the earlier changes and probable causes |
+
+## Why the peer stall stays
+
+[failures.md](../docs/failures.md) promises a median of 1.3 s until writes resume after a pause, and 1.2 to 1.8 s after a partition. A
+node that loses only its peers is among those partitions. For its first 1.5 s, it sends and receives exactly what a node in a stall of 1.5 s
+does, in the store too. So whatever resumes writes in the partition by then also acts in the stall. No code was changed; these are the alternatives:
+
+| Instead of revoking after 450 ms | Effect |
+|---|---|
+| Probe until the stall would have ended | Every failover is over a second later, and a longer stall still revokes |
+| Request a release through the lease, as two nodes do | The node keeps its other transactions. A paused one is revoked only after the request's timeout: the 3.5 s of two nodes |
+| Revoke, and let a running holder take the revocation back | The contender needs a second conditional write before every takeover. In a partition, each of the node's databases then needs a release request, as above |

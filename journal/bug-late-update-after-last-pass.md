@@ -24,7 +24,8 @@ They ignore its present key.
 
 **Open:** a delayed pass of 68d8f78 writes no record. An attempt fenced in every pass that read the file. Against that release's
 binary it stopped a small update, but not one that replaces most pages, which repeats its takeover while `state_id` is
-unchanged. It also took a version for an unchanged file, and was discarded.
+unchanged. It also took a version for an unchanged file, and was discarded. `test_late_update_without_import_record` is expected to fail. It
+removes the delayed pass's record instead of running 68d8f78, whose binary gave the same result.
 
 **Tests:** `test_late_update_after_last_pass`, `test_unchanged_file_read_again` and
 `test_late_update_after_import_record_deletion` in tests/regressions.

@@ -33,4 +33,4 @@ a read of the archive. It has no evidence only if, by then, the new database was
 
 **Tests:** `test_NAME` in `tests/regressions/` for each report, `test_nodes_adopt_recovery_at_once`,
 `test_owner_notices_plain_creation`, `test_backup_erases_database_recreated_by_old_release`,
-`test_backup_compares_history_of_old_release`.
+`test_backup_compares_history_of_old_release`. `test_backup_erases_recreated_database_after_many_takeovers` is expected to fail.

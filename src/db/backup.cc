@@ -90,8 +90,8 @@ Status CheckIsReplaceable(FetchScheduler& source, const Manifest& copy, const Ma
     ASSIGN_OR_RETURN(const bool is_descendant, CanBeDescendant(source, copy, original));
     if (is_descendant) return {};
     reason =
-        "the source has lost the database that the backup holds, and now has another one; export "
-        "the backup's if you need it";
+        "the source has lost the database that the backup holds, and has since purged the name or "
+        "created another one; export the backup's if you need it";
   }
   return MakeError(StatusCode::kAlreadyExists, "{}; `--force --database {}` replaces it", reason,
                    copy.database_name());

@@ -180,8 +180,8 @@ Status ErasePurgedDatabase(Engine& engine, const std::string& database_name, Pur
   return EraseStoredObjects(engine, database_name, report);
 }
 
-// The store can have lost every object of a database that nodes still hold. The name can as well be
-// mistyped, so the result is never a success.
+// The store can have lost every object of a database that nodes and backups still hold. The name
+// can as well be mistyped, so the result is never a success.
 Status EraseAbsentDatabase(EngineContext& engine, const std::string& database_name) {
   PurgeReport report;
   RETURN_IF_ERROR(engine.deletion_log.AppendName(database_name));
@@ -189,7 +189,7 @@ Status EraseAbsentDatabase(EngineContext& engine, const std::string& database_na
   return MakeError(
       StatusCode::kNoSuchDatabase,
       "database {:?} does not exist; in case the store has lost it, {} of {} nodes have "
-      "erased it from their caches, and a backup's copy needs a purge with `--store BACKUP`",
+      "erased it from their caches, and a backup that has a copy fails until it is forced",
       database_name, report.confirmed_nodes.size(),
       report.confirmed_nodes.size() + report.unconfirmed_nodes.size());
 }
@@ -199,12 +199,13 @@ Status EraseAbsentDatabase(EngineContext& engine, const std::string& database_na
 Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name,
                                   bool is_forced) {
   PurgeReport report;
-  if (is_forced) RETURN_IF_ERROR(ReplaceLostManifest(engine, database_name));
-  Status delete_status = DeleteIrreversibly(engine, database_name, is_forced, report);
-  if (is_forced && delete_status.code() == StatusCode::kNoSuchDatabase) {
-    return EraseAbsentDatabase(engine.GetContext(), database_name);
+  ASSIGN_OR_RETURN(const bool is_unknown, IsNameUnknown(engine.GetScheduler(), database_name));
+  if (is_unknown && !is_forced) {
+    return MakeError(StatusCode::kNoSuchDatabase, "database {:?} does not exist", database_name);
   }
-  RETURN_IF_ERROR(std::move(delete_status));
+  if (is_forced) RETURN_IF_ERROR(ReplaceLostManifest(engine, database_name));
+  if (is_unknown) return EraseAbsentDatabase(engine.GetContext(), database_name);
+  RETURN_IF_ERROR(DeleteIrreversibly(engine, database_name, is_forced, report));
   const Status status = ErasePurgedDatabase(engine, database_name, report);
   if (status.ok() && report.unconfirmed_nodes.empty()) {
     // After a failure, the purge of the name's next database needs force.

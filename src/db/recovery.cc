@@ -14,10 +14,10 @@ namespace {
 
 constexpr size_t kRecoveryConcurrency = 32;
 
-// Returns an ABSENT manifest with the highest epoch of the remaining objects, or null if nothing
-// shows that a manifest was lost.
+// Returns an ABSENT manifest with the highest epoch of the remaining objects, or null if no
+// manifest can have been lost.
 Result<ManifestPointer> FindLostManifest(FetchScheduler& scheduler,
-                                         const std::string& database_name, bool is_import) {
+                                         const std::string& database_name) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadReplaceableManifest(scheduler, database_name));
   if (stored->manifest.state() != Manifest::ABSENT) return nullptr;
@@ -32,7 +32,6 @@ Result<ManifestPointer> FindLostManifest(FetchScheduler& scheduler,
     return Status();
   }));
   if (has_objects) return lost;
-  if (!is_import) return nullptr;
   ASSIGN_OR_RETURN(const bool has_store_id, HasStoreId(scheduler));
   return has_store_id ? lost : nullptr;
 }
@@ -72,16 +71,32 @@ Status PublishRecoveryTombstone(Engine& engine, const ManifestPointer& lost) {
 
 }  // namespace
 
+Result<bool> IsNameUnknown(FetchScheduler& scheduler, const std::string& database_name) {
+  RETURN_IF_ERROR(ValidateDatabaseName(database_name));
+  ASSIGN_OR_RETURN(const ManifestPointer stored, ReadReplaceableManifest(scheduler, database_name));
+  // Only a recovery writes a tombstone as the first version.
+  bool is_unknown = stored->etag.empty() || (stored->manifest.state() == Manifest::DELETED &&
+                                             stored->manifest.version() == 1);
+  if (!is_unknown) return false;
+  RETURN_IF_ERROR(ListDatabaseObjects(scheduler, database_name, [&](const auto& objects) {
+    for (const ListedObject& object : objects) {
+      is_unknown &= object.key == GetManifestKey(database_name);
+    }
+    return Status();
+  }));
+  return is_unknown;
+}
+
 Status ReplaceLostManifest(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const ManifestPointer lost,
-                   FindLostManifest(engine.GetScheduler(), database_name, /*is_import=*/false));
+                   FindLostManifest(engine.GetScheduler(), database_name));
   return lost ? PublishRecoveryTombstone(engine, lost) : Status();
 }
 
 Status PrepareRecovery(Engine& engine, const std::string& file_path,
                        const std::string& database_name, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const ManifestPointer lost,
-                   FindLostManifest(engine.GetScheduler(), database_name, /*is_import=*/true));
+                   FindLostManifest(engine.GetScheduler(), database_name));
   if (!lost) return {};
   RETURN_IF_ERROR(
       ImportFile::Open(engine.GetContext(), file_path, options, /*can_block_writers=*/true));

@@ -12,12 +12,15 @@
 
 namespace coldpage {
 
-// Has no effect unless the manifest is damaged, or is missing beside other objects of the name.
+// Returns whether no object shows that the name has had a database. It is then unused, or the store
+// has lost all of its objects. ReplaceLostManifest does not change that.
+Result<bool> IsNameUnknown(FetchScheduler& scheduler, const std::string& database_name);
+
+// Has no effect unless the manifest is damaged or missing. In a store that has never had nodes or a
+// backup, a missing one also requires another object of the name.
 Status ReplaceLostManifest(Engine& engine, const std::string& database_name);
 
-// As ReplaceLostManifest, before a forced import of `file_path`, which it checks first. In a store
-// that has nodes or a backup, any missing manifest counts as lost, since that import is the
-// documented recovery.
+// As ReplaceLostManifest, before a forced import of `file_path`, which it checks first.
 Status PrepareRecovery(Engine& engine, const std::string& file_path,
                        const std::string& database_name, const TransferOptions& options);
 

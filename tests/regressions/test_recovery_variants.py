@@ -429,3 +429,67 @@ def test_recovery_loses_older_unlabelled_versions(deployment: Deployment) -> Non
     deployment.run_command("import", path, "acme", "--force")
     deployment.try_command("backup", BACKUP_URL, "--force")
     assert query_backup(deployment, "--at", selector) == expected
+
+
+def test_backup_lists_preserved_versions(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_sql("acme", "UPDATE t SET x = x + 1;" * 20)
+    deployment.run_command("backup", BACKUP_URL)
+    expected = deployment.query_json("versions", "acme", "--store", BACKUP_URL)
+    deployment.run_command("compact", "acme")
+    deployment.rig.delete_objects("/objects/")
+    deployment.run_command("import", path, "acme", "--force")
+    deployment.run_command("backup", BACKUP_URL, "--force", exit_code=1)
+    expected_numbers = [entry["version"] for entry in expected]
+    expected_numbers.append(deployment.query_json("inspect", "acme")["version"])
+    for start_index in (0, 10):
+        versions = deployment.query_json("versions", "acme", "--store", BACKUP_URL,
+                                         "--from", str(expected_numbers[start_index]))
+        assert [entry["version"] for entry in versions] == expected_numbers[start_index:]
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL, exit_code=1)
+
+
+def test_purge_of_lost_name_reaches_backup(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.create_database("other")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.rig.delete_objects("-acme/")
+    for options in (["--force"], ["--force"], []):
+        deployment.run_command("delete", "acme", "--purge", *options, exit_code=3)
+        deployment.run_command("gc", "--all", "--reader-grace-period", "0s")
+    assert "--database acme" in deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr
+    deployment.run_command("backup", BACKUP_URL, "--force", "--database", "acme")
+    assert len(deployment.rig.list_objects("-acme/", BACKUP_URL)) == 1
+    deployment.run_command("sql", "acme", "SELECT 1", "--store", BACKUP_URL, exit_code=3)
+
+
+def test_backup_erases_recreated_database_after_many_takeovers(deployment: Deployment,
+                                                               previous_release: Programs) -> None:
+    """A manifest records the last 32 epochs, and each writing command starts one."""
+    previous_release.create_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.rig.delete_objects("-acme/")
+    previous_release.create_database("acme", "CREATE TABLE t AS SELECT 2 AS x")
+    for _ in range(34):
+        deployment.run_sql("acme", "UPDATE t SET x = x + 1")
+    deployment.run_command("delete", "acme", "--force")
+    deployment.try_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "1"
+
+
+def test_late_update_without_import_record(deployment: Deployment) -> None:
+    """An update of release 0.2.0 writes no import record, so this test restores the earlier one."""
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.create_file("acme.db", "UPDATE t SET x = 2")
+    deployment.run_command("import", path, "acme", "--update")
+    deployment.create_file("acme.db", "UPDATE t SET x = 0; UPDATE t SET x = 2")
+    deployment.run_command("import", path, "acme", "--update")
+    [(record_path, record)] = deployment.rig.read_objects("-acme/import").items()
+    deployment.create_file("acme.db", "UPDATE t SET x = 3")
+    update = pause_command_at(deployment, "PUT", "*/manifest", "import", str(path), "acme",
+                              "--update")
+    deployment.rig.send_request("PUT", record_path, record)
+    deployment.create_file("acme.db", "UPDATE t SET x = 2")
+    deployment.run_command("import", path, "acme", "--update")
+    resume_command(update)
+    assert deployment.run_sql("acme", "SELECT x FROM t") == "2"
