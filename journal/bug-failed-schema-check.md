@@ -16,8 +16,13 @@ Rejected by argument: `SQLITE_IOERR_NOMEM`, which that check does report, but as
 
 **Cost.** Such a statement tries the store twice.
 
-**Not covered.** Beside an open cursor on another database, SQLite would keep the transaction of a schema load, so no
-substitute version is safe (`test_deleted_attachment_reports_cached_schema_beside_cursor`, expected to fail). `SQLITE_BUSY`
+**Beside a cursor.** `btreeEndTransaction` keeps a transaction only while two or more statements are active. So the placeholder
+and the substitute version below also serve beside one statement that has returned a row, and thus has all of its locks
+(`test_deleted_attachment_reports_cached_schema_beside_cursor`, `test_deleted_attachment_keeps_main_usable_beside_cursor`).
+
+**Not covered.** Beside two statements, which one full-text or R-tree cursor can be, SQLite would keep the placeholder's page 1.
+A cached `PRAGMA user_version` would then answer from it with no call of the VFS, which is worse than the wrong error
+(`test_deleted_attachment_reports_cached_schema_beside_two_cursors`, expected to fail). `SQLITE_BUSY`
 needs no handling: only a writer's lock returns it, and this check takes a reader's.
 
 **Tests.** `test_failed_schema_check_reports_lock_error` and `test_backup_fails_after_source_is_deleted` in `tests/regressions/`.
@@ -29,9 +34,11 @@ loaded from the version that the connection last read, which every statement on 
 and while it is unreadable, an unknown name in any database gets its error.
 
 Another model found `failed_lock_fixes_page_size`: the placeholder's header made an empty database ignore `page_size` and
-`auto_vacuum`. That is open. `SQLITE_DBCONFIG_RESET_DATABASE` made SQLite skip that header (d572635), and
+`auto_vacuum`. `SQLITE_DBCONFIG_RESET_DATABASE` made SQLite skip that header (d572635), and
 `test_failed_lock_fixes_page_size` passed. It was undone: only the call stack told a prepare from a backup, which would copy an
-empty database.
+empty database. Now the placeholder stays as it is. `lockBtree` follows each new header, so after it those two pragmas
+set the page 1 that the VFS emulates for an empty file, until the first write. Cost: in that state each of them reads the
+manifest, and can fail. `test_layout_after_failed_lock_matches_local_file` compares other orders and values with a local file.
 
 A third model found `forked_child_writes_other_attachment`. A forked child had read no version, and loaded the schema as
 empty, so a `DELETE` ran on another attachment's table. Without such a version, the error is now not deferred. The test of

@@ -25,6 +25,11 @@ has read and cannot wait, asks the holder to stop.
 limit. With uploads of 3 s, a flush took 6 s. A wait of up to 60 s kept the manifest at 163 kB instead of 733 kB, but stalled
 all writers for 6 to 8 s. So the application's timeout decides.
 
+No fix exists within the protocol. A rewrite needs one epoch from its first upload to its publication, because cleanup can
+delete any unreferenced object of an earlier one. Another process's commit starts an epoch, and is promised the lock within
+twice its busy timeout. A longer rewrite therefore needs either failed writes, or processes that share an epoch and its
+`sealed_sequence`, which the cleanup of earlier releases does not expect.
+
 **Tests:** `test_failed_flush_blocks_writers`, `test_overdue_flush_runs_compaction`,
 `test_rewrite_fails_writer_with_short_timeout` and `test_rewrite_within_busy_timeout_finishes`.
 `test_slow_rewrite_starves` is expected to fail.

@@ -17,7 +17,13 @@ it with `SQLITE_FCNTL_PRAGMA` before it loads the schema. If an earlier pragma h
 
 **Remaining.** Within that second, SQLite can reject a first statement with an error that it does not check again, such as
 "table has 1 columns", as on a local connection that has already run `PRAGMA journal_mode`. The VFS gets no call between the
-schema load and that error, so only a third round in every cold query would prevent it. That was not built.
+schema load and that error, so only a third round in every cold query would prevent it.
+
+**Failed attempt.** Without the reuse, the test passes. But 100 first lookups of new processes (10 MB, `reference` profile) took
+234 instead of 178 ms at the median, and 322 instead of 263 ms at p99. That breaks the 300 ms requirement for every
+database, and `test_join_needs_no_round_for_its_sections`. The three waits cannot overlap: the open must know the page size,
+which `sqlite3_serialize` takes before any lock; the prepare must read a manifest after it began; and only the step reveals
+the SQL. The rejected statement has no effect, and any later statement on a local file can be rejected in the same way.
 
 **Tests.** `test_trusted_schema_bypassed`, `test_first_statement_sees_migration`, `test_schema_pragma_reads_version_of_open`;
 `test_first_statement_is_rejected_by_schema_of_open` is expected to fail.

@@ -26,4 +26,11 @@ validates it (`test_stale_pragma_after_rtree_error`).
 **Not fixed.** If the R-tree is in another file and the statement only reads the Coldpage database, SQLite makes
 no call of this VFS at the rollback (`test_stale_read_after_rtree_error_in_other_file`, expected to fail). An authorizer that denies the pragma also keeps the old behavior.
 
+No VFS can fix that case. SQLite 3.40.1 and 3.54.1 return the same stale rows from a local WAL file. A trace shows no call
+between the failed statement's last read and the `xUnlock` after the stale statement's last row. With the page cache off
+(`cache_size=-1`), a table's read does reach the VFS, but a cached `PRAGMA user_version` still answers from the pinned page 1.
+That read also looks like one beside an open cursor, which must keep its version. The one callback at that rollback is
+`sqlite3_rollback_hook`. It cannot be chained, so the extension would replace the hook of the application or of another
+extension, and hand them its own argument as their previous one.
+
 **Tests.** The regression tests of those names, and `ConnectionStateTest.FailedRtreeWriteLeavesNoStaleTransaction`.

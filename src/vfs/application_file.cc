@@ -31,9 +31,11 @@ bool IsCheckingIntegrity(sqlite3* connection) {
   });
 }
 
-// Beside an active statement, the transaction of a schema load would stay open.
-bool IsOnlyLoadingSchema(const HostConnection& host) {
-  return ListBusyStatements(host.GetHandle()).empty() && host.IsLoadingSchema();
+// Returns whether a prepare or a backup takes the current lock, and so will release it. SQLite
+// would keep the transaction beside a second active statement.
+bool IsLockTransient(const HostConnection& host) {
+  const std::vector<sqlite3_stmt*> statements = ListBusyStatements(host.GetHandle());
+  return statements.empty() || (statements.size() == 1 && sqlite3_data_count(statements[0]) > 0);
 }
 
 template <typename... Functions>
@@ -147,7 +149,7 @@ Status ApplicationFile::ValidateKeptTransaction(uint64_t read_offset) {
 // an attached database loads its schema from the version that it last read.
 bool ApplicationFile::CanDeferLockError(int result_code) const {
   return (result_code == SQLITE_CANTOPEN || result_code == SQLITE_IOERR_RDLOCK) && !IsLocked() &&
-         ListBusyStatements(GetHost().GetHandle()).empty() && !GetHost().IsLoadingSchema() &&
+         IsLockTransient(GetHost()) && !GetHost().IsLoadingSchema() &&
          GetHost().ResetLockingMode() == SQLITE_OK &&
          (!IsAttached() || HasReadableFallbackVersion());
 }
@@ -180,6 +182,18 @@ int ApplicationFile::ReadAfterDeferredLockError(uint64_t offset, std::span<char>
   }
   GetInvalidator().InvalidateAll();
   return SQLITE_OK;
+}
+
+// Any header, also the placeholder's, makes SQLite ignore PRAGMA page_size and auto_vacuum. It
+// still follows a later header, so an empty database gets an emulated page 1 with the pragma's
+// value.
+int ApplicationFile::ConfigureEmptyDatabase(const char* pragma_name, const char* value) {
+  if (!has_placeholder_layout_ || value == nullptr || IsLocked()) return SQLITE_OK;
+  DatabaseHeader header = GetInvalidator().GetLastHeader().value_or(DatabaseHeader());
+  if (!ApplyLayoutPragma(pragma_name, value, header)) return SQLITE_OK;
+  GetInvalidator().ReplaceLastHeader(header);
+  // After BEGIN, that query would hold the first header until the commit.
+  return sqlite3_get_autocommit(GetHost().GetHandle()) != 0 ? GetHost().VerifySchema() : SQLITE_OK;
 }
 
 uint64_t ApplicationFile::GetSize() {
@@ -229,11 +243,14 @@ bool ApplicationFile::CanReadOpeningVersion() const {
   if (!opening_version_) return false;
   return is_loading_header_ ||
          (transaction_start_time_ - opening_time_ < kMaxOpeningVersionAge &&
-          !machine_lock_.HasCommitSince(opening_time_) && IsOnlyLoadingSchema(GetHost()));
+          !machine_lock_.HasCommitSince(opening_time_) &&
+          ListBusyStatements(GetHost().GetHandle()).empty() && GetHost().IsLoadingSchema());
 }
 
 // SQLite can answer these pragmas without a new transaction or a check of its schema.
 int ApplicationFile::PreparePragma(const SqlToken& name) {
+  // sqlite3_serialize prepares its statement with sqlite3_prepare_v2, just before the lock.
+  if (name.Matches("page_count")) is_application_page_count_ = IsCalledFromAny(sqlite3_prepare_v3);
   if (name.Matches("page_count") && IsLocked() && IsCalledFromAny(sqlite3_serialize) &&
       !GetHost().HasLeakedReadTransaction()) {
     FailTransaction(ValidateKeptTransaction(0));
@@ -297,8 +314,8 @@ int ApplicationFile::Lock(int level) {
     reads_opening_version_ = CanReadOpeningVersion();
     if (!reads_opening_version_) opening_version_.reset();
     has_opening_schema_ = opening_version_ && !is_loading_header_;
-    reads_opening_version_ |=
-        needs_fallback_schema_ && !has_unreported_lock_error_ && IsOnlyLoadingSchema(GetHost());
+    reads_opening_version_ |= needs_fallback_schema_ && !has_unreported_lock_error_ &&
+                              IsLockTransient(GetHost()) && GetHost().IsLoadingSchema();
     const auto& version = opening_version_ ? opening_version_ : fallback_version_;
     if (reads_opening_version_ && version) GetSession().BeginRequestAt(*version);
   }
@@ -306,8 +323,12 @@ int ApplicationFile::Lock(int level) {
   if (result_code == SQLITE_OK && begins_transaction) {
     is_attached_ = IsAttached();
     needs_fallback_schema_ &= reads_opening_version_;
-    if (GetHost().IsSerializing()) result_code = ReadImageForSerialization();
+    has_placeholder_layout_ &= GetSession().GetFileSize() == 0;
+    if (!is_application_page_count_ && GetHost().IsSerializing()) {
+      result_code = ReadImageForSerialization();
+    }
   } else if (result_code == SQLITE_OK && begins_write) {
+    has_placeholder_layout_ = false;
     commit_precheck_.BeginWrite();
   }
   if (result_code != SQLITE_OK) machine_lock_.Release();
@@ -315,6 +336,7 @@ int ApplicationFile::Lock(int level) {
   if (!std::exchange(has_unreported_lock_error_, false) && CanDeferLockError(result_code)) {
     deferred_lock_error_ = result_code;
     has_unreported_lock_error_ = true;
+    has_placeholder_layout_ |= !GetInvalidator().GetLastHeader();
     needs_fallback_schema_ = IsAttached();
     return SQLITE_OK;
   }
@@ -356,7 +378,9 @@ int ApplicationFile::Control(int opcode, void* argument) {
     return result_code;
   }
   if (opcode == SQLITE_FCNTL_PRAGMA) {
-    const int result_code = PreparePragma({.text = static_cast<char**>(argument)[1]});
+    char** const arguments = static_cast<char**>(argument);
+    int result_code = PreparePragma({.text = arguments[1]});
+    if (result_code == SQLITE_OK) result_code = ConfigureEmptyDatabase(arguments[1], arguments[2]);
     if (result_code != SQLITE_OK) return result_code;
   }
   is_committing_ |= opcode == SQLITE_FCNTL_COMMIT_PHASETWO;

@@ -54,6 +54,7 @@ class ApplicationFile final : public DatabaseFile {
   // These return a result code.
   int ReadImageForSerialization();
   int PreparePragma(const SqlToken& name);
+  int ConfigureEmptyDatabase(const char* pragma_name, const char* value);
   int PrecheckCommit();
   void RecordIgnorableCommitError(int result_code);
   bool HasReadableFallbackVersion() const;
@@ -75,7 +76,8 @@ class ApplicationFile final : public DatabaseFile {
   Duration rewrite_timeout_{};
   int deferred_lock_error_ = SQLITE_OK;  // Until Unlock. See CanDeferLockError.
   bool has_unreported_lock_error_ = false;
-  Status ignored_commit_error_;  // See RecordIgnorableCommitError.
+  bool has_placeholder_layout_ = false;  // See ConfigureEmptyDatabase.
+  Status ignored_commit_error_;          // See RecordIgnorableCommitError.
   int ignored_commit_code_ = SQLITE_OK;
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
@@ -83,9 +85,10 @@ class ApplicationFile final : public DatabaseFile {
   TimePoint opening_time_;             // When sqlite3_open returned.
   bool has_kept_transaction_ = false;  // See HostConnection::CompleteRollback.
   bool is_loading_header_ = false;
-  bool reads_opening_version_ = false;  // Or `fallback_version_`, in the current transaction.
-  std::string serialized_image_;        // The whole file, during sqlite3_serialize.
-  bool has_opening_schema_ = false;     // SQLite has loaded the schema from `opening_version_`.
+  bool reads_opening_version_ = false;      // Or `fallback_version_`, in the current transaction.
+  std::string serialized_image_;            // The whole file, during sqlite3_serialize.
+  bool is_application_page_count_ = false;  // Of the last PRAGMA page_count that was prepared.
+  bool has_opening_schema_ = false;         // SQLite has loaded the schema from `opening_version_`.
   bool is_attached_ = false;  // As of the last lock. IsAttached is invalid during a close.
   // The last one that an attached database has read.
   std::optional<DatabaseVersion> fallback_version_;

@@ -36,6 +36,12 @@ class CacheInvalidator {
   void TranslateWrittenHeader(std::span<char> header);
   // Returns the header that SQLite has last read or written.
   const std::optional<DatabaseHeader>& GetLastHeader() const { return last_header_; }
+  // Sets the layout of the page that DatabaseFile emulates for an empty file. No transaction may
+  // be open.
+  void ReplaceLastHeader(const DatabaseHeader& header) {
+    last_header_ = header;
+    InvalidateAll();
+  }
 
  private:
   void RecordHeader(std::span<const char> header);

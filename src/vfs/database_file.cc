@@ -313,6 +313,7 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
       return exclusive_mode_guard_.ReadEmulatedPage(offset, output);
     }
     FormatEmptyDatabase(output, header->is_auto_vacuum, header->is_incremental_vacuum);
+    if (header->page_size != 0) StorePageSize(output, header->page_size);
     return SQLITE_OK;
   }
   const std::span<char> part = ClipToFileSize(offset, output, IsLocked() ? GetSize() : 0);

@@ -114,9 +114,7 @@ int ExclusiveModeGuard::CheckFirstPageRead(const HostConnection& host, std::span
                                  sqlite3_errstr(result_code)));
   }
   // If the page states another page size, SQLite releases it, which unlocks the file.
-  const uint32_t other_page_size = first_page.size() == 2048 ? 4096 : 2048;
-  first_page[kPageSizeOffset] = static_cast<char>(other_page_size >> 8);
-  first_page[kPageSizeOffset + 1] = 0;
+  StorePageSize(first_page, first_page.size() == 2048 ? 4096 : 2048);
   return SQLITE_OK;
 }
 

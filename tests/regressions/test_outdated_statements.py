@@ -113,6 +113,37 @@ def test_deleted_attachment_reports_cached_schema_beside_cursor(run_host: HostRu
         assert try_sql("SELECT * FROM tenant.added") == 'SQLITE_CANTOPEN'""")
 
 
+@pytest.mark.parametrize("main_uri", ["file::memory:", "file:other?vfs=coldpage"])
+@pytest.mark.parametrize("first_sql", ["", "BEGIN"])
+def test_deleted_attachment_keeps_main_usable_beside_cursor(run_host: HostRunner, main_uri: str,
+                                                            first_sql: str) -> None:
+    run_host(f"""
+        connection = sqlite3.connect("{main_uri}", uri=True, isolation_level=None)
+        connection.executescript("CREATE TABLE entries AS VALUES (1), (2), (3); {ATTACH_SQL}")
+        run_command("sql", "acme", "CREATE TABLE added AS SELECT 8; PRAGMA user_version=5")
+        run_command("delete", "acme")
+        try_sql("{first_sql}")
+        cursor = connection.execute("SELECT * FROM entries")
+        for number in range(3):
+            assert try_sql("SELECT * FROM tenant.added") == "SQLITE_CANTOPEN"
+            assert try_sql(f"SELECT count(*), {{number}} FROM entries") == [(3, number)]
+            assert try_sql("PRAGMA tenant.user_version") == "SQLITE_CANTOPEN"
+        run_command("undelete", "acme")
+        assert try_sql("PRAGMA tenant.user_version") == [(5,)]
+        assert try_sql("SELECT * FROM tenant.added") == [(8,)]
+        assert cursor.fetchall() == [(1,), (2,), (3,)]""")
+
+
+def test_deleted_attachment_reports_cached_schema_beside_two_cursors(run_host: HostRunner) -> None:
+    run_host(f"""
+        connection = connect("other")
+        connection.executescript("CREATE TABLE entries AS VALUES (1), (2); {ATTACH_SQL}")
+        run_command("sql", "acme", "CREATE TABLE added(id)")
+        run_command("delete", "acme")
+        cursors = [connection.execute("SELECT * FROM entries") for _ in range(2)]
+        assert try_sql("SELECT * FROM tenant.added") == 'SQLITE_CANTOPEN'""")
+
+
 def test_serialize_includes_uncommitted_changes(run_host: HostRunner) -> None:
     run_host("""
         connection, copy = connect("acme"), sqlite3.connect(":memory:")
@@ -148,6 +179,28 @@ def test_failed_lock_fixes_page_size(run_host: HostRunner) -> None:
         assert try_sql("SELECT * FROM t") == []
         connection = connect("empty")
         assert try_sql("SELECT * FROM pragma_page_size, pragma_auto_vacuum") == [(16384, 2)]""")
+
+
+@pytest.mark.parametrize("script", [
+    "PRAGMA page_size=65536; PRAGMA page_size=1000", "PRAGMA auto_vacuum=FULL",
+    "PRAGMA auto_vacuum=1; PRAGMA page_size=512", "PRAGMA page_size=512; PRAGMA auto_vacuum=NONE",
+    "BEGIN; PRAGMA page_size=8192; PRAGMA auto_vacuum=incremental; CREATE TABLE u(x); COMMIT",
+    "PRAGMA page_size=1024; SAVEPOINT s; CREATE TABLE u(x); ROLLBACK; PRAGMA page_size=2048"])
+def test_layout_after_failed_lock_matches_local_file(run_host: HostRunner, script: str) -> None:
+    run_host(f"""
+        run_command("create", "empty")
+        connection = connect("empty")
+        try_sql("SELECT * FROM sqlite_schema")
+        run_command("delete", "empty")
+        assert try_sql("SELECT * FROM migrations") == "SQLITE_CANTOPEN"
+        run_command("undelete", "empty")
+        results = []
+        for connection in connection, sqlite3.connect(os.environ["TMPDIR"] + "/local.db"):
+            connection.executescript("{script}")
+            connection.executescript("CREATE TABLE t AS SELECT zeroblob(90000)")
+            results.append(try_sql("SELECT * FROM pragma_page_size, pragma_auto_vacuum"))
+        assert results[0] == results[1], results
+        run_command("verify", "empty")""")
 
 
 @pytest.mark.parametrize("write_code", [

@@ -286,6 +286,29 @@ def test_page_count_reads_database_in_static_host(deployment: Deployment) -> Non
 
 
 @needs_better_sqlite3
+def test_reused_page_count_reads_database_in_static_host(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE files AS SELECT randomblob(20000000)")
+    assert int(deployment.run_process(make_better_sqlite3_command(deployment, """
+        const database = new Database("file:acme?vfs=coldpage&hydration=off");
+        const getStats = database.prepare("SELECT coldpage_stats() ->> 'received_bytes'").pluck();
+        const getPageCount = database.prepare('PRAGMA "main".page_count');
+        for (let index = 0; index < 2; ++index) getPageCount.get();
+        console.log(getStats.get());
+        """)).stdout) < 5_000_000
+
+
+@needs_better_sqlite3
+def test_serialize_after_page_count_reports_failed_read(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE files AS SELECT randomblob(20000000)")
+    deployment.rig.add_fault("error", status=403, method="GET", key="*/objects/*")
+    assert deployment.run_process(make_better_sqlite3_command(deployment, """
+        const database = new Database("file:acme?vfs=coldpage&hydration=off");
+        database.pragma('"main".page_count');
+        assert.throws(() => database.serialize());
+        console.log("failed");""")).stdout == "failed\n"
+
+
+@needs_better_sqlite3
 def test_exclusive_mode_keeps_writer_lock_without_mutex(deployment: Deployment) -> None:
     deployment.create_database("acme", SCHEMA)
     deployment.run_process(make_better_sqlite3_command(deployment, """
