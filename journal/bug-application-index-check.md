@@ -86,3 +86,4 @@ from the others, so they are trusted until a host with the function writes the i
 
 **Tests.** `test_replaced_function_in_ordinary_index`, `test_node_checks_text_index_of_replaced_function`,
 `test_host_checks_text_index_with_its_function`.
+`test_older_import_of_replaced_text_function` is an expected failure.

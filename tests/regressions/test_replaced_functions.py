@@ -7,6 +7,7 @@ import pytest
 
 from support.deployment import Deployment
 from support.hrana import HranaError
+from support.programs import Programs
 
 needs_old_sqlite = pytest.mark.skipif(
     sqlite3.sqlite_version_info >= (3, 44),
@@ -184,3 +185,13 @@ for _ in range(2):
     except sqlite3.Error:
         print("REINDEX" in get_last_error())
         connection.execute("REINDEX i")""").stdout == "[(1,)]\nTrue\n[(1,)]\n"
+
+
+def test_older_import_of_replaced_text_function(deployment: Deployment,
+                                                previous_release: Programs) -> None:
+    path = deployment.work_directory / "source.db"
+    deployment.run_python(f"{HOST_PROLOGUE}register_functions(sqlite3.connect('{path}'))"
+                          f".executescript({TEXT_INDEX_SCRIPT!r})")
+    previous_release.run_command("import", path, "acme")
+    result = deployment.try_command("sql", "acme", TEXT_INDEX_QUERY)
+    assert result.stdout == "1\n" or "REINDEX" in result.stderr
