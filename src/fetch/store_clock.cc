@@ -67,7 +67,13 @@ bool StoreClock::NeedsCalibration() const {
   if (now.is_stale) return true;
   if (is_local_clock_confirmed_) return false;
   const Duration width = now.latest - now.earliest;
-  if (now.ChooseTime() == now.wall_time && width <= resolution_ + kMaxRoundTrip) return false;
+  // A local clock within bounds of a whole second can still be that far behind.
+  const bool is_lag_bounded =
+      calibrated_width_ > Duration::zero() || now.wall_time >= now.latest - kClockTolerance;
+  if (is_lag_bounded && now.ChooseTime() == now.wall_time &&
+      width <= resolution_ + kMaxRoundTrip) {
+    return false;
+  }
   return width > calibrated_width_;
 }
 

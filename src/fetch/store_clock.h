@@ -30,7 +30,8 @@ class StoreClock {
   WallTime GetTime() const;
 
   // Returns whether GetTime needs further replies: the bounds are stale, or they do not confirm the
-  // local clock and are wider than the last calibration left them.
+  // local clock and are wider than the last calibration left them. Without a calibration, only
+  // bounds that exclude a lag of the local clock confirm it.
   bool NeedsCalibration() const;
   // Accepts the present bounds as the narrowest that the store's latency allows.
   void FinishCalibration();

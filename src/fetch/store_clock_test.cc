@@ -33,8 +33,14 @@ TEST_F(StoreClockTest, CorrectClockIsExact) {
   for (int index = 0; index < 40; ++index) {
     RecordReplies(1);
     EXPECT_EQ(GetClockError(), Duration::zero());
+    if (index == 0) clock_.FinishCalibration();
     EXPECT_FALSE(clock_.NeedsCalibration());
   }
+}
+
+TEST_F(StoreClockTest, OneReplyDoesNotExcludeALag) {
+  RecordReplies(1);
+  EXPECT_TRUE(clock_.NeedsCalibration());
 }
 
 TEST_F(StoreClockTest, SubsecondLagIsDetected) {
@@ -57,6 +63,7 @@ TEST_F(StoreClockTest, FastMonotonicClockDoesNotAdvanceTheTime) {
   EXPECT_EQ(GetClockError(), Duration::zero());
   EXPECT_TRUE(clock_.NeedsCalibration());
   RecordReplies(1);
+  clock_.FinishCalibration();
   EXPECT_FALSE(clock_.NeedsCalibration());
 }
 
