@@ -1,4 +1,4 @@
-# A small clock error lets a time select a later commit (open)
+# A small clock error lets a time select a later commit (narrowed)
 
 Found by a model that reviewed the manual's caveats.
 
@@ -8,7 +8,7 @@ the row.
 **Cause.** `Date` has whole seconds, so a few replies do not contradict that clock, and the commit gets its
 time.
 
-**Attempt.** Every process polled until `Date` changed before its first write. One run each, on a loopback
+**First attempt.** Every process polled until `Date` changed before its first write. One run each, on a loopback
 store without delay:
 
 | | Commands in sequence, each | Wrong selections, 800 ms behind | 80 ms behind |
@@ -17,7 +17,7 @@ store without delay:
 | With polling | 1,000 ms | 0 of 6 | 6 of 6 |
 
 That only narrows the error, to the tolerance of 0.1 s and a round trip, and also delays the first write of
-every extension by up to a second. It was not kept.
+every extension by up to a second. It was discarded at first, and is now the fix.
 
 **Second attempt.** Commits were dated by the upper bound of the store's clock. The test passed in both variants. Six commands
 each, with a correct clock:
@@ -32,6 +32,20 @@ The first gives wrong answers with correct clocks. Storing both bounds and refus
 and every time that `versions` prints. The second was correct in these runs, but slows every writing command by over a second.
 Neither was kept.
 
-**Workaround.** Synchronize clocks, or select by version number.
+**Fix.** `StoreClock::NeedsCalibration` holds until a calibration, or until the bounds show that the local clock is at most
+0.1 s behind. Two unit tests failed with only that change, so a node now calibrates at its start (failover on a new node took
+5.4 s instead of under 4.5 s), and a reader of a time reads the manifest again after the wait (it wrote needless barriers).
 
-**Test.** `test_small_clock_error_includes_later_commit`, an expected failure.
+**Cost.** A process's first write waits up to a second, and sends a listing for each round trip meanwhile. On a store without
+delay, commands in sequence take a second each. Under the reference profile the probe hides most of it: of 20 commands beside
+a writing node, the median took 0.77 to 0.78 s instead of 0.71 to 0.74 s, and the slowest 1.28 s instead of 0.92 s. None
+failed. Those are two runs of each build, on a busy machine.
+
+**Open.** An error below 0.1 s and two round trips remains. Only the second attempt's wait removes it, for the width of the
+bounds in every commit. Amazon S3 does not document how it rounds `Date`, so there that width stays above a second, and
+failover would exceed its promised times. That follows from the code; it was not run. Synchronize clocks, or select by version number.
+
+**Tests.** `test_small_clock_error_includes_later_commit` and `StoreClockTest.OneReplyDoesNotExcludeALag`. The remainder is
+the expected failure `test_clock_error_within_round_trip_includes_later_commit`. Three unit tests that required no request
+before a first write now begin after the calibration, and `IdleDatabaseIsEvictedAndCostsNoRequests` counts over a whole
+number of poll intervals, since its count depended on their phase.

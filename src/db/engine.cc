@@ -107,6 +107,10 @@ Status Engine::Start() {
   }
   if (context_.options.lease) {
     RETURN_IF_ERROR(context_.probe.WaitForResult());
+    // Spares the first write this wait. After a failure, that write calibrates.
+    context_.tasks.Spawn([this] {
+      std::ignore = CatchExceptions([&] { return context_.clock_calibrator.CalibrateIfNeeded(); });
+    });
     RETURN_IF_ERROR(context_.lease->Start(context_.tasks, [this](const std::string& name) {
       context_.tasks.Spawn([this, name] { ReleaseOnRequest(name); });
     }));

@@ -201,8 +201,10 @@ TEST_F(HistoryTest, IdleNodeDetectsASubsecondLag) {
   }
 }
 
-TEST_F(HistoryTest, CorrectClockNeedsNoRequest) {
+TEST_F(HistoryTest, CorrectClockNeedsNoRequestAfterFirstCommit) {
   TestProcess& writer = StartProcess();
+  Commit(writer, 1);
+  writer.store->ResetCounters();
   Commit(writer, 20);
   EXPECT_EQ(writer.CountRequests(StoreMethod::kList, "probes/"), 0);
 }

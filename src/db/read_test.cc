@@ -118,7 +118,7 @@ TEST_F(ReadTest, IdleDatabaseIsEvictedAndCostsNoRequests) {
   runtime_.SleepFor(8s);
   EXPECT_EQ(node.CountRequests(StoreMethod::kPut, "/boot"), 1);
   node.store->ResetCounters();
-  runtime_.SleepFor(30s);
+  runtime_.SleepFor(118 * 255ms);
   EXPECT_EQ(node.engine->GetStats().open_database_count, 0);
   // Only the lease polls remain, one every 255 ms.
   EXPECT_EQ(node.store->GetCounters().request_count, 118);

@@ -52,14 +52,19 @@ Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTrack
   if (parsed_time <= 0) return stored;
   const auto time = static_cast<uint64_t>(parsed_time);
   const TimePoint deadline = engine.runtime.GetTime() + engine.options.limits.commit_timeout;
-  for (;;) {
+  for (bool is_calibrated = false;;) {
     const Manifest& manifest = stored->manifest;
     RETURN_IF_ERROR(CheckIsLive(manifest));
     const ClockReadings clocks = ReadClocks(engine.scheduler);
     const uint64_t settled_time =
         clocks.IsImplausible(GetSettledTime(manifest)) ? 0 : GetSettledTime(manifest);
     if (time <= settled_time) return stored;
-    RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
+    if (!std::exchange(is_calibrated, true) && engine.scheduler.GetClock().NeedsCalibration()) {
+      RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
+      // A write during the calibration can have settled the time.
+      ASSIGN_OR_RETURN(stored, tracker.Refresh(context));
+      continue;
+    }
     const uint64_t now = ReadClocks(engine.scheduler).ChooseTime(settled_time);
     if (time > now + kMaxFutureMilliseconds) {
       return MakeError(StatusCode::kNotFound, "{:?} is in the future; the time is {}", selector,

@@ -70,8 +70,7 @@ bool StoreClock::NeedsCalibration() const {
   // A local clock within bounds of a whole second can still be that far behind.
   const bool is_lag_bounded =
       calibrated_width_ > Duration::zero() || now.wall_time >= now.latest - kClockTolerance;
-  if (is_lag_bounded && now.ChooseTime() == now.wall_time &&
-      width <= resolution_ + kMaxRoundTrip) {
+  if (is_lag_bounded && now.ChooseTime() == now.wall_time && width <= resolution_ + kMaxRoundTrip) {
     return false;
   }
   return width > calibrated_width_;

@@ -47,6 +47,18 @@ def test_small_clock_error_includes_later_commit(deployment: Deployment) -> None
     assert result.stdout == "1\n"
 
 
+def test_clock_error_within_round_trip_includes_later_commit(deployment: Deployment) -> None:
+    """The node's commit needs no start of a process, which would take longer than the error."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    node = deployment.start_node(command_prefix=deployment.make_clock_prefix(-0.09))
+    assert node.send_sql("acme", "UPDATE notes SET body = 2").error_code is None
+    time.sleep(0.5)
+    selected_time = datetime.now(timezone.utc).isoformat(timespec="milliseconds")
+    assert node.send_sql("acme", "DELETE FROM notes").error_code is None
+    result = deployment.run_command("sql", "acme", "SELECT body FROM notes", "--at", selected_time)
+    assert result.stdout == "2\n"
+
+
 @pytest.mark.parametrize("method", ["GET", "PUT"])
 def test_store_error_names_bucket(deployment: Deployment, method: str) -> None:
     location = STORE_URL.removeprefix("s3://")

@@ -21,7 +21,11 @@ CLOCK_LIBRARY_SOURCE = """
 #include <unistd.h>
 int clock_gettime(clockid_t clock_id, struct timespec* time) {
   const int result = syscall(SYS_clock_gettime, clock_id, time);
-  if (result == 0 && clock_id == CLOCK_REALTIME) time->tv_sec += OFFSET_SECONDS;
+  if (result == 0 && clock_id == CLOCK_REALTIME) {
+    const long long nanoseconds =
+        time->tv_sec * 1000000000LL + time->tv_nsec + (long long)(OFFSET_SECONDS * 1e9);
+    *time = (struct timespec){nanoseconds / 1000000000, nanoseconds % 1000000000};
+  }
   return result;
 }
 """
@@ -102,7 +106,7 @@ class Deployment(Cluster, Programs):
         """Requests are then unsigned, unless the test configures a mock as credential source."""
         del self.environment["AWS_ACCESS_KEY_ID"], self.environment["AWS_SECRET_ACCESS_KEY"]
 
-    def make_clock_prefix(self, offset_seconds: int) -> list[str]:
+    def make_clock_prefix(self, offset_seconds: float) -> list[str]:
         """Returns a command prefix that adds `offset_seconds` to CLOCK_REALTIME."""
         path = self.work_directory / f"clock{offset_seconds}.so"
         self.run_process(["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-xc",
