@@ -46,6 +46,9 @@ no valid token.
 **Cost.** The error of a malformed POST without a baton takes 1 to 2 s. A refusal for a transaction on a failed node takes about
 12 s.
 
+A model testing the clients also found `escaped_baton_survives_refusal`. The scanner now decodes JSON escapes, and continues after a
+`"baton"` that can be nested. It tracks no strings, so that it still works after an unbalanced quotation mark. The test has that name.
+
 **Open.** A proxy's own error never reaches a node, and a baton that malformed framing splits or delays cannot be read.
 `test_baton_split_by_malformed_framing_keeps_stream` is an expected failure.
 

@@ -107,3 +107,16 @@ def test_crashes_in_other_threads_quarantine_no_database(deployment: Deployment)
             wait_until(lambda: not node.is_running())
     node = deployment.start_node(node_id="node")
     assert node.send_sql("acme", "SELECT 1").error_code == "REQUEST_QUARANTINED"
+
+
+@pytest.mark.parametrize("template", ['{"b\\u0061ton": "%s", "requests": 1}',
+                                      '{"requests": {"baton": null}, "baton": "%s"}'],
+                         ids=["escape", "nested"])
+def test_escaped_baton_survives_refusal(deployment: Deployment, template: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA_SQL)
+    stream = node.open_stream("acme")
+    stream.run_sql("BEGIN", INSERT_SQL)
+    body = template % str(stream.baton).replace(":", "\\u003a")
+    assert node.send_request("POST", PIPELINE_PATH, body.encode()).status == 400
+    assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"

@@ -1,6 +1,8 @@
 #include "server/api/baton_scanner.h"
 
 #include <algorithm>
+#include <charconv>
+#include <utility>
 
 #include "format/keys.h"
 #include "util/bytes.h"
@@ -11,6 +13,7 @@ namespace {
 // Inside a JSON string, both quotation marks would be escaped.
 constexpr std::string_view kBatonKey = R"("baton")";
 constexpr size_t kMaxBatonBytes = 512;
+constexpr size_t kUnicodeEscapeBytes = 6;
 // A body without an opening brace in this many bytes is no request.
 constexpr size_t kMaxObjectOffset = kKiB;
 
@@ -32,9 +35,28 @@ void BatonScanner::ScanBytes(std::string_view bytes) {
 }
 
 void BatonScanner::ScanCharacter(char character) {
+  if (escape_.empty() && character != '\\') return MatchCharacter(character);
+  escape_ += character;
+  const bool is_unicode = escape_.size() == 1 || escape_[1] == 'u';
+  if (is_unicode && escape_.size() < kUnicodeEscapeBytes) return;
+  unsigned char decoded = 0;
+  if (is_unicode) std::from_chars(escape_.data() + 2, escape_.data() + escape_.size(), decoded, 16);
+  if (IsBatonCharacter(decoded)) escape_.assign(1, static_cast<char>(decoded));
+  for (const char part : std::exchange(escape_, {})) {
+    if (state_ != State::kFinished) MatchCharacter(part);
+  }
+}
+
+void BatonScanner::MatchCharacter(char character) {
+  const auto end_value = [this] {
+    matched_key_bytes_ = 0;
+    state_ = is_first_key_ || IsHeldBaton(baton_) ? State::kFinished : State::kKey;
+    if (state_ == State::kKey) baton_.clear();
+  };
+  quote_count_ += character == '"';
   if (state_ == State::kString) {
     if (character == '"' || baton_.size() > kMaxBatonBytes) {
-      state_ = State::kFinished;
+      end_value();
     } else {
       baton_ += character;
     }
@@ -42,9 +64,11 @@ void BatonScanner::ScanCharacter(char character) {
              std::string_view(" \t\r\n").find(character) != std::string_view::npos) {
     return;
   } else if (state_ == State::kValue) {
-    state_ = character == '"' ? State::kString : State::kFinished;
+    state_ = State::kString;
+    if (character != '"') end_value();
   } else if (state_ == State::kColon && character == ':') {
     state_ = State::kValue;
+    is_first_key_ = quote_count_ == 2;
   } else {
     if (state_ == State::kColon || character != kBatonKey[matched_key_bytes_]) {
       matched_key_bytes_ = 0;

@@ -12,7 +12,8 @@ class BatonScanner {
   void ScanBytes(std::string_view bytes);
   // Returns whether the rest of the body can contain the baton.
   bool NeedsMoreBytes() const;
-  // Returns whether the member has been found, with any value.
+  // Returns whether the member has been found. Unless it is the body's first, it can belong to a
+  // nested object, so only the baton of a held stream counts there.
   bool IsFinished() const { return state_ == State::kFinished; }
   // Returns the baton if it is one of a held stream, or else an empty string.
   std::string GetHeldBaton() const;
@@ -20,12 +21,17 @@ class BatonScanner {
  private:
   enum class State { kKey, kColon, kValue, kString, kFinished };
 
+  // Decodes an escape inside a possible key or baton, and passes the result to MatchCharacter.
   void ScanCharacter(char character);
+  void MatchCharacter(char character);
 
   State state_ = State::kKey;
   size_t matched_key_bytes_ = 0;
   size_t scanned_bytes_ = 0;
+  size_t quote_count_ = 0;
   bool is_object_ = false;
+  bool is_first_key_ = false;
+  std::string escape_;  // Incomplete.
   std::string baton_;
 };
 

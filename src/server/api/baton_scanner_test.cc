@@ -19,6 +19,18 @@ TEST(BatonScannerTest, FindsBatonAtEverySplitOffset) {
   }
 }
 
+TEST(BatonScannerTest, FindsBatonAfterEscapesAndNestedMembers) {
+  for (
+      const std::string_view body :
+      {R"({"b\u0061ton":"node\u003adb\u003Aff_7"})",
+       R"({"a":"\\","b":"\u0022\n","c":{"baton":null},"d":{"baton":"e"},"baton":"node:db:ff_7"})"}) {
+    BatonScanner scanner;
+    for (const char& character : body) scanner.ScanBytes({&character, 1});
+    EXPECT_EQ(scanner.GetHeldBaton(), "node:db:ff_7") << body;
+    EXPECT_EQ(FindHeldBaton(body), "node:db:ff_7") << body;
+  }
+}
+
 TEST(BatonScannerTest, StopsWithoutHeldBaton) {
   for (const std::string& body :
        {std::string(R"({"baton":null)"), std::string(R"({"baton":"node:db:0.0.0")"),
