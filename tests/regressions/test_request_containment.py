@@ -1,5 +1,6 @@
 """Requests that outlast a refusal or a timeout, or that the quarantine does not count."""
 
+import http.client
 import json
 import resource
 import signal
@@ -120,3 +121,20 @@ def test_escaped_baton_survives_refusal(deployment: Deployment, template: str) -
     body = template % str(stream.baton).replace(":", "\\u003a")
     assert node.send_request("POST", PIPELINE_PATH, body.encode()).status == 400
     assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"
+
+
+def test_slow_reply_expires_transaction(deployment: Deployment) -> None:
+    node = deployment.start_node("--transaction-idle-timeout", "3s")
+    node.create_database("acme", SCHEMA_SQL)
+    stream = node.open_stream("acme")
+    stream.run_sql("BEGIN", INSERT_SQL)
+    body = encode_pipeline("SELECT hex(zeroblob(5000000))", baton=stream.baton)
+    with start_request(node, encode_request("POST", PIPELINE_PATH, body)) as client:
+        response = http.client.HTTPResponse(client)
+        response.begin()
+        chunks = []
+        while chunk := response.read(200_000):
+            chunks.append(chunk)
+            time.sleep(0.1)
+    stream.baton = json.loads(b"".join(chunks))["baton"]
+    assert stream.send_sql("COMMIT").error is None

@@ -20,6 +20,7 @@ constexpr Duration kBodyRevocationCheckInterval = std::chrono::seconds(2);
 constexpr Duration kBodyRevocationCheckTimeout = std::chrono::seconds(1);
 constexpr int64_t kUncheckedMemoryDivisor = 32;
 constexpr Duration kMinReclaimedResponseAge = std::chrono::seconds(1);
+constexpr size_t kResponseBatonBytes = kKiB;  // A response starts with its baton.
 constexpr Duration kRefusalReportInterval = std::chrono::milliseconds(500);
 
 void SetSocketTimeouts(Socket& socket, Duration timeout) {
@@ -249,7 +250,13 @@ void ClientConnection::StartResponse(bool is_request_read) {
 }
 
 std::optional<ClientConnection::Event> ClientConnection::SendResponse() {
-  if (const Status status = connection_.FlushOutput(); !status.ok()) return GetFailureEvent(status);
+  if (const Status status = connection_.FlushOutput(); !status.ok()) {
+    if (WouldBlock(status)) {
+      service_.handle_partial_body(
+          FindHeldBaton(std::string_view(response_.body).substr(0, kResponseBatonBytes)));
+    }
+    return GetFailureEvent(status);
+  }
   EndRequest();
   wait_start_time_.reset();
   if (is_request_read_) {

@@ -30,12 +30,13 @@ struct HttpService {
   // Receives each request whose head has arrived. Must not block.
   std::function<HttpRouteOrResponse(HttpExchange&)> route_request;
   std::function<void(int status_code)> record_error_response;
-  // These three receive HttpExchange::GetHeldBaton.
+  // These three receive the baton of a held stream, or an empty string.
   // Called for a POST whose handler has not run, repeatedly until it returns true. The error is
   // then sent. It also receives the time since its first call. May block.
   std::function<bool(const std::string&, Duration)> handle_refused_body =
       [](const std::string&, Duration) { return true; };
-  // Called when a buffered body has grown by kStreamRenewalBytes, and waits. Must not block.
+  // Called when a buffered body has grown by kStreamRenewalBytes, or a response has filled the
+  // socket again, and waits. Must not block.
   std::function<void(const std::string&)> handle_partial_body = [](const std::string&) {};
   // Returns whether the stream holds a writer lock.
   std::function<bool(std::string_view)> is_writer_request = [](std::string_view) { return false; };
