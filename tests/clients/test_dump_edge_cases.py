@@ -16,6 +16,12 @@ CASES = {
     "carriage_return": (
         "CREATE TABLE result(body DEFAULT 'a\r\n\\r0;', line AS (replace(body, '\r\n', ' ')));"
         "INSERT INTO result DEFAULT VALUES", SELECT_RESULT),
+    "carriage_return_after_keyword": (
+        """CREATE TABLE notes AS SELECT 'a' || char(13, 10) AS body; CREATE VIEW result AS
+        SELECT DISTINCT ?, CASE ? WHEN notes.body THEN 1 END, notes.body BETWEEN ? AND ?,
+          notes.body IS DISTINCT FROM ?, 0 OR ? = notes.body, (SELECT ALL ?), max(DISTINCT ?)
+        FROM notes JOIN notes other ON ? = other.body WHERE ? = notes.body
+        GROUP BY ? = notes.body HAVING ? = notes.body""".replace("?", "'a\r\n'"), SELECT_RESULT),
     "terminator_line": ("CREATE VIEW result AS SELECT 8\n/\n2 AS\n go\n, 1", SELECT_RESULT),
     "empty_sequence": (
         "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO jobs VALUES (5);"

@@ -36,11 +36,16 @@ bool CanQuoteText(std::string_view text) {
 }
 
 // SQLite also accepts a string as a name, which no expression can replace.
-bool PrecedesExpression(const SqlToken& token, bool is_in_column_list) {
-  if (token.MatchesAny({"(", ","})) return !is_in_column_list;
+bool PrecedesExpression(const SqlToken& earlier_token, const SqlToken& token, int depth,
+                        bool is_in_body) {
+  if (token.MatchesAny({"(", ",", "MATCH"})) return depth != 1 || is_in_body;  // No column list.
+  if (token.Matches("ON")) return depth != 0 || is_in_body;  // No table of an index or trigger.
+  if (token.Matches("FROM")) return earlier_token.Matches("DISTINCT");
+  if (token.Matches("BY")) return earlier_token.MatchesAny({"ORDER", "GROUP", "PARTITION"});
   if (token.kind == SqlTokenKind::kOperator) return !token.MatchesAny({")", "."});
-  return token.MatchesAny(
-      {"DEFAULT", "SELECT", "WHEN", "THEN", "ELSE", "IS", "NOT", "LIKE", "GLOB"});
+  return token.MatchesAny({"DEFAULT", "SELECT", "WHEN", "THEN", "ELSE", "IS", "NOT", "LIKE", "GLOB",
+                           "REGEXP", "WHERE", "HAVING", "BETWEEN", "AND", "OR", "CASE", "DISTINCT",
+                           "ALL"});
 }
 
 bool IsRestOfLineBlank(const SqlTokenizer& tokenizer) {
@@ -58,8 +63,8 @@ std::string EscapeForShell(std::string_view sql) {
   bool is_in_raise = false;  // Older versions of SQLite accept only a literal there.
   int depth = 0;
   bool is_in_body = false;  // Of a view or trigger.
-  for (SqlToken previous, token = tokenizer.ReadToken(); token;
-       previous = std::exchange(token, tokenizer.ReadToken())) {
+  for (SqlToken earlier, previous, token = tokenizer.ReadToken(); token;
+       earlier = std::exchange(previous, std::exchange(token, tokenizer.ReadToken()))) {
     depth += int{token.Matches("(")} - int{token.Matches(")")};
     is_in_body |= depth == 0 && token.MatchesAny({"AS", "BEGIN"});
     const std::string_view separator(previous_end, token.text.begin());
@@ -71,7 +76,7 @@ std::string EscapeForShell(std::string_view sql) {
     }
     is_in_raise = token.Matches("RAISE") || (is_in_raise && !token.Matches(")"));
     if (token.kind == SqlTokenKind::kString && !is_in_raise &&
-        PrecedesExpression(previous, depth == 1 && !is_in_body) &&
+        PrecedesExpression(earlier, previous, depth, is_in_body) &&
         token.text.find("\r\n") != std::string_view::npos) {
       std::string marker = "\\r0;";
       for (int number = 1; token.text.find(marker) != std::string_view::npos; ++number) {
