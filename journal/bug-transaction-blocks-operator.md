@@ -16,5 +16,9 @@ Rejected by argument: publishing without the writer lock, which would allow two 
 A command that cannot reach the owner over HTTP adds the request `!NAME` to its lease, for which an earlier build logs a warning.
 An owner that is the extension or an earlier build behaves as before.
 
+A model checking requests against the promises found `preemption_fails_waiting_write`: writes that only waited for the lock got
+`LIMIT_EXCEEDED`. The statement watch runs on another thread, so it stopped every request that might hold the lock. It now reads an atomic
+flag of the session. The test has that name.
+
 **Tests.** `test_revoke_blocked_by_token` in `tests/regressions/`; `tests/cluster/test_preemption.py`;
 `test_transaction_on_unreachable_owner_blocks_revoke`.

@@ -181,7 +181,7 @@ Status Session::BeginWrite(Duration lock_timeout) {
   RETURN_IF_ERROR(CheckToken(writer->GetBase()));
   // Outside a request, rows reach the application as SQLite reads them.
   if (!request_) RETURN_IF_ERROR(writer->WaitUntilBaseIsPublished());
-  writer_ = std::move(writer);
+  SetWriter(std::move(writer));
   is_base_confirmed_ =
       !request_ || (request_version_ && request_version_->state_id == writer_->GetBase().state_id);
   SetVersion(writer_->GetBase());
@@ -201,7 +201,7 @@ Status Session::UpgradeToWrite(Duration lock_timeout) {
   }
   RETURN_IF_ERROR(CheckDeferredCommits(**writer));
   RETURN_IF_ERROR(CheckToken((*writer)->GetBase()));
-  writer_ = *std::move(writer);
+  SetWriter(*std::move(writer));
   is_base_confirmed_ = true;
   return {};
 }
@@ -251,7 +251,7 @@ Status Session::Commit(PageChanges& changes) {
     request_version_.reset();
     return committed.status();
   }
-  writer_.reset();
+  SetWriter(nullptr);
   unconfirmed_writers_.clear();
   commit_outcome_ = std::max(commit_outcome_, CommitOutcome::kSaved);
   running_request_ = std::move(running_request);
@@ -316,8 +316,13 @@ void Session::EndWrite() {
 
 void Session::RetireWriter() {
   if (!is_base_confirmed_) unconfirmed_writers_.push_back(std::move(writer_));
-  writer_.reset();
+  SetWriter(nullptr);
   if (unconfirmed_writers_.size() >= kMaxUnconfirmedWriterCount) ConfirmBases();
+}
+
+void Session::SetWriter(std::unique_ptr<WriteTransaction> writer) {
+  if (writer_lock_flag_ != nullptr) *writer_lock_flag_ = writer != nullptr;
+  writer_ = std::move(writer);
 }
 
 void Session::ConfirmBases() {

@@ -74,6 +74,8 @@ class Session {
 
   bool AllowsWrites() const;
   bool HoldsWriterLock() const { return writer_ != nullptr; }
+  // `flag` then follows HoldsWriterLock, for other threads. It must outlive the session.
+  void SetWriterLockFlag(std::atomic<bool>* flag) { writer_lock_flag_ = flag; }
   // These require a transaction. The version has no snapshot if the database is yet to be created.
   const DatabaseVersion& GetVersion() const { return *version_; }
   uint32_t GetPageSize() const { return page_size_; }
@@ -101,6 +103,7 @@ class Session {
   Status CheckDeferredCommits(const WriteTransaction& writer);
   void RetireWriter();
   void ConfirmBases();
+  void SetWriter(std::unique_ptr<WriteTransaction> writer);
   Result<Bytes> ReadObservedPage(PageNumber page_number);
   Result<Bytes> ReadPage(PageNumber page_number);
   std::span<const BoundStatement> GetRemainingStatements();
@@ -127,7 +130,8 @@ class Session {
   std::optional<DatabaseVersion> version_;
   uint32_t page_size_ = 0;
   uint64_t file_size_ = 0;
-  std::unique_ptr<WriteTransaction> writer_;
+  std::unique_ptr<WriteTransaction> writer_;  // Only SetWriter assigns it.
+  std::atomic<bool>* writer_lock_flag_ = nullptr;
   bool is_base_confirmed_ = true;
   // Ended write transactions whose bases were read, and may not be published yet.
   std::vector<std::unique_ptr<WriteTransaction>> unconfirmed_writers_;

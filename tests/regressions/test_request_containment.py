@@ -138,3 +138,20 @@ def test_slow_reply_expires_transaction(deployment: Deployment) -> None:
             time.sleep(0.1)
     stream.baton = json.loads(b"".join(chunks))["baton"]
     assert stream.send_sql("COMMIT").error is None
+
+
+def test_preemption_fails_waiting_write(deployment: Deployment) -> None:
+    """The holder is inside one function, which only the statement watch can stop."""
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA_SQL)
+    slow_sql = "SELECT printf('%.*c', 3000000, 'a') LIKE printf('%%%.*cb', 40000, 'a')"
+    with ThreadPoolExecutor(40) as executor:
+        holder = executor.submit(node.send_sql, "acme", "BEGIN IMMEDIATE", slow_sql, "COMMIT")
+        wait_until(lambda: count_running_requests(node) > 0)
+        time.sleep(0.5)
+        change = executor.submit(node.call_admin, "POST", "acme/settings?max_bytes=0")
+        time.sleep(3)
+        replies = [executor.submit(node.send_sql, "acme", INSERT_SQL) for _ in range(30)]
+        change.result()
+        assert holder.result().error_code == "CANCELLED"
+        assert {reply.result().error_code for reply in replies} <= {None, "FENCED"}

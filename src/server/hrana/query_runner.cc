@@ -382,10 +382,16 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
     return !is_checking_indexes &&
            (copy != nullptr ? copy->IsCancelled() : query.is_client_disconnected());
   };
+  // The watch can stop the statement, so its reason must outlast the preemption.
+  std::atomic<bool> was_preempted = false;
+  const auto is_preempted = [&] {
+    if (ownership.IsPreempted() && session.HoldsWriterLock()) was_preempted = true;
+    return was_preempted.load();
+  };
   const auto check_progress = [&](bool is_stepping) -> Status {
     if (entry.IsCancelled()) return {StatusCode::kCancelled, "an operator cancelled the query"};
     if (runtime.GetTime() < next_check_time) return {};
-    if (ownership.IsPreempted() && session.HoldsWriterLock()) return MakePreemptionError();
+    if (is_preempted()) return MakePreemptionError();
     if (is_cancelled()) {
       return copy != nullptr ? copy->MakeCancellationError()
                              : Status(StatusCode::kCancelled, "the client disconnected");
@@ -405,10 +411,9 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
     is_checking_indexes.store(false, std::memory_order_relaxed);
     return check_progress(is_stepping);
   };
-  const bool may_hold_writer_lock = session.HoldsWriterLock() || MayNeedWriterLock(query);
   const StatementWatch watch([&] {
     return GetSystemRuntime().GetTime() > deadline || entry.IsCancelled() || is_cancelled() ||
-           (may_hold_writer_lock && ownership.IsPreempted());
+           is_preempted();
   });
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,

@@ -97,6 +97,7 @@ Status SqlSession::OpenConnection() {
   connection_ = std::move(connection);
   handle_ = handle;
   vfs_session_ = &FindDatabaseFile(handle, "main")->GetSession();
+  vfs_session_->SetWriterLockFlag(&holds_writer_lock_);
   return {};
 }
 
@@ -634,8 +635,6 @@ void SqlSession::CompleteRollback(bool was_in_write_transaction) {
   if (!is_incomplete || IsInterrupted()) return;
   interruption_ = RunInternalSql(IsAutocommit() ? "BEGIN; ROLLBACK" : "ROLLBACK");
 }
-
-bool SqlSession::HoldsWriterLock() const { return vfs_session_->HoldsWriterLock(); }
 
 bool SqlSession::HasEmptyTransaction() const {
   return was_last_statement_begin_ && !IsAutocommit() && !is_read_only_transaction_ &&

@@ -88,7 +88,7 @@ class SqlSession {
   bool IsInWriteTransaction() const {
     return sqlite3_txn_state(handle_, "main") == SQLITE_TXN_WRITE;
   }
-  bool HoldsWriterLock() const;
+  bool HoldsWriterLock() const { return holds_writer_lock_; }  // Thread-safe.
   uint64_t GetUnsavedCommitCount() const { return connection_->GetUnsavedCommitCount(); }
   bool IsInterrupted() const { return !interruption_.ok(); }
   const std::string& GetDatabaseName() const { return database_name_; }
@@ -167,6 +167,7 @@ class SqlSession {
   const ConnectionOptions connection_options_;
   ReaderSnapshots* const reader_snapshots_;
   std::optional<ReaderSnapshots::Reader> reader_;
+  std::atomic<bool> holds_writer_lock_ = false;
   MemoryAccount account_;
   Sandbox sandbox_;
   ForeignKeyPolicy foreign_keys_;
