@@ -84,7 +84,8 @@ QueuedTransaction::QueuedTransaction(std::shared_ptr<DatabaseHandle> database, W
 Status QueuedTransaction::WaitUntilBaseIsPublished() {
   if (!base_.outcome) return {};
   const EngineContext& engine = database_->GetEngine();
-  const TimePoint start_time = engine.runtime.GetTime();
+  // The wait for its own commit has included that for its base.
+  const TimePoint start_time = commit_time_.value_or(engine.runtime.GetTime());
   const TimePoint deadline = start_time + engine.options.limits.commit_timeout;
   // A stopped request waits for its own commits, but not for that of another transaction.
   while (StopFlag::FindCurrent() != nullptr && !engine.is_isolated &&
@@ -133,6 +134,7 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
   commit.version.state_id = database_->GetEngine().runtime.GenerateRandom();
   TrackedRequest* request = session_.request;
   if (request != nullptr && request->position.statement_count == 0) request = nullptr;
+  commit_time_ = database_->GetEngine().runtime.GetTime();
   commit.pending = std::make_unique<Pending>(
       *this, ManifestChange{.snapshot = commit.version.snapshot,
                             .state_id = commit.version.state_id,

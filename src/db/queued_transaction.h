@@ -36,6 +36,7 @@ class QueuedTransaction final : public WriteTransaction {
   const QueueHead base_;
   const FetchContext context_;
   WriterSession& session_;
+  std::optional<TimePoint> commit_time_;  // When its commit was queued.
 };
 
 }  // namespace coldpage

@@ -155,3 +155,13 @@ def test_preemption_fails_waiting_write(deployment: Deployment) -> None:
         change.result()
         assert holder.result().error_code == "CANCELLED"
         assert {reply.result().error_code for reply in replies} <= {None, "FENCED"}
+
+
+def test_queued_commit_waits_twice(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA_SQL)
+    deployment.rig.add_fault("error", method="PUT", key="*-acme/manifest", status=500)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(node.send_sql, "acme", INSERT_SQL)
+        time.sleep(1)
+        assert measure_seconds(node.send_sql, "acme", INSERT_SQL) < 35  # The timeout is 20 s.
