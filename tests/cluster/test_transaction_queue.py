@@ -36,6 +36,22 @@ def test_writer_proceeds_after_lease_of_idle_reader(client: HranaClient) -> None
         reader.execute(INSERT_SQL)
 
 
+@pytest.mark.parametrize("scripts", [[f"{INSERT_SQL}; BEGIN; {COUNT_SQL}"],
+                                     [f"BEGIN; {INSERT_SQL}", f"COMMIT; BEGIN; {COUNT_SQL}"],
+                                     [f"{INSERT_SQL}; SAVEPOINT first", COUNT_SQL]],
+                         ids=["autocommit", "commit", "savepoint"])
+def test_transaction_after_write_is_queued(cluster: Cluster, scripts: list[str]) -> None:
+    node = cluster.start_node("--transaction-lease-time", "20s")
+    client = node.create_items_database("tenant")
+    for sql in scripts:
+        client.send({"type": "sequence", "sql": sql}, keeps_open=True)
+    with ThreadPoolExecutor() as executor:
+        other_write = executor.submit(node.connect("tenant").execute, INSERT_SQL)
+        time.sleep(0.5)
+        client.execute_script(f"{INSERT_SQL}; COMMIT")
+        other_write.result()
+
+
 @pytest.mark.parametrize("begin_sql, earlier_count", [("BEGIN TRANSACTION READONLY", 0),
                                                       ("BEGIN", MAX_READ_ONLY_COUNT)])
 def test_read_only_transaction_takes_no_lease(client: HranaClient, begin_sql: str,

@@ -179,6 +179,13 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   ASSIGN_OR_RETURN(PipelineOutcome outcome,
                    Execute(query, *stream.session, ownership, ticket, trace, copy));
   UpdateLease(stream);
+  if (stream.lease && !query.pipeline.statements.empty() &&
+      stream.session->IsInDeferredTransaction()) {
+    transactions_.ReplaceWriterLease(stream.lease,
+                                     stream.session->HasSnapshot()
+                                         ? std::string_view(query.pipeline.statements.back().sql)
+                                         : "");
+  }
   if (is_cold) RecordStepCounts(query.pipeline, outcome, engine_.GetFleetState());
   RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
   query.has_store_error =

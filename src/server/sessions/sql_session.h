@@ -88,6 +88,11 @@ class SqlSession {
   bool IsInWriteTransaction() const {
     return sqlite3_txn_state(handle_, "main") == SQLITE_TXN_WRITE;
   }
+  // Returns whether an open transaction has not begun to write, but may.
+  bool IsInDeferredTransaction() const {
+    return !IsAutocommit() && !IsInWriteTransaction() && !is_read_only_transaction_;
+  }
+  bool HasSnapshot() const { return sqlite3_txn_state(handle_, "main") != SQLITE_TXN_NONE; }
   bool HoldsWriterLock() const { return holds_writer_lock_; }  // Thread-safe.
   uint64_t GetUnsavedCommitCount() const { return connection_->GetUnsavedCommitCount(); }
   bool IsInterrupted() const { return !interruption_.ok(); }

@@ -52,6 +52,10 @@ TransactionHints FindTransactionHints(const Pipeline& pipeline, bool is_in_trans
   return hints;
 }
 
+uint64_t ComputeQueryHash(const std::string& database_name, std::string_view query) {
+  return ComputeChecksum(database_name) + ComputeStatementFingerprint(query);
+}
+
 }  // namespace
 
 class TransactionQueue::Lease {
@@ -94,7 +98,7 @@ bool TransactionQueue::BeginRequest(const std::string& database_name, const Pipe
   std::optional<uint64_t> query_hash;
   if (!hints.writes && !hints.begins_read_only) {
     if (hints.first_query.empty()) return false;
-    query_hash = ComputeChecksum(database_name) + ComputeStatementFingerprint(hints.first_query);
+    query_hash = ComputeQueryHash(database_name, hints.first_query);
   }
   lease.reset(new Lease{*this, database_name, query_hash});
   if (hints.begins_read_only) return false;
@@ -133,6 +137,19 @@ void TransactionQueue::RenewWriterLease(Lease& lease, Duration extra_time) {
     if (!granted->expiry_time) break;
     granted->expiry_time = lease.expiry_time;
   }
+}
+
+void TransactionQueue::ReplaceWriterLease(LeasePointer& lease, std::string_view query) {
+  if (lease->IsExclusive()) return;
+  const std::string database_name = lease->database_name;
+  lease.reset();
+  if (query.empty()) return;
+  lease.reset(new Lease{*this, database_name, ComputeQueryHash(database_name, query)});
+  const MutexLock lock(mutex_);
+  if (IsPredictedReadOnly(*lease) || queues_.contains(database_name)) return;
+  std::list<Lease*>& leases = queues_[database_name].leases;
+  lease->queue_entry = leases.insert(leases.end(), lease.get());
+  AdvanceQueue(database_name);
 }
 
 void TransactionQueue::WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled) {

@@ -37,6 +37,11 @@ class TransactionQueue {
                     bool is_in_transaction, const std::function<bool()>& is_cancelled,
                     LeasePointer& lease, const Task& before_first_query = nullptr);
   void RenewWriterLease(Lease& lease, Duration extra_time = {});
+  // Call it after a request that leaves a deferred transaction open, which has not written. A
+  // shared `lease` is then that of an earlier write. If `query` has taken the transaction's
+  // snapshot, the lease becomes exclusive unless that needs a wait. If `query` is empty, it is
+  // released.
+  void ReplaceWriterLease(LeasePointer& lease, std::string_view query);
   Duration GetMaxWaitTime() const;
   // Returns the databases that have a waiting or unexpired lease.
   std::vector<std::string> ListDatabaseNames();
