@@ -3,9 +3,11 @@
 #include <dlfcn.h>
 
 #include <filesystem>
+#include <tuple>
 #include <vector>
 
 #include "server/sessions/sqlite_account.h"
+#include "sqlite_guard/abandonable_call.h"
 #include "util/sqlite_api.h"
 #include "util/text.h"
 
@@ -13,6 +15,8 @@ namespace coldpage {
 namespace {
 
 using ExtensionEntryPoint = int (*)(sqlite3*, char**, const sqlite3_api_routines*);
+
+constexpr int kMaxSqliteAllocationBytes = 0x7fffff00;
 
 // Never destroyed, since a thread can open a connection while the process exits.
 std::vector<ExtensionEntryPoint>& GetExtensionEntryPoints() {
@@ -24,8 +28,16 @@ const sqlite3_api_routines* unwrapped_routines = nullptr;
 
 template <auto Routine, typename... Arguments>
 void* AllocateWithReserve(Arguments... arguments) {
-  const ScopedReserveAccess reserve_access;
-  return (unwrapped_routines->*Routine)(arguments...);
+  void* const block = [&] {
+    const ScopedReserveAccess reserve_access;
+    return (unwrapped_routines->*Routine)(arguments...);
+  }();
+  // SQLite itself rejects the other sizes.
+  const auto size = std::get<sizeof...(arguments) - 1>(std::tuple(arguments...));
+  if (block == nullptr && size > 0 && size < kMaxSqliteAllocationBytes) {
+    TryAbandonAfterFailedAllocation(__builtin_return_address(0));
+  }
+  return block;
 }
 
 // The error paths of an extension are rarely tested. sqlite-vec 0.1.9 frees uninitialized pointers

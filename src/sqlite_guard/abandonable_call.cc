@@ -33,6 +33,11 @@ bool TryChargeStack(AbandonableCall& call) {
   return false;
 }
 
+[[noreturn]] void JumpFromHook(AbandonableCall& call) {
+  pthread_sigmask(SIG_BLOCK, &stop_signal_set, &call.signal_mask);
+  siglongjmp(call.jump_buffer, 1);
+}
+
 void AbandonFromSignalHandler(AbandonReason reason, void* signal_context) {
   AbandonableCall* const call = AbandonableCall::innermost_call;
   if (call == nullptr) return;
@@ -149,8 +154,17 @@ void InstallAbandonmentHandlers() {
 void TryAbandonCall(const void* hook_return_address) {
   AbandonableCall& call = *AbandonableCall::innermost_call;
   if (TryChargeStack(call) || !CanAbandonCall(call, hook_return_address)) return;
-  pthread_sigmask(SIG_BLOCK, &stop_signal_set, &call.signal_mask);
-  siglongjmp(call.jump_buffer, 1);
+  JumpFromHook(call);
+}
+
+void TryAbandonAfterFailedAllocation(void* hook_return_address) {
+  AbandonableCall* const call = AbandonableCall::innermost_call;
+  if (call == nullptr || HoldsSqliteMutex() ||
+      !CanDiscardExtensionFrames(call->frame_address, hook_return_address)) {
+    return;
+  }
+  call->reason = AbandonReason::kExtensionAllocationFailed;
+  JumpFromHook(*call);
 }
 
 bool StopTarget::IsStopRequested() {

@@ -15,6 +15,7 @@ enum class AbandonReason {
   kStackNotCharged,  // The stack has grown. The call continues if its memory account accepts that.
   kStackExhausted,
   kStopRequested,
+  kExtensionAllocationFailed,
   kNullDereference,  // By SQLite's own code.
 };
 
@@ -49,6 +50,9 @@ inline bool HoldsSqliteMutex() { return held_sqlite_mutex_count != 0; }
 
 // Abandons the innermost call if that is safe. See CanDiscardFrames for `hook_return_address`.
 void TryAbandonCall(const void* hook_return_address);
+
+// Abandons the innermost call, if there is one and CanDiscardExtensionFrames allows it.
+void TryAbandonAfterFailedAllocation(void* hook_return_address);
 
 // Abandons the innermost call if a signal has asked for that. It must be the first statement of a
 // hook that SQLite calls.

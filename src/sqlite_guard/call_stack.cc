@@ -30,6 +30,8 @@ struct StackWalk {
 
   uintptr_t target_frame = 0;
   uintptr_t hook_return_address = 0;
+  uintptr_t extension_start_address = 0;
+  uintptr_t extension_end_address = 0;
   Phase phase = Phase::kBeforeSqlite;
   uintptr_t callee_function = 0;
   bool can_discard_frames = false;
@@ -39,7 +41,13 @@ _Unwind_Reason_Code VisitFrame(_Unwind_Context* context, void* argument) {
   StackWalk& walk = *static_cast<StackWalk*>(argument);
   int is_interrupted_by_signal = 0;
   const uintptr_t address = _Unwind_GetIPInfo(context, &is_interrupted_by_signal);
-  const bool is_sqlite_frame = sqlite_start_address <= address && address < sqlite_end_address;
+  const bool is_extension_frame =
+      walk.extension_start_address <= address && address < walk.extension_end_address;
+  if (is_extension_frame && _Unwind_GetLanguageSpecificData(context) != nullptr) {
+    return _URC_END_OF_STACK;
+  }
+  const bool is_sqlite_frame =
+      is_extension_frame || (sqlite_start_address <= address && address < sqlite_end_address);
   switch (walk.phase) {
     case StackWalk::Phase::kBeforeSqlite:
       if (!is_sqlite_frame) {
@@ -62,6 +70,15 @@ _Unwind_Reason_Code VisitFrame(_Unwind_Context* context, void* argument) {
   return _URC_END_OF_STACK;
 }
 
+bool WalkStack(StackWalk walk) {
+  // The unwinder calls pthread_once. ThreadSanitizer records that under a lock, which it already
+  // holds if the stack fault is in its own code.
+  if (AnnotateIgnoreSyncBegin != nullptr) AnnotateIgnoreSyncBegin(__FILE__, __LINE__);
+  _Unwind_Backtrace(VisitFrame, &walk);
+  if (AnnotateIgnoreSyncEnd != nullptr) AnnotateIgnoreSyncEnd(__FILE__, __LINE__);
+  return walk.can_discard_frames;
+}
+
 }  // namespace
 
 void LocateSqliteCode() {
@@ -81,14 +98,17 @@ void LocateSqliteCode() {
 }
 
 bool CanDiscardFrames(const void* target_frame, const void* hook_return_address) {
-  StackWalk walk{reinterpret_cast<uintptr_t>(target_frame),
-                 reinterpret_cast<uintptr_t>(hook_return_address)};
-  // The unwinder calls pthread_once. ThreadSanitizer records that under a lock, which it already
-  // holds if the stack fault is in its own code.
-  if (AnnotateIgnoreSyncBegin != nullptr) AnnotateIgnoreSyncBegin(__FILE__, __LINE__);
-  _Unwind_Backtrace(VisitFrame, &walk);
-  if (AnnotateIgnoreSyncEnd != nullptr) AnnotateIgnoreSyncEnd(__FILE__, __LINE__);
-  return walk.can_discard_frames;
+  return WalkStack({reinterpret_cast<uintptr_t>(target_frame),
+                    reinterpret_cast<uintptr_t>(hook_return_address)});
+}
+
+bool CanDiscardExtensionFrames(const void* target_frame, void* hook_return_address) {
+  dl_find_object extension{};
+  return _dl_find_object(hook_return_address, &extension) == 0 &&
+         WalkStack({reinterpret_cast<uintptr_t>(target_frame),
+                    reinterpret_cast<uintptr_t>(hook_return_address),
+                    reinterpret_cast<uintptr_t>(extension.dlfo_map_start),
+                    reinterpret_cast<uintptr_t>(extension.dlfo_map_end)});
 }
 
 }  // namespace coldpage

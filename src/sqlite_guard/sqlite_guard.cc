@@ -34,7 +34,10 @@ bool IsAbandoned(const ConnectionResources* resources) {
 }
 
 int GetAbandonmentCode(const ConnectionResources& resources) {
-  if (resources.abandon_reason == AbandonReason::kStackNotCharged) return SQLITE_NOMEM;
+  if (resources.abandon_reason == AbandonReason::kStackNotCharged ||
+      resources.abandon_reason == AbandonReason::kExtensionAllocationFailed) {
+    return SQLITE_NOMEM;
+  }
   if (resources.abandon_reason == AbandonReason::kNullDereference) return SQLITE_INTERNAL;
   return resources.abandon_reason == AbandonReason::kStackExhausted ? SQLITE_TOOBIG
                                                                     : SQLITE_INTERRUPT;
