@@ -9,6 +9,13 @@ Found by models that tested the protocols.
 
 Neither has a cost.
 
-A failed allocation can still give `COMMIT_OUTCOME_UNKNOWN` for a request that saved nothing. That was read,
-not reproduced, and stays: the handler of the exception cannot tell whether this or an earlier copy has
-committed, and every other code promises that none has.
+## A failed allocation gave `COMMIT_OUTCOME_UNKNOWN` for a request that saved nothing
+
+Found by a model that read the code. The handlers of exceptions could not tell whether anything was sent, so even a query got that code.
+
+**Fix.** The endpoint reports it only if the request has queued a commit, was forwarded as a write, was resent or has an idempotency
+key. Otherwise the code is `INTERNAL`. An exception while a manifest is validated and encoded also counts as before the send.
+
+**Cost.** None. An exception inside the store's client stays unknown, since it can follow the send.
+
+**Test.** `test_failed_allocation_reports_outcome`.

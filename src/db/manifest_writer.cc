@@ -6,6 +6,7 @@
 #include "db/manifest_transition.h"
 #include "format/keys.h"
 #include "util/backoff.h"
+#include "util/exceptions.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -98,12 +99,17 @@ ManifestPointer DescribeSavedManifest(const EngineContext& engine, Manifest save
 
 WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
                            const std::shared_ptr<QueryTrace>& trace) {
-  if (Status status = ValidateTransition(base.manifest, next); !status.ok()) {
-    GetLogger().error("{}", status.message());
-    return {std::move(status)};
-  }
-  const Result<StoreRequest> request = CreateManifestRequest(base, next);
-  if (!request.ok()) return {request.status()};
+  std::optional<StoreRequest> request;
+  // The caller must assume that an exception has followed the send.
+  Status preparation = CatchExceptions([&]() -> Status {
+    if (Status status = ValidateTransition(base.manifest, next); !status.ok()) {
+      GetLogger().error("{}", status.message());
+      return status;
+    }
+    ASSIGN_OR_RETURN(request, CreateManifestRequest(base, next));
+    return {};
+  });
+  if (!preparation.ok()) return {std::move(preparation)};
   const Duration first_timeout = engine.options.limits.write_attempt_timeout;
   FetchOptions options{.context = {Priority::kControl, trace, "commit"},
                        .tenant = next.database_name(),

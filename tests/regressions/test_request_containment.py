@@ -154,7 +154,8 @@ def test_preemption_fails_waiting_write(deployment: Deployment) -> None:
         replies = [executor.submit(node.send_sql, "acme", INSERT_SQL) for _ in range(30)]
         change.result()
         assert holder.result().error_code == "CANCELLED"
-        assert {reply.result().error_code for reply in replies} <= {None, "FENCED"}
+        # A write can hold the lock at the moment of a check.
+        assert {reply.result().error_code for reply in replies} <= {None, "CANCELLED"}
 
 
 def test_queued_commit_waits_twice(deployment: Deployment) -> None:

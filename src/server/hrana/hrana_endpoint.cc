@@ -145,6 +145,12 @@ class RoutedQuery {
   // Returns whether the result of Run is for a resent copy, and covers the earlier copies.
   bool IsResendSettled() const { return is_forwarded_ && was_dispatched_ && request_.IsResent(); }
 
+  // For an exception of Run. Returns whether this or an earlier copy can have saved anything.
+  bool MayHaveCommitted() const {
+    return query_.may_have_committed || has_sent_write_ || request_.IsResent() ||
+           (identity_ && (identity_->key || identity_->is_resent));
+  }
+
  private:
   // The native client does not ask for the autocommit state after a cursor.
   bool IsNativeCursor() const {
@@ -257,6 +263,7 @@ class RoutedQuery {
 
   void PrepareCopy(PeerRequest& copy) {
     was_last_copy_sent_ = true;
+    has_sent_write_ |= request_.can_commit;
     if (query_.is_detached_stream && !std::exchange(has_moved_stream_, true)) {
       AppendMovedStream(exchange_.GetBody(), query_.pipeline, query_.stored_sql,
                         EncodeStatelessBaton(node_.membership.GetLocalMember().node_id,
@@ -296,6 +303,7 @@ class RoutedQuery {
   RoutedRequest request_;
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
   bool has_moved_stream_ = false;
+  bool has_sent_write_ = false;
   bool was_dispatched_ = false;  // To the router or the query runner.
   bool was_last_copy_sent_ = false;
 };
@@ -349,9 +357,9 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
 
 HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& access,
                                         RoutingHistory history) {
+  Query query = MakeQuery(exchange, access);
+  RoutedQuery routed_query(node_, exchange, query, std::move(history));
   try {
-    Query query = MakeQuery(exchange, access);
-    RoutedQuery routed_query(node_, exchange, query, std::move(history));
     Result<HttpResponse> response = routed_query.Run(exchange.GetPath().ends_with("/cursor"));
     if (response.ok()) {
       AdaptResponseToClient(exchange.GetHead(), *response);
@@ -362,8 +370,10 @@ HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& ac
     return *std::move(response);
   } catch (const std::exception& exception) {
     // An allocation can fail after a commit, and every other code promises that nothing was saved.
-    return MakeErrorResponse(
-        Status(StatusCode::kCommitUnknown, ReportException(exception).message()));
+    const Status status = ReportException(exception);
+    return MakeErrorResponse(routed_query.MayHaveCommitted()
+                                 ? Status(StatusCode::kCommitUnknown, status.message())
+                                 : status);
   }
 }
 

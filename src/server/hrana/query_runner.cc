@@ -176,8 +176,20 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
     query.upgrade_lock_timeout = std::max<Duration>(deadline - GetSystemRuntime().GetTime(), {});
     transactions_.RenewWriterLease(*stream.lease);
   }
-  ASSIGN_OR_RETURN(PipelineOutcome outcome,
-                   Execute(query, *stream.session, ownership, ticket, trace, copy));
+  const auto execute = [&] {
+    try {
+      Result<PipelineOutcome> result =
+          Execute(query, *stream.session, ownership, ticket, trace, copy);
+      query.may_have_committed |= !result.ok() || result->may_have_committed;
+      return result;
+    } catch (const std::exception&) {
+      query.may_have_committed |= copy != nullptr
+                                      ? copy->GetTrackedRequest().may_have_committed
+                                      : query.pipeline.baton || MayNeedWriterLock(query);
+      throw;
+    }
+  };
+  ASSIGN_OR_RETURN(PipelineOutcome outcome, execute());
   UpdateLease(stream);
   if (stream.lease && !query.pipeline.statements.empty() &&
       stream.session->IsInDeferredTransaction()) {

@@ -41,6 +41,7 @@ struct Query {
   PortableStreamState stream_state;  // With which a new stream starts.
   bool is_detached_stream = false;   // See QueryRunner::DetachStream.
   bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
+  bool may_have_committed = false;   // Set by RunQuery, also if it throws.
   bool is_forwarded = false;
   bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
   Duration upgrade_lock_timeout{0};  // Set by RunQuery. See RequestOptions.
