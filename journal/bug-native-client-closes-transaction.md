@@ -25,16 +25,18 @@ keeps the savepoints' names. The test of that name shows it.
 
 ## Rollbacks, expired streams and pragmas
 
-A model testing the clients found three more.
+Models testing the clients and these fixes found more.
 
 | Report | Symptom | Cause | Fix |
 |---|---|---|---|
 | `native_cursor_misses_rollback` | After `RAISE(ROLLBACK)` in `get()`, `inTransaction` stayed true, and later writes committed by themselves | A cursor's reply has no autocommit state, and the client does not ask | Its cursors count as Hrana 2, also when forwarded, so those writes get `TRANSACTION_CLOSED` |
-| `native_connection_stays_expired` | After one `STREAM_EXPIRED`, every call failed, also `ROLLBACK` | The client replaces its baton only after status 200 | `ROLLBACK`, `BEGIN`, and any request of a stream without a transaction get the error with status 200 and a null baton. Other requests keep failing, since they could be the rest of the transaction |
+| `native_connection_stays_expired` | After one `STREAM_EXPIRED`, every call failed, also `ROLLBACK` | The client replaces its baton only after status 200 | `ROLLBACK` succeeds. `BEGIN` and any request of a stream without a transaction get the error with status 200 and a null baton. Other requests keep failing, since they could be the rest of the transaction |
+| `native_prepared_rollback_stays_expired` | The same with `prepare("ROLLBACK").run()` | Its `describe` failed first | That succeeds, and keeps the baton |
+| `native_rollback_hides_commit_error` | `transaction()` threw the error of its `ROLLBACK` instead of `COMMIT_OUTCOME_UNKNOWN` | The failed `COMMIT` had closed the stream | A lone `ROLLBACK` of this client succeeds without a stream, unlike in SQLite |
 | `native_exec_ignores_foreign_keys_off` | `exec("PRAGMA foreign_keys=OFF")` has no effect, and a later `REPLACE` cascades | The client closes the stream in the same request | Open |
 
 The pragma cannot be made to last: the client drops its baton after a successful `close`, throws after a failed one, and its next
 request has nothing that identifies the connection. A refusal would fail every migration that sends the pragma as its own
 statement before a rebuild, and those work because `DROP TABLE` keeps child rows.
 
-**Tests.** Each has the name of its report, and the last is an expected failure. Also `test_native_connection_survives_end_of_idle_stream`.
+**Tests.** Each has the name of its report, except that the second covers the third. The last is an expected failure. Also `test_native_connection_survives_end_of_idle_stream`.

@@ -41,19 +41,35 @@ def test_native_cursor_misses_rollback(deployment: Deployment, is_forwarded: boo
     assert nodes[0].run_sql(name, "SELECT id FROM items") == [(4,)]
 
 
-@pytest.mark.parametrize("sql", ["ROLLBACK", "BEGIN"])
-def test_native_connection_stays_expired(deployment: Deployment, sql: str) -> None:
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("sql, expected_code", [("ROLLBACK", "ok"), ("BEGIN", "STREAM_EXPIRED")])
+def test_native_connection_stays_expired(deployment: Deployment, sql: str, expected_code: str,
+                                         is_prepared: bool) -> None:
     nodes = deployment.start_nodes(2, "--transaction-idle-timeout", "1s")
     name = nodes[0].find_placed_name()
     nodes[0].create_database(name, "CREATE TABLE items(id)")
     output = deployment.run_javascript(PRELUDE + """
         database.exec("BEGIN; INSERT INTO items VALUES (1)");
         await new Promise(resolve => setTimeout(resolve, 1500));
-        console.log(JSON.stringify([insert(2), insert(3), execute("COMMIT"),
-                                    execute(process.argv[3]), database.inTransaction, insert(4)]));
-        """, f"{nodes[1].url}/db/{name}/", sql)
-    assert json.loads(output) == ["STREAM_EXPIRED"] * 4 + [False, "ok"]
+        const [sql, isPrepared] = process.argv.slice(3);
+        const statement = isPrepared == "True" && database.prepare(sql);
+        console.log(JSON.stringify([
+          insert(2), insert(3), execute("COMMIT"),
+          statement ? getCode(() => statement.run()) : execute(sql),
+          database.inTransaction, insert(4)]));
+        """, f"{nodes[1].url}/db/{name}/", sql, str(is_prepared))
+    assert json.loads(output) == ["STREAM_EXPIRED"] * 3 + [expected_code, False, "ok"]
     assert nodes[0].run_sql(name, "SELECT id FROM items") == [(4,)]
+
+
+def test_native_rollback_hides_commit_error(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE items(id)")
+    deployment.rig.add_fault("error", method="PUT", key="*-acme/manifest", status=500)
+    output = deployment.run_javascript(
+        PRELUDE + "console.log(getCode(database.transaction(() => insert(1))));",
+        f"{node.url}/db/acme/")
+    assert "may or may not be saved" in output
 
 
 @pytest.mark.parametrize("call", ["query.get()", "database.prepare('SELECT 1')",

@@ -8,36 +8,73 @@
 namespace coldpage {
 namespace {
 
-// COMMIT is excluded, because a wrapper's ROLLBACK would then replace its error with one of SQLite.
+constexpr std::string_view kEmptyDescription =
+    R"({"params":[],"cols":[],"is_explain":false,"is_readonly":true})";
+
+StatementAnalysis AnalyzeFirstStatement(const Pipeline& pipeline) {
+  std::string_view sql =
+      pipeline.statements.empty() ? "" : std::string_view(pipeline.statements.front().sql);
+  return ConsumeStatement(sql);
+}
+
+bool StartsWithRollback(const Pipeline& pipeline) {
+  const auto [text, kind] = AnalyzeFirstStatement(pipeline);
+  return kind == StatementKind::kEndTransaction &&
+         TokenizeFirstStatement(text).ReadToken().Matches("ROLLBACK");
+}
+
+bool IsLoneRollback(const Pipeline& pipeline) {
+  return pipeline.statements.size() == 1 && pipeline.requests.front().type == RequestType::kBatch &&
+         StartsWithRollback(pipeline);
+}
+
 bool AbandonsTransaction(const Pipeline& pipeline) {
-  if (pipeline.statements.empty() || pipeline.requests.front().type == RequestType::kDescribe) {
-    return false;
-  }
-  std::string_view sql = pipeline.statements.front().sql;
-  const auto [text, kind] = ConsumeStatement(sql);
+  const StatementKind kind = AnalyzeFirstStatement(pipeline).kind;
   return kind == StatementKind::kBegin || kind == StatementKind::kBeginWithLock ||
-         (kind == StatementKind::kEndTransaction &&
-          TokenizeFirstStatement(text).ReadToken().Matches("ROLLBACK"));
+         StartsWithRollback(pipeline);
+}
+
+// Gives `first_outcome` to the first statement of each request, and skips the others.
+HttpResponse EncodeWithoutRunning(const Pipeline& pipeline, StatementOutcome first_outcome,
+                                  const std::string& baton) {
+  first_outcome.is_skipped = false;
+  first_outcome.summary.columns_json = "[]";
+  PipelineOutcome outcome{
+      .statements = std::vector<StatementOutcome>(pipeline.statements.size()),
+      .autocommit_states = std::vector<bool>(pipeline.requests.size(), baton.empty()),
+      .executed_request_count = pipeline.requests.size()};
+  for (const StreamRequest& request : pipeline.requests) {
+    if (request.statement_count != 0)
+      outcome.statements[request.first_statement_index] = first_outcome;
+  }
+  return EncodePipelineResponse(pipeline, outcome, baton);
 }
 
 }  // namespace
 
 std::optional<HttpResponse> ResetExpiredBaton(const HttpHead& head, const Pipeline& pipeline) {
-  if (!IsNativeLibsqlClient(head) || !IsHeldBaton(pipeline.baton.value_or("")) ||
-      (IsTransactionBaton(*pipeline.baton) && !AbandonsTransaction(pipeline))) {
-    return std::nullopt;
+  const std::string baton = pipeline.baton.value_or("");
+  if (!IsNativeLibsqlClient(head) || !IsHeldBaton(baton)) return std::nullopt;
+  if (IsLoneRollback(pipeline)) return EncodeWithoutRunning(pipeline, {}, "");
+  if (IsTransactionBaton(baton)) {
+    if (!AbandonsTransaction(pipeline)) return std::nullopt;
+    // The statement can be prepared for later, so only its execution resets the baton.
+    if (pipeline.requests.front().type == RequestType::kDescribe) {
+      if (pipeline.statements.size() != 1) return std::nullopt;
+      return EncodeWithoutRunning(pipeline, {.json = std::string(kEmptyDescription)}, baton);
+    }
   }
   ApiError error = MakeStreamExpiredError("the connection's next call starts a new stream");
   // The client's error can omit the code.
   error.message = fmt::format("{}: {}", error.code, error.message);
-  PipelineOutcome outcome{.statements = std::vector<StatementOutcome>(pipeline.statements.size()),
-                          .autocommit_states = std::vector<bool>(pipeline.requests.size(), true),
-                          .executed_request_count = pipeline.requests.size()};
-  for (const StreamRequest& request : pipeline.requests) {
-    if (request.statement_count == 0) continue;
-    outcome.statements[request.first_statement_index] = {.is_skipped = false, .error = error};
-  }
-  return EncodePipelineResponse(pipeline, outcome, "");
+  return EncodeWithoutRunning(pipeline, {.error = std::move(error)}, "");
+}
+
+std::optional<HttpResponse> AcceptRollbackWithoutStream(const HttpHead& head,
+                                                        const Pipeline& pipeline) {
+  if (pipeline.baton || !IsNativeLibsqlClient(head) || !IsLoneRollback(pipeline))
+    return std::nullopt;
+  return EncodeWithoutRunning(pipeline, {}, "");
 }
 
 }  // namespace coldpage

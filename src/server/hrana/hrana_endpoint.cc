@@ -122,6 +122,9 @@ class RoutedQuery {
             RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name)) {
       return *std::move(refusal);
     }
+    if (auto reply = AcceptRollbackWithoutStream(exchange_.GetHead(), query_.pipeline)) {
+      return *std::move(reply);
+    }
     query_.ResolveStatelessBaton();
     if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
     node_.runner.DetachStream(query_, body.size());
