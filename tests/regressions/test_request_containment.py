@@ -6,7 +6,7 @@ import resource
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 
@@ -14,7 +14,7 @@ from support.deployment import Deployment
 from support.hrana import make_execute_request
 from support.node_limits import count_running_requests, make_series
 from support.processes import measure_seconds, wait_until
-from support.sockets import encode_request, start_request
+from support.sockets import WebSocketStream, encode_request, start_request
 from support.streams import encode_pipeline
 from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
 
@@ -166,3 +166,17 @@ def test_queued_commit_waits_twice(deployment: Deployment) -> None:
         executor.submit(node.send_sql, "acme", INSERT_SQL)
         time.sleep(1)
         assert measure_seconds(node.send_sql, "acme", INSERT_SQL) < 35  # The timeout is 20 s.
+
+
+def test_cursor_fetches_expire_transaction(deployment: Deployment) -> None:
+    node = deployment.start_node("--transaction-idle-timeout", "3s")
+    node.create_database("acme", SCHEMA_SQL)
+    with closing(WebSocketStream(node, "acme")) as stream:
+        steps = [{"stmt": {"sql": sql}}
+                 for sql in ("BEGIN", INSERT_SQL, f"{make_series(100)} SELECT * FROM series")]
+        stream.run_request({"type": "open_cursor", "cursor_id": 1, "batch": {"steps": steps}})
+        for _ in range(45):
+            stream.run_request({"type": "fetch_cursor", "cursor_id": 1, "max_count": 1})
+            time.sleep(0.1)
+        stream.run_request({"type": "close_cursor", "cursor_id": 1})
+        assert "error" not in stream.run_request(make_execute_request("COMMIT"))

@@ -386,6 +386,7 @@ class WebSocketSession final : public WebSocketHandler {
         return true;
       SendEmptyResponse(request.request_id, "close_stream");
     } else if (request.action == Action::kFetchCursor) {
+      if (stream->is_held) service_.handle_partial_body(stream->baton);
       SendCursorEntries(request);
     } else if (stream->is_expired || is_disconnected_) {
       SendError(request.request_id,
