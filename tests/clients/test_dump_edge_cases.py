@@ -34,6 +34,10 @@ CASES = {
         f"VALUES ({-2 ** 63}, 1), (7, 2), ({2 ** 63 - 1}, 3)", "SELECT rowid, c1999 FROM result"),
     "large_blob": ("CREATE TABLE result AS SELECT zeroblob(68000000) AS body",
                    "SELECT length(body) FROM result"),
+    "utf_16_surrogates": (
+        "PRAGMA encoding = 'UTF-16be'; CREATE TABLE result(body); INSERT INTO result VALUES "
+        "(CAST(x'd8000061' AS TEXT)), (CAST(x'0061ffff' AS TEXT)), (CAST(x'dc000061' AS TEXT))",
+        "SELECT hex(body) FROM result"),
     "utf_16": (
         "PRAGMA encoding = 'UTF-16le'; CREATE TABLE result(body, code AS (hex(body)));"
         "INSERT INTO result VALUES ('a'), ('é😀\r\n'), (char(97, 0, 98))", SELECT_RESULT)}

@@ -35,6 +35,18 @@ bool CanQuoteText(std::string_view text) {
          simdjson::validate_utf8(text.data(), text.size());
 }
 
+// SQLite's conversions change unpaired surrogates, U+FFFE and U+FFFF.
+bool CanConvertUtf16(std::string_view bytes, bool is_big_endian) {
+  bool expects_low_surrogate = false;
+  for (size_t offset = 0; offset + 1 < bytes.size(); offset += 2) {
+    const int unit = static_cast<uint8_t>(bytes[offset + (is_big_endian ? 0 : 1)]) << 8 |
+                     static_cast<uint8_t>(bytes[offset + (is_big_endian ? 1 : 0)]);
+    if (unit >= 0xfffe || expects_low_surrogate != ((unit & 0xfc00) == 0xdc00)) return false;
+    expects_low_surrogate = (unit & 0xfc00) == 0xd800;
+  }
+  return !expects_low_surrogate;
+}
+
 // SQLite also accepts a string as a name, which no expression can replace.
 bool PrecedesExpression(const SqlToken& earlier_token, const SqlToken& token, int depth,
                         bool is_in_body) {
@@ -145,6 +157,7 @@ class SqlDump {
     ASSIGN_OR_RETURN(const TextRows encoding, QueryTextRows("PRAGMA encoding"));
     if (const std::string& name = encoding.at(0).at(0); name != "UTF-8") {
       is_utf16_ = true;
+      is_big_endian_ = name == "UTF-16be";
       output_ += fmt::format("PRAGMA encoding='{}';\n", name);
     }
     // A stored row can fail its CHECK, such as one that compares it with CURRENT_TIMESTAMP.
@@ -313,7 +326,8 @@ class SqlDump {
       }
       ASSIGN_OR_RETURN(const std::string_view bytes,
                        ReadColumnBytes(row, column, type == SQLITE_TEXT));
-      const bool is_cast = type == SQLITE_TEXT && !CanQuoteText(bytes);
+      const bool is_cast = type == SQLITE_TEXT &&
+                           !(CanQuoteText(bytes) && CanConvertUtf16(stored_bytes, is_big_endian_));
       if (is_cast) output_ += "CAST(";
       RETURN_IF_ERROR(WriteLiteral(is_cast && is_utf16_ ? std::string_view(stored_bytes) : bytes,
                                    /*is_blob=*/is_cast || type == SQLITE_BLOB));
@@ -359,6 +373,7 @@ class SqlDump {
   std::string output_;
   bool has_virtual_table_ = false;
   bool is_utf16_ = false;
+  bool is_big_endian_ = false;
 };
 
 }  // namespace
