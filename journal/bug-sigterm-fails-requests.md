@@ -27,3 +27,6 @@ A model testing that fix reported the imports as `sigterm_still_refuses_import`.
 arrives after the drain runs on a second engine without a lease, as a command's does. Closing the port first was not tried, since peers
 revoke the lease of a node that refuses connections. **Cost:** that engine has its own memory limits, and finishes its background
 work before the node exits. **Tests:** `tests/regressions/test_late_signup.py`.
+
+A model testing that found `draining_import_fenced`: writes on a peer replaced the engine without a lease, so a forced upload got
+`FENCED`. It is now repeated under the node's lease. If that has ended, the reply is a 503. The test has that name.

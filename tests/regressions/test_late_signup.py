@@ -58,3 +58,22 @@ def test_late_upload_replaces_owned_database(deployment: Deployment) -> None:
     assert node.process.wait(30) == 0
     for name in names:
         assert peer.run_sql(name, "SELECT a FROM t") == [(7,), (8,)]
+
+
+def test_draining_import_fenced(deployment: Deployment) -> None:
+    body = deployment.create_file("new.db", "CREATE TABLE items(name)").read_bytes()
+    node, peer = deployment.start_nodes(2, "--drain-time", "1s")
+    name = peer.find_placed_name()
+    peer.create_items_database(name)
+    deployment.rig.set_profile("reference")
+    with (closing(http.client.HTTPConnection(node.address, timeout=30)) as connection,
+          ThreadPoolExecutor() as executor):
+        connection.request("PUT", "/admin/databases/slow/file", body[:100],
+                           {"Content-Length": str(len(body))})
+        node.process.terminate()
+        time.sleep(1.5)
+        response = executor.submit(node.send_request, "PUT",
+                                   f"/admin/databases/{name}/file?force=true", body)
+        while not response.done():
+            peer.send_sql(name, "INSERT INTO items VALUES ('next')")
+        assert response.result().status == 200

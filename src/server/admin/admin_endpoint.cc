@@ -275,7 +275,17 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
   import_options.report_warning = [&](const std::string& text) {
     reply["warnings"].push_back(text);
   };
-  RETURN_IF_ERROR(ImportDatabase(*engine, directory.GetFilePath(), database_name, import_options));
+  Status status = ImportDatabase(*engine, directory.GetFilePath(), database_name, import_options);
+  // Any write replaces an owner without a lease. The node's lease can still be valid.
+  if (engine != &engine_ && options.should_overwrite && status.code() == StatusCode::kFenced) {
+    ASSIGN_OR_RETURN(const auto stored,
+                     ReadManifest(engine->GetScheduler(), database_name, Priority::kLarge));
+    // An operator's delete or import leaves no owner, and is not undone.
+    if (stored->manifest.owner().node_id().empty()) return status;
+    reply.clear();
+    status = ImportDatabase(engine_, directory.GetFilePath(), database_name, import_options);
+  }
+  RETURN_IF_ERROR(status);
   return MakeJsonResponse(reply);
 }
 
