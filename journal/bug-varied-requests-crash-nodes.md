@@ -24,11 +24,18 @@ threads' page faults. A record needs a node above 75% of its limit, and 30% from
 Records are under `quarantine/databases/`, and the peer endpoint `/internal/database-crashes` is new. Earlier builds
 ignore both.
 
-**What remains.** Each database can end two nodes, and then one an hour. Not attributed: crashes and memory in other
-threads, those of admin requests, and a kill below 75% of `--memory-limit` or within about 100 ms of reaching it.
+**What remains.** Each database can end two nodes, and then one an hour. Not attributed: crashes in threads that
+databases share, memory in other threads, most crashes of admin requests, and a kill below 75% of `--memory-limit` or within about 100 ms of reaching it.
 
 **Test.** `test_varied_requests_end_two_nodes` in `tests/cluster/test_crash_containment.py`. It emulates the kernel: an
 injected function fills memory and then sends SIGKILL.
 
-**Still open, and expected to fail:** `test_crashes_in_other_threads_quarantine_no_database` (a SIGABRT emulates each
-crash).
+## Crashes in other threads
+
+A crash in a database's commit queue, flush, compaction or decoding counted against no database. Those threads now carry its name
+(`DatabaseScope`), which the items of `RunInParallel` inherit, and the signal handler reports it. Such a crash no longer counts against other
+databases' requests.
+
+The earlier test, `test_crashes_in_other_threads_quarantine_no_database`, sent SIGABRT from another process. That signal identifies no
+database, so passing would have meant refusing whichever tenant was running. It was replaced by
+`test_crashes_in_other_threads_quarantine_database`, which crashes a real thread, and `test_external_signals_quarantine_no_database`.

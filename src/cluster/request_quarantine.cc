@@ -35,7 +35,7 @@ bool IsRefused(const CrashRecord& record) {
 
 RequestQuarantine::Execution::Execution(RequestQuarantine& quarantine, const CrashRecord& record,
                                         const std::string& database_name)
-    : quarantine_(quarantine) {
+    : quarantine_(quarantine), database_scope_(&database_name) {
   thread_local const pid_t thread_id = gettid();
   const MutexLock lock(quarantine_.mutex_);
   state_ = quarantine_.executions_.insert(
@@ -101,21 +101,24 @@ void RequestQuarantine::ReportCompletedRequest(uint64_t fingerprint) {
   tasks_.Spawn([this, cleared_record] { PublishRecords({cleared_record}); });
 }
 
-void RequestQuarantine::ReportOwnCrash(uint64_t fingerprint) {
+void RequestQuarantine::ReportOwnCrash(uint64_t fingerprint, const std::string* database_name) {
+  if (database_name != nullptr) {
+    // Copies of a request that run before its refusal is known count as one crash.
+    const uint64_t record_id =
+        fingerprint == 0
+            ? runtime_.GenerateRandom()
+            : fingerprint + runtime_.GetWallTime().time_since_epoch() / CrashTable::kRecordLifetime;
+    tasks_.Spawn([this, record = DatabaseQuarantine::FormatRecord(*database_name, record_id)] {
+      databases_.PublishRecord(record);
+    });
+  }
   std::vector<CrashRecord> records;
-  for (const ExecutionState& execution : ListExecutions()) {
-    if (fingerprint == 0) {
+  if (fingerprint != 0) {
+    records = {{fingerprint, CrashRecord::kRefusedCount}};
+  } else {
+    for (const ExecutionState& execution : ListExecutions()) {
+      if (database_name != nullptr && execution.database_name != *database_name) continue;
       ++records.emplace_back(execution.record).crash_count;
-    } else if (execution.record.fingerprint == fingerprint) {
-      records = {{fingerprint, CrashRecord::kRefusedCount}};
-      // Copies of a request that run before its refusal is known count as one crash.
-      const uint64_t record_id =
-          fingerprint + runtime_.GetWallTime().time_since_epoch() / CrashTable::kRecordLifetime;
-      tasks_.Spawn(
-          [this, record = DatabaseQuarantine::FormatRecord(execution.database_name, record_id)] {
-            databases_.PublishRecord(record);
-          });
-      break;
     }
   }
   if (!records.empty()) PublishRecords(records);

@@ -8,6 +8,7 @@
 #include "cluster/database_quarantine.h"
 #include "db/task_group.h"
 #include "fetch/fetch_scheduler.h"
+#include "util/database_scope.h"
 
 namespace coldpage {
 
@@ -29,6 +30,7 @@ class RequestQuarantine {
   };
 
   // Marks the calling thread as running a request. `record` is the result of CheckRequest.
+  // `database_name` must outlive it.
   class Execution {
    public:
     Execution(RequestQuarantine& quarantine, const CrashRecord& record,
@@ -39,6 +41,7 @@ class RequestQuarantine {
 
    private:
     RequestQuarantine& quarantine_;
+    const DatabaseScope database_scope_;
     std::list<ExecutionState>::iterator state_;
   };
 
@@ -61,8 +64,9 @@ class RequestQuarantine {
   Result<CrashRecord> CheckRequest(uint64_t fingerprint) const;
   // The request has run to its end on this node. Does not block.
   void ReportCompletedRequest(uint64_t fingerprint);
-  // This node is about to die. `fingerprint` is that of the faulting thread, or zero. Blocks.
-  void ReportOwnCrash(uint64_t fingerprint);
+  // This node is about to die. `fingerprint` and `database_name` are those of the faulting thread,
+  // or zero and null. Blocks.
+  void ReportOwnCrash(uint64_t fingerprint, const std::string* database_name);
 
  private:
   Result<StoreResponse> SendStoreRequest(StoreMethod method, const CrashRecord& record);

@@ -5,6 +5,7 @@
 #include "db/manifest_times.h"
 #include "db/manifest_writer.h"
 #include "format/keys.h"
+#include "util/database_scope.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -258,6 +259,7 @@ Status CommitQueue::EncodeRequestLog(Group& group) {
 }
 
 void CommitQueue::RunPublisher() {
+  const DatabaseScope database_scope(&database_name_);
   const Status probe_status = CatchExceptions([&] { return engine_.probe.WaitForResult(); });
   MutexLock lock(mutex_);
   if (!probe_status.ok()) CloseLocked(probe_status);

@@ -4,6 +4,7 @@
 #include "db/queued_transaction.h"
 #include "db/time_barrier.h"
 #include "db/version_history.h"
+#include "util/database_scope.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -193,7 +194,10 @@ void DatabaseHandle::SpawnTask(Task task) {
   tasks_->AddTask();
   engine_.tasks.Spawn(
       [self = shared_from_this(), tasks = tasks_, task = std::move(task)]() mutable {
-        LogExceptions(task);
+        LogExceptions([&] {
+          const DatabaseScope database_scope(&self->name_);
+          task();
+        });
         self.reset();  // Whoever waits for the task can then evict the handle.
         tasks->FinishTask();
       });

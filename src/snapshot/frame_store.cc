@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "util/cancellation.h"
+#include "util/database_scope.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -243,6 +244,7 @@ void FrameStore::RunWorker() {
   std::atomic<size_t>& total_count = access_->cache->GetWorkerCount();
   const MutexLock lock(mutex_);
   LogExceptions([&]() NO_THREAD_SAFETY_ANALYSIS {
+    const DatabaseScope database_scope(&access_->database_name);
     while (!queued_replies_.empty() || total_count <= runtime_.GetIdleCpuCount()) {
       if (!RunNextJob()) return;
     }

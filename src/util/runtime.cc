@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "util/cancellation.h"
+#include "util/database_scope.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -30,14 +31,18 @@ Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
   const auto state = std::make_shared<State>();
   state->item_finished = runtime.CreateCondition();
   const auto run_items = [state, item_count, &run_item,
-                          is_cancelled = CancellationScope::GetCurrentCheck()] {
+                          is_cancelled = CancellationScope::GetCurrentCheck(),
+                          database_name = DatabaseScope::GetCurrentName()] {
     const CancellationScope cancellation_scope(is_cancelled);
     MutexLock lock(state->mutex);
     while (state->next_index < item_count && state->first_error.ok()) {
       const size_t index = state->next_index++;
       ++state->running_count;
       lock.unlock();
-      Status status = CatchExceptions([&] { return run_item(index); });
+      Status status = CatchExceptions([&] {
+        const DatabaseScope database_scope(database_name);
+        return run_item(index);
+      });
       lock.lock();
       if (state->first_error.ok()) state->first_error = std::move(status);
       --state->running_count;

@@ -4,12 +4,14 @@ import http.client
 import json
 import resource
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
 
+from support.cluster import Node
 from support.deployment import Deployment
 from support.hrana import make_execute_request
 from support.node_limits import count_running_requests, make_series
@@ -21,6 +23,23 @@ from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
 PIPELINE_PATH = "/db/acme/v3/pipeline"
 SCHEMA_SQL = "CREATE TABLE entries(amount)"
 INSERT_SQL = "INSERT INTO entries VALUES (1)"
+# Aborts the thread that encodes a manifest of the database `acme`.
+MANIFEST_CRASH_SOURCE = """
+#include <dlfcn.h>
+#include <cstring>
+#include <string>
+#include <typeinfo>
+#define SYMBOL "_ZNK6google8protobuf11MessageLite14AppendToStringEPNSt7__cxx1112basic_string" \\
+               "IcSt11char_traitsIcESaIcEEE"
+struct Message { virtual ~Message() {} };
+bool AppendMessage(Message* message, std::string* output) asm(SYMBOL);
+bool AppendMessage(Message* message, std::string* output) {
+  const bool is_encoded = decltype(&AppendMessage)(dlsym(RTLD_NEXT, SYMBOL))(message, output);
+  if (strstr(typeid(*message).name(), "8ManifestE") && output->find("acme") != output->npos) {
+    abort();
+  }
+  return is_encoded;
+}"""
 
 
 @pytest.mark.parametrize("byte_count", [300_000, 40_000_000])
@@ -93,21 +112,42 @@ input()""")
             assert duration.result() < 5
 
 
-def test_crashes_in_other_threads_quarantine_no_database(deployment: Deployment) -> None:
-    """A process-directed SIGABRT emulates a crash outside the request's thread."""
-    deployment.create_database("acme", SCHEMA_SQL)
-    for index in range(3):
-        node = deployment.start_node(node_id="node")
-        if node.send_sql("acme", "SELECT 1").error_code == "REQUEST_QUARANTINED":
-            return
-        resource.prlimit(node.process.pid, resource.RLIMIT_CORE, (0, 0))
-        body = encode_pipeline(f"{make_series(10**12 + index)} SELECT count(*) FROM series")
-        with start_request(node, encode_request("POST", PIPELINE_PATH, body)):
-            wait_until(lambda: count_running_requests(node) > 0)
-            node.process.send_signal(signal.SIGABRT)
+def start_endless_query(node: Node, database_name: str, variant: int) -> socket.socket:
+    resource.prlimit(node.process.pid, resource.RLIMIT_CORE, (0, 0))
+    body = encode_pipeline(f"{make_series(10**12 + variant)} SELECT count(*) FROM series")
+    client = start_request(node, encode_request("POST", f"/db/{database_name}/v3/pipeline", body))
+    wait_until(lambda: count_running_requests(node) > 0)
+    return client
+
+
+def test_crashes_in_other_threads_quarantine_database(deployment: Deployment) -> None:
+    """The thread that publishes the manifests of `acme` crashes, while `other` runs a query."""
+    for name in ("acme", "other"):
+        deployment.create_database(name, SCHEMA_SQL)
+    library_path = deployment.work_directory / "crash.so"
+    deployment.run_process(["c++", "-shared", "-fPIC", "-xc++", "-", "-o", library_path],
+                           MANIFEST_CRASH_SOURCE)
+    for index in range(2):
+        node = deployment.start_node(node_id="node",
+                                     command_prefix=["env", f"LD_PRELOAD={library_path}"])
+        with start_endless_query(node, "other", 0):
+            with suppress(ConnectionError):
+                node.send_sql("acme", f"INSERT INTO entries VALUES ({index})")
             wait_until(lambda: not node.is_running())
     node = deployment.start_node(node_id="node")
     assert node.send_sql("acme", "SELECT 1").error_code == "REQUEST_QUARANTINED"
+    with start_endless_query(node, "other", 0):
+        assert node.run_sql("other", "SELECT 1") == [(1,)]
+
+
+def test_external_signals_quarantine_no_database(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA_SQL)
+    for index in range(3):
+        node = deployment.start_node(node_id="node")
+        with start_endless_query(node, "acme", index):
+            node.process.send_signal(signal.SIGABRT)
+            wait_until(lambda: not node.is_running())
+    assert deployment.start_node(node_id="node").run_sql("acme", "SELECT 1") == [(1,)]
 
 
 @pytest.mark.parametrize("template", ['{"b\\u0061ton": "%s", "requests": 1}',

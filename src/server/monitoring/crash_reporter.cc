@@ -18,6 +18,7 @@ enum class ReporterState { kAbsent, kIdle, kReporting };
 
 std::atomic<ReporterState> reporter_state = ReporterState::kAbsent;
 std::atomic<uint64_t> faulting_fingerprint = 0;
+std::atomic<const std::string*> faulting_database_name = nullptr;
 sem_t reporter_state_changed;
 std::array<struct sigaction, NSIG> previous_signal_actions;
 
@@ -32,6 +33,7 @@ void HandleFatalSignal(int signal_number, siginfo_t* info, void* context) {
     // A signal from another process is delivered to an arbitrary thread.
     const bool is_external = info->si_code <= 0 && info->si_pid != getpid();
     faulting_fingerprint = is_external ? 0 : RequestQuarantine::GetThreadFingerprint();
+    faulting_database_name = is_external ? nullptr : DatabaseScope::GetCurrentName();
     sem_post(&reporter_state_changed);
   }
   for (int elapsed_milliseconds = 0; elapsed_milliseconds < kReportTimeoutMilliseconds &&
@@ -67,8 +69,9 @@ CrashReporter::CrashReporter(RequestQuarantine& quarantine) {
   thread_ = std::thread([&quarantine] {
     while (sem_wait(&reporter_state_changed) != 0) {
     }
-    if (reporter_state == ReporterState::kReporting)
-      quarantine.ReportOwnCrash(faulting_fingerprint);
+    if (reporter_state == ReporterState::kReporting) {
+      quarantine.ReportOwnCrash(faulting_fingerprint, faulting_database_name);
+    }
     reporter_state = ReporterState::kAbsent;
   });
   COLDPAGE_CHECK(reporter_state.exchange(ReporterState::kIdle) == ReporterState::kAbsent);
