@@ -10,6 +10,9 @@ Found by a model testing the operator's tools: `ops/haproxy_cuts_draining_reques
 **Fix.** The port stays open until the connections from before the end of the drain time have no request, and all WebSockets have
 closed. Later connections do not delay that, and a new WebSocket gets status 503.
 
-**Cost.** None: both waits share one `--drain-timeout`.
+A model testing this fix found `drain_cuts_late_requests`. Both waits shared one deadline, so after an idle WebSocket had used it up,
+the requests of later connections were cut. Those now have their own `--drain-timeout` after the port has closed.
 
-**Test.** `test_haproxy_cuts_draining_requests`.
+**Cost.** A drain can take `--drain-time` and three times `--drain-timeout`, which is 47 s by default.
+
+**Tests.** `test_haproxy_cuts_draining_requests`, `test_drain_cuts_late_requests`.

@@ -376,10 +376,14 @@ Status Node::Shutdown() {
   const ConnectionId last_connection_id = server_->GetLastConnectionId();
   websockets_.StartDraining();  // Any earlier, a client could reconnect to this node.
   WaitUntil(deadline, [&] {
-    return !server_->HasRequestsUpTo(last_connection_id) && websockets_.GetConnectionCount() == 0;
+    return !server_->HasRequests(0, last_connection_id) && websockets_.GetConnectionCount() == 0;
   });
   server_->StopAccepting();
-  WaitUntil(deadline, [this] { return !server_->HasRequests(); });
+  // The connections that were accepted meanwhile get their own timeout.
+  WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout, [&] {
+    return !server_->HasRequests(
+        GetSystemRuntime().GetTime() < deadline ? 0 : last_connection_id + 1, UINT64_MAX);
+  });
   server_->Stop();
   websockets_.Stop();
   runner_.GetStreams().CloseAllStreams();

@@ -1,6 +1,7 @@
 """Behind the packaged HAProxy configuration, SIGTERM fails no request that the node forwards."""
 
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -13,7 +14,7 @@ from support.haproxy import run_haproxy
 from support.hrana import make_execute_request, send_request
 from support.node_limits import count_running_requests
 from support.processes import wait_until
-from support.sockets import WebSocketStream
+from support.sockets import WebSocketStream, encode_request, start_request
 from support.streams import encode_pipeline
 
 
@@ -48,3 +49,25 @@ def test_haproxy_cuts_draining_requests(deployment: Deployment, uses_websocket: 
         assert is_inserted.exception() is None and is_inserted.result()
     wait_until(lambda: not entry_node.is_running())
     assert owner.run_sql(name, "SELECT * FROM notes") == [(1,)]
+
+
+def test_drain_cuts_late_requests(deployment: Deployment) -> None:
+    owner, entry_node = deployment.start_nodes(2, "--drain-time", "0s", "--drain-timeout", "5s")
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE notes(body)")
+    request = encode_request("POST", f"/db/{name}/v3/pipeline",
+                             encode_pipeline("INSERT INTO notes VALUES (1)"))
+
+    def is_port_closed() -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", entry_node.port)) != 0
+
+    with closing(WebSocketStream(entry_node, name)) as stream:
+        stream.run_request(make_execute_request("CREATE TEMP TABLE state(value)"))
+        entry_node.process.send_signal(signal.SIGTERM)
+        time.sleep(2.5)
+        with start_request(entry_node, request[:-1]) as client:
+            wait_until(is_port_closed)
+            time.sleep(0.3)
+            client.sendall(request[-1:])
+            assert client.recv(12) == b"HTTP/1.1 200"

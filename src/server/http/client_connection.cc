@@ -49,12 +49,8 @@ Result<std::unique_ptr<ResourceReservation>> HttpService::ReserveRunningRequest(
 }
 
 ClientConnection::ClientConnection(std::unique_ptr<Socket> socket, const HttpService& service,
-                                   const std::atomic<bool>& allows_keep_alive,
-                                   std::atomic<size_t>& request_count)
-    : connection_(std::move(socket)),
-      service_(service),
-      allows_keep_alive_(allows_keep_alive),
-      request_count_(request_count) {
+                                   const std::atomic<bool>& allows_keep_alive)
+    : connection_(std::move(socket)), service_(service), allows_keep_alive_(allows_keep_alive) {
   SetSocketTimeouts(GetSocket(), kBlockingTimeout);
 }
 
@@ -120,7 +116,6 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveHead() {
     return std::nullopt;
   }
   route_ = std::get<HttpRoute>(std::move(result));
-  ++request_count_;
   reported_body_bytes_ = 0;
   next_revocation_check_time_.reset();
   has_checked_revocation_ = false;
@@ -280,7 +275,6 @@ std::optional<ClientConnection::Event> ClientConnection::DiscardInput() {
 void ClientConnection::EndRequest() {
   std::string().swap(response_.body);
   exchange_.reset();
-  if (route_.handle) --request_count_;
   route_.handle = nullptr;
 }
 

@@ -56,9 +56,8 @@ class ClientConnection {
  public:
   enum class Event { kWouldBlock, kRequestReceived, kResponseSent, kClosed };
 
-  // `request_count` counts routed requests until their response is sent.
   ClientConnection(std::unique_ptr<Socket> socket, const HttpService& service,
-                   const std::atomic<bool>& allows_keep_alive, std::atomic<size_t>& request_count);
+                   const std::atomic<bool>& allows_keep_alive);
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection() { EndRequest(); }
@@ -130,7 +129,6 @@ class ClientConnection {
   HttpConnection connection_;
   const HttpService& service_;
   const std::atomic<bool>& allows_keep_alive_;
-  std::atomic<size_t>& request_count_;
   State state_ = State::kIdle;
   std::optional<TimePoint> wait_start_time_;
   std::optional<HttpExchange> exchange_;

@@ -64,18 +64,16 @@ size_t HttpServer::GetConnectionCount() const {
   return clients_.size();
 }
 
-bool HttpServer::HasRequests() const {
-  const MutexLock lock(mutex_);
-  return request_count_ != 0 || io_worker_count_ != 0 || !ready_connection_ids_.empty();
-}
-
-bool HttpServer::HasRequestsUpTo(ConnectionId last_connection_id) const {
+bool HttpServer::HasRequests(ConnectionId first_id, ConnectionId last_id) const {
+  const auto is_selected = [&](ConnectionId connection_id) {
+    return first_id <= connection_id && connection_id <= last_id;
+  };
   const MutexLock lock(mutex_);
   for (const auto& [connection_id, client] : clients_) {
-    if (connection_id > last_connection_id) continue;
+    if (!is_selected(connection_id)) continue;
     if (!waiting_connections_.Contains(connection_id) || client.HasRoutedRequest()) return true;
   }
-  return false;
+  return std::ranges::any_of(ready_connection_ids_, is_selected);
 }
 
 ConnectionId HttpServer::GetLastConnectionId() const {
@@ -192,10 +190,9 @@ bool HttpServer::AcceptConnection() {
   const MutexLock lock(mutex_);
   if (tls_context_ && !socket->AcceptTls(tls_context_).ok()) return true;
   const ConnectionId connection_id = ++last_connection_id_;
-  ClientConnection& client = clients_
-                                 .try_emplace(connection_id, std::move(socket), service_,
-                                              allows_keep_alive_, request_count_)
-                                 .first->second;
+  ClientConnection& client =
+      clients_.try_emplace(connection_id, std::move(socket), service_, allows_keep_alive_)
+          .first->second;
   client.Suspend();
   ready_connection_ids_.push_back(connection_id);
   AddWaitingConnection(connection_id, client);

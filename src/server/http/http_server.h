@@ -37,10 +37,9 @@ class HttpServer {
   bool IsWildcard() const { return is_wildcard_; }
   size_t GetConnectionCount() const;
   size_t GetWorkerCount() const { return worker_count_; }
-  // Returns whether a request has arrived whose response is not sent yet.
-  bool HasRequests() const;
-  // As HasRequests, for the connections that were accepted no later than `last_connection_id`.
-  bool HasRequestsUpTo(ConnectionId last_connection_id) const;
+  // Returns whether a request has arrived whose response is not sent yet, on a connection with an
+  // id in the inclusive range. Ids ascend in the order of acceptance.
+  bool HasRequests(ConnectionId first_id, ConnectionId last_id) const;
   ConnectionId GetLastConnectionId() const;
 
   Status Start(HttpService service, const HttpServerLimits& limits);
@@ -85,8 +84,7 @@ class HttpServer {
   HttpServerLimits limits_;
   std::atomic<bool> allows_keep_alive_ = true;
   std::atomic<bool> is_out_of_threads_ = false;  // The last attempt to start a worker failed.
-  std::atomic<size_t> request_count_ = 0;
-  std::atomic<size_t> worker_count_ = 0;  // Changes under `mutex_`.
+  std::atomic<size_t> worker_count_ = 0;         // Changes under `mutex_`.
 
   mutable Mutex mutex_;
   std::condition_variable task_ended_;
