@@ -19,6 +19,13 @@ PRELUDE = """
     };
     const insert = (id) =>
       getCode(() => database.prepare(`INSERT INTO items VALUES (${id})`).run());
+    const expireStream = async () => {
+      for (let index = 0; index < 512; ++index) {  // These replace the database's oldest stream.
+        const requests = [{ type: "store_sql", sql_id: 1, sql: "SELECT 1" }];
+        await (await fetch(process.argv[2] + "v3/pipeline",
+                           { method: "POST", body: JSON.stringify({ requests }) })).text();
+      }
+    };
     const execute = (sql) => getCode(() => database.exec(sql));"""
 
 
@@ -62,6 +69,18 @@ def test_native_connection_stays_expired(deployment: Deployment, sql: str, expec
     assert nodes[0].run_sql(name, "SELECT id FROM items") == [(4,)]
 
 
+def test_native_reset_after_cursor_rollback(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE items(id CHECK (id > 0))")
+    deployment.run_javascript(PRELUDE + """
+        database.exec("BEGIN; INSERT INTO items VALUES (1)");
+        getCode(() => database.prepare("INSERT OR ROLLBACK INTO items VALUES (0)").get());
+        await expireStream();
+        for (const id of [2, 3]) if (database.inTransaction) insert(id);
+        """, f"{node.url}/db/acme/")
+    assert node.run_sql("acme", "SELECT id FROM items") == []
+
+
 def test_native_rollback_hides_commit_error(deployment: Deployment) -> None:
     node = deployment.start_node()
     node.create_database("acme", "CREATE TABLE items(id)")
@@ -80,11 +99,7 @@ def test_native_connection_survives_end_of_idle_stream(deployment: Deployment, c
     output = deployment.run_javascript(PRELUDE + f"""
         const query = database.prepare("SELECT 1");
         database.pragma("data_version");
-        for (let index = 0; index < 512; ++index) {{  // These replace the database's oldest stream.
-          const requests = [{{ type: "store_sql", sql_id: 1, sql: "SELECT 1" }}];
-          await (await fetch(process.argv[2] + "v3/pipeline",
-                             {{ method: "POST", body: JSON.stringify({{ requests }}) }})).text();
-        }}
+        await expireStream();
         console.log(JSON.stringify([getCode(() => {call}), getCode(() => {call})]));
         """, f"{node.url}/db/acme/")
     assert json.loads(output) == ["STREAM_EXPIRED", "ok"]

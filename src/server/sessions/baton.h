@@ -24,7 +24,7 @@ struct PortableStreamState {
 std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
                                 uint64_t transaction_fingerprint = 0,
                                 bool holds_writer_lock = false);
-// Returns a baton that no stream has, for a transaction that a failure has rolled back.
+// Returns a baton for a transaction that was rolled back without its client's knowledge.
 std::string GenerateRolledBackBaton(std::string_view node_id, std::string_view database_name);
 // Returns whether the client of a held stream's `baton` can assume that it is in a transaction.
 bool IsTransactionBaton(std::string_view baton);

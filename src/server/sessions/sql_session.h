@@ -104,6 +104,7 @@ class SqlSession {
     return reader_snapshots_ != nullptr && reader_snapshots_->HasExpiredReader();
   }
 
+  bool HasUndetectedRollback() const { return has_undetected_rollback_; }
   bool HasSessionState() const { return sandbox_.HasSessionState(); }
   // Returns whether the stream has no state other than GetPortableState.
   bool IsStreamPortable() const {

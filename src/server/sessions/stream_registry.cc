@@ -58,8 +58,11 @@ Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission
     CloseStreamsIf([](const Stream& held) { return held.session->IsReaderExpired(); });
   }
   const std::string& database_name = stream.session->GetDatabaseName();
-  std::string baton = GenerateRandomBaton(node_id_, database_name, stream.transaction_fingerprint,
-                                          stream.session->HoldsWriterLock());
+  std::string baton =
+      stream.session->HasUndetectedRollback()
+          ? GenerateRolledBackBaton(node_id_, database_name)
+          : GenerateRandomBaton(node_id_, database_name, stream.transaction_fingerprint,
+                                stream.session->HoldsWriterLock());
   const bool has_transaction = !stream.session->IsAutocommit();
   const Duration timeout = has_transaction ? transaction_idle_timeout_ : kStreamIdleTimeout;
   const Duration contended_timeout =
