@@ -13,9 +13,13 @@ Neither has a cost.
 
 Found by a model that read the code. The handlers of exceptions could not tell whether anything was sent, so even a query got that code.
 
-**Fix.** The endpoint reports it only if the request has queued a commit, was forwarded as a write, was resent or has an idempotency
-key. Otherwise the code is `INTERNAL`. An exception while a manifest is validated and encoded also counts as before the send.
+**Fix.** The large allocations now fail where the outcome is known, as `INTERNAL`: a row's encoding fails its statement, and a
+manifest's encoding fails its commit. The endpoint's handler reports `INTERNAL` too, unless the request was executing with write access,
+has committed, was forwarded as a write, was resent or has an idempotency key.
 
-**Cost.** None. An exception inside the store's client stays unknown, since it can follow the send.
+A first version trusted the request's record of queued commits after any exception. The test showed that this is wrong: destroying
+an unfinished `INSERT ... RETURNING` commits it.
+
+**Cost.** None. Other exceptions during the execution, or inside the store's client, stay unknown.
 
 **Test.** `test_failed_allocation_reports_outcome`.

@@ -54,14 +54,14 @@ def compile_library(deployment: Deployment, source: str, *options: str) -> Path:
     return path
 
 
-@pytest.mark.parametrize("statements, expected_code, row_count", [
-    (["SELECT zeroblob(1234)"], "INTERNAL", 0),
-    ([f"{INSERT_SQL} RETURNING zeroblob(1234)"], "INTERNAL", 0),
-    ([INSERT_SQL], "INTERNAL", 0),
-    ([INSERT_SQL, "SELECT zeroblob(1234)"], "COMMIT_OUTCOME_UNKNOWN", 1)],
+@pytest.mark.parametrize("statements, row_count", [
+    (["SELECT zeroblob(1234)"], 0),
+    ([f"{INSERT_SQL} RETURNING zeroblob(1234)"], 0),
+    ([INSERT_SQL], 0),
+    ([INSERT_SQL, "SELECT zeroblob(1234)"], 1)],
     ids=["read", "before_commit", "in_commit", "after_commit"])
 def test_failed_allocation_reports_outcome(deployment: Deployment, statements: list[str],
-                                           expected_code: str, row_count: int) -> None:
+                                           row_count: int) -> None:
     flag_path = deployment.work_directory / "flag"
     deployment.environment["LD_PRELOAD"] = str(
         compile_library(deployment, ALLOCATOR_SOURCE, f'-DFLAG_PATH="{flag_path}"', "-xc++"))
@@ -69,11 +69,13 @@ def test_failed_allocation_reports_outcome(deployment: Deployment, statements: l
     node.create_database("acme", "CREATE TABLE notes(body)")
     if statements == [INSERT_SQL]:
         flag_path.touch()
-    error_code = node.send_sql("acme", *statements).error_code
+    reply = node.send_sql("acme", *statements)
     flag_path.unlink(missing_ok=True)
     node.run_sql("acme", "INSERT INTO notes VALUES (2)")
     assert node.run_sql("acme", "SELECT count(*) FROM notes WHERE body = 1") == [(row_count,)]
-    assert error_code == expected_code
+    assert reply.error_code == "INTERNAL"
+    if row_count != 0:
+        assert reply.body["results"][0]["type"] == "ok"
 
 
 def test_extension_above_reserve_crashes_node(deployment: Deployment) -> None:

@@ -176,20 +176,12 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
     query.upgrade_lock_timeout = std::max<Duration>(deadline - GetSystemRuntime().GetTime(), {});
     transactions_.RenewWriterLease(*stream.lease);
   }
-  const auto execute = [&] {
-    try {
-      Result<PipelineOutcome> result =
-          Execute(query, *stream.session, ownership, ticket, trace, copy);
-      query.may_have_committed |= !result.ok() || result->may_have_committed;
-      return result;
-    } catch (const std::exception&) {
-      query.may_have_committed |= copy != nullptr
-                                      ? copy->GetTrackedRequest().may_have_committed
-                                      : query.pipeline.baton || MayNeedWriterLock(query);
-      throw;
-    }
-  };
-  ASSIGN_OR_RETURN(PipelineOutcome outcome, execute());
+  // After an exception, even the destruction of a statement can commit.
+  const bool has_earlier_commit = query.may_have_committed;
+  query.may_have_committed |= query.allows_writes && query.allows_commit;
+  ASSIGN_OR_RETURN(PipelineOutcome outcome,
+                   Execute(query, *stream.session, ownership, ticket, trace, copy));
+  query.may_have_committed = has_earlier_commit || outcome.may_have_committed;
   UpdateLease(stream);
   if (stream.lease && !query.pipeline.statements.empty() &&
       stream.session->IsInDeferredTransaction()) {

@@ -8,6 +8,7 @@
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
 #include "sqlite_guard/sqlite_guard.h"
+#include "util/exceptions.h"
 #include "util/text.h"
 #include "vfs/database_file.h"
 #include "vfs/migration_log.h"
@@ -591,7 +592,9 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
   int result = SQLITE_OK;
   while (consumed.ok() && (result = sqlite3_step(statement)) == SQLITE_ROW) {
     row_counter.RecordReturnedRow();
-    if (consume_row && !HasStatementFailed()) consumed = consume_row(statement);
+    if (consume_row && !HasStatementFailed()) {
+      consumed = CatchExceptions([&] { return consume_row(statement); });
+    }
     if (!statement_error_.ok()) consumed = statement_error_;
   }
   std::optional<ApiError> error;
