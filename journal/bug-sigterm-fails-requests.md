@@ -30,3 +30,6 @@ work before the node exits. **Tests:** `tests/regressions/test_late_signup.py`.
 
 A model testing that found `draining_import_fenced`: writes on a peer replaced the engine without a lease, so a forced upload got
 `FENCED`. It is now repeated under the node's lease. If that has ended, the reply is a 503. The test has that name.
+
+`forwarded_creation_times_out`, found by a model that checked recorded histories: the node that received a forwarded creation sent no
+heartbeats, so one that took over 2 s got `COMMIT_OUTCOME_UNKNOWN`. It now runs as any forwarded operation. The test has that name.

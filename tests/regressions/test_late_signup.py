@@ -8,6 +8,7 @@ from contextlib import closing
 import pytest
 
 from support.deployment import Deployment
+from support.processes import wait_until
 
 
 @pytest.mark.parametrize("operation", ["creation", "import"])
@@ -77,3 +78,13 @@ def test_draining_import_fenced(deployment: Deployment) -> None:
         while not response.done():
             peer.send_sql(name, "INSERT INTO items VALUES ('next')")
         assert response.result().status == 200
+
+
+def test_forwarded_creation_times_out(deployment: Deployment) -> None:
+    """The reuse of a name waits for up to 6 s after its delete."""
+    node, _ = deployment.start_nodes(2, "--drain-time", "5s")
+    node.create_database("acme")
+    node.call_admin("DELETE", "acme")
+    node.process.terminate()
+    wait_until(lambda: not node.is_healthy())
+    assert node.send_request("PUT", "/admin/databases/acme").status == 200

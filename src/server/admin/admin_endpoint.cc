@@ -156,7 +156,8 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
     return HandlePurge(engine_, name, is_forced);
   }
   // A draining node ends its lease before its port closes.
-  if (NeedsOwner(route) || (route == "PUT NAME" && engine_.GetContext().is_draining)) {
+  if (NeedsOwner(route) ||
+      (route == "PUT NAME" && (history.is_forwarded || engine_.GetContext().is_draining))) {
     return RunOnOwner(exchange, name, route, std::move(history));
   }
   return RunOperation(exchange, name, route);
