@@ -53,3 +53,15 @@ A model testing the clients also found `escaped_baton_survives_refusal`. The sca
 `test_baton_split_by_malformed_framing_keeps_stream` is an expected failure.
 
 **Tests.** `test_invalid_http_message_closes_stream`, `test_refusal_waits_for_stream_on_unreachable_node`.
+
+## A holder that had not seen its revocation
+
+Found by a model that checked recorded histories: `record/expired_stream_continues`. The entry node reported `STREAM_EXPIRED` once
+the holder's lease was revoked. A paused or partitioned holder did not know that yet, and committed the stream's next request.
+
+**Fix.** Unless its lease permits reads, the holder lets a transaction's request wait for its next poll of the lease. It closes the stream if the
+lease is lost, if it is isolated, or after 20 s. Rejected by argument: always waiting for the idle timeout on the entry node, which
+would delay the error of every failover by 10 s.
+
+**Cost.** During an outage of the store, the statements of an open transaction wait, also cached reads, unless the token is read-only.
+On a store that takes over 195 ms a request, they can wait for a poll. **Test.** `test_expired_stream_continues`.

@@ -153,9 +153,10 @@ void NodeLease::RunIncarnations() {
     start_result_.SetValue(status);
     if (shutdown_.IsSet()) return;
     const bool was_registered = incarnation_ != 0;
+    // Whoever sees the incarnation cleared also sees the loss.
+    if (was_registered && !status.ok()) ++loss_count_;
     SetIncarnation(0);
     if (status.ok()) continue;
-    loss_count_ += was_registered ? 1 : 0;
     GetLogger().warn("node {} does not hold its lease: {}", options_.node_id, status.ToString());
     // The process that revoked the lease takes its databases over first.
     if (!shutdown_.SleepFor(was_registered ? 2 * options_.revocation_delay : kRetryDelay)) return;

@@ -31,6 +31,8 @@ class NodeLease {
 
   // Returns whether `incarnation` may serve a lease read now. Takes no lock.
   bool IsValid(uint64_t incarnation) const;
+  // Returns whether a poll that was sent at or after `time` has found the lease live.
+  bool IsConfirmedSince(TimePoint time) const { return confirmation_time_.load() >= time; }
   // Returns whether an incarnation is registered, and neither its reads nor its writes of the lease
   // have failed for a lease duration. Unlike IsValid, it stays true during a slow poll.
   bool IsHeld() const;

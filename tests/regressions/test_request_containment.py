@@ -220,3 +220,29 @@ def test_cursor_fetches_expire_transaction(deployment: Deployment) -> None:
             time.sleep(0.1)
         stream.run_request({"type": "close_cursor", "cursor_id": 1})
         assert "error" not in stream.run_request(make_execute_request("COMMIT"))
+
+
+@pytest.mark.parametrize("sql", ["BEGIN", "BEGIN IMMEDIATE"])
+def test_expired_stream_continues(deployment: Deployment, sql: str) -> None:
+    """The holder's lease is revoked during a pause, and its reads of the store are then slow."""
+    proxy = deployment.start_proxy()
+    options = ["--transaction-idle-timeout", "60s"]
+    holder = deployment.start_node("--advertise", proxy.url, *options)
+    proxy.server_port = holder.port
+    entry_node, _ = deployment.start_nodes(2, *options)
+    name = holder.find_placed_name()
+    holder.create_database(name, SCHEMA_SQL)
+    stream = holder.open_stream(name)
+    stream.run_sql(sql)
+    holder.pause()
+    proxy.is_closing_connections = True
+    deployment.rig.add_fault("delay", user_agent=f"coldpage/{holder.node_id}", method="GET",
+                             key="*lease*", delay_ms=2000)
+    path = f"/db/{name}/v3/pipeline"
+    body = encode_pipeline(INSERT_SQL, baton=stream.baton)
+    assert entry_node.send_request("POST", path, body).status == 400
+    body = encode_pipeline("INSERT INTO entries VALUES (2)", "COMMIT", baton=stream.baton)
+    with start_request(holder, encode_request("POST", path, body)) as client:
+        holder.resume()
+        assert client.recv(12) == b"HTTP/1.1 400"
+    assert entry_node.run_sql(name, "SELECT * FROM entries") == []

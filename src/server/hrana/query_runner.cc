@@ -18,6 +18,7 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
+constexpr Duration kLeaseConfirmationPollInterval = std::chrono::milliseconds(10);
 
 // The order of a wake depends only on its first statements.
 constexpr size_t kMaxDescribedStatementCount = 64;
@@ -252,6 +253,24 @@ void QueryRunner::CloseTransactionsAfterLeaseLoss() {
   handled_lease_loss_count_ = loss_count;
 }
 
+void QueryRunner::WaitForLeaseConfirmation(const Query& query) {
+  const std::optional<std::string>& baton = query.pipeline.baton;
+  if (!baton || !query.allows_writes || GetTransactionFingerprint(*baton) == 0) return;
+  const NodeLease& lease = *engine_.GetContext().lease;
+  Runtime& runtime = engine_.GetRuntime();
+  const TimePoint start_time = runtime.GetTime();
+  const uint64_t incarnation = lease.GetIncarnation();
+  while (incarnation != 0 && incarnation == lease.GetIncarnation() && !lease.IsValid(incarnation) &&
+         !lease.IsConfirmedSince(start_time) && streams_.RenewStream(*baton)) {
+    if (IsIsolated(engine_) || query.is_client_disconnected() ||
+        runtime.GetTime() >= start_time + engine_.GetContext().options.limits.commit_timeout) {
+      streams_.TakeStream(*baton);
+      return;
+    }
+    runtime.SleepFor(kLeaseConfirmationPollInterval);
+  }
+}
+
 void QueryRunner::CloseExpiredStreams() {
   CloseTransactionsAfterLeaseLoss();
   streams_.CloseExpiredStreams(std::bind_front(IsReleasing, std::ref(engine_)));
@@ -295,6 +314,7 @@ bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {
 }
 
 void QueryRunner::DetachStream(Query& query, size_t body_bytes) {
+  WaitForLeaseConfirmation(query);
   CloseTransactionsAfterLeaseLoss();
   if (!query.pipeline.baton) return;
   std::optional<Stream> stream =

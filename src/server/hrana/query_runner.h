@@ -107,6 +107,9 @@ class QueryRunner {
   Status WaitForCurrentWriter(const std::string& database_name);
   // Once this node's lease was revoked, other nodes report its transactions as rolled back.
   void CloseTransactionsAfterLeaseLoss();
+  // So a transaction that may write continues only once the node knows whether that has happened.
+  // Closes the stream of `query` if the store does not tell.
+  void WaitForLeaseConfirmation(const Query& query);
   // Call it before and after each request.
   void UpdateLease(Stream& stream);
   // Returns the next baton, which is empty if the stream is closed.

@@ -54,8 +54,8 @@ class StreamRegistry {
   // Leaves a stream for which `condition`, if given, is false.
   std::optional<Stream> TakeStream(const std::string& baton,
                                    const std::function<bool(const Stream&)>& condition = nullptr);
-  // Restarts the idle timeouts of the stream, unless it has expired.
-  void RenewStream(const std::string& baton);
+  // Restarts the idle timeouts of the stream, unless it has expired. Returns whether it is open.
+  bool RenewStream(const std::string& baton);
 
   // These roll back the streams' transactions. A release counts as a LockWaiter.
   using ReleaseCheck = std::function<bool(const std::string& database_name)>;
