@@ -62,15 +62,16 @@ def test_late_upload_replaces_owned_database(deployment: Deployment) -> None:
 
 
 def test_draining_import_fenced(deployment: Deployment) -> None:
-    body = deployment.create_file("new.db", "CREATE TABLE items(name)").read_bytes()
+    body = deployment.create_file(
+        "new.db", "CREATE TABLE items AS SELECT randomblob(2000000) AS name").read_bytes()
     node, peer = deployment.start_nodes(2, "--drain-time", "1s")
     name = peer.find_placed_name()
     peer.create_items_database(name)
-    deployment.rig.set_profile("reference")
-    with (closing(http.client.HTTPConnection(node.address, timeout=30)) as connection,
-          ThreadPoolExecutor() as executor):
-        connection.request("PUT", "/admin/databases/slow/file", body[:100],
-                           {"Content-Length": str(len(body))})
+    peer.create_database("other")
+    deployment.rig.add_fault("delay", method="PUT", key=f"*-{name}/objects/*", delay_ms=500)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(node.call_admin, "POST", "other/revoke")  # Keeps the port open for 5 s.
+        time.sleep(0.3)
         node.process.terminate()
         time.sleep(1.5)
         response = executor.submit(node.send_request, "PUT",
