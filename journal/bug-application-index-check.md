@@ -67,23 +67,31 @@ above. Otherwise the index is the application's: it stays unchecked, and fails o
 
 **Tests.** `test_stored_non_ascii_text_is_recomputed`, `test_update_of_replaced_stored_column_misses_no_row`.
 
-## Indexes that depend only on a text function
+A model that tested this fix found `replaced_lower_blocks_node_writes`: such an index made every commit fail once a host had recorded its
+version. That refusal now omits the application's indexes, which stay unverified instead. Each write on a node still scans the
+table (0.6 s for a million rows) until the function is loaded or the column recomputed. Test: `test_replaced_stored_column_blocks_no_other_table`.
 
-An index such as `lower(email)` on a text column is the same in all versions, so nothing checked it. With a replaced `lower`,
-nodes missed rows, and so did a host on the entries of nodes.
+## Indexes that depend only on a text function (open)
 
-**Fix.** Whoever can know sets the upper bits of the header's index version: an import that finds a difference, a host that has
-replaced the function, and a copy by the backup API. With those bits in the header or in its own version, a connection treats
-these indexes as computed. A successful check with the built-in functions clears them.
+An index such as `lower(email)` on a text column is the same in all versions, so nothing checks it. With a replaced `lower`,
+nodes miss rows, and so does a host on the entries of nodes. Import warns of it, unless the index is on a `STORED` column.
 
 **Rejected.** Always treating them as computed would scan most stored databases before their first query.
 
-**Cost.** Import scans each such index and its table once more, also in `--update`. A host runs `PRAGMA function_list` for each
-commit and each read of such a root page. After a backup into Coldpage, the first use scans them.
+**Failed attempt.** a0a829c set a flag in the header's index version when an import found a difference, a host had replaced the function,
+or the backup API had copied the file. With the flag, these indexes counted as computed. A model that tested it found that it harmed
+ordinary schemas, so it was undone:
 
-**Remaining.** Older releases do not set the bits, and 0.2.0's commits clear them. Nothing but a scan could tell those databases
-from the others, so they are trusted until a host with the function writes the index. A replaced collation gets only import's warning.
+| Report | Effect of the attempt | Test |
+|---|---|---|
+| `text_index_rewrites_other_column` | An index on a `STORED` `lower(email)` made import and nodes recompute an unindexed `round` column | `test_index_recomputes_no_other_column` |
+| `progress_handler_counts_function_list` | Each commit of a host ran `PRAGMA function_list`, so a saved `INSERT` could return `SQLITE_INTERRUPT` | `test_text_index_runs_no_pragma_in_host` |
+| `authorizer_hides_replaced_function` | A host that denies pragmas could not use its own index, and set no flag | The same |
+| `replaced_lower_blocks_node_writes` | Nodes refused every commit | `test_replaced_stored_column_blocks_no_other_table` |
+| `flagged_database_scans_on_each_write` | Each write to any table scanned the indexed one | `test_write_beside_replaced_text_function_scans_no_table` |
+| `old_release_drops_function_flag` | A commit of 0.2.0 cleared the flag | |
 
-**Tests.** `test_replaced_function_in_ordinary_index`, `test_node_checks_text_index_of_replaced_function`,
-`test_host_checks_text_index_with_its_function`.
-`test_older_import_of_replaced_text_function` is an expected failure.
+A host with a computed index still runs that pragma for each commit, and counts as one without replaced functions if it fails.
+
+**Expected failures.** `test_replaced_function_in_ordinary_index`, `test_host_checks_text_index_with_its_function`,
+`test_update_of_replaced_stored_column_misses_no_row[lower(name)]`, and for a replaced `round`, `test_node_keeps_index_of_replaced_round`.

@@ -22,6 +22,16 @@ Models that read the code found the following. Each test failed before its fix.
 | `test_stale_column_outside_partial_index` | An `UPDATE` left a row out of a partial index, because only the rows in it were compared with their expressions. | That comparison reads the whole table. |
 | `test_temporary_table_commits_no_rebuild[write]` | An `INSERT` into a temporary table committed a rebuild in a backup. | A change of a temporary table of the same request is no write, unless the request creates a trigger. |
 
+Models that tested those fixes and the extension found the following.
+
+| Report and test | Symptom and cause | Fix and cost |
+|---|---|---|
+| `text_index_rewrites_other_column`, `test_index_recomputes_no_other_column` | An unindexed column changed from 2.68 to 2.67, because the check compared every `STORED` column of the table. | It compares only those that the index reads. |
+| `same_version_stored_column_stale`, `test_stored_value_of_same_version_is_kept` | Import changed `{"tags":[1]}` to `{"tags":"[1]"}`, because an inserted value has a JSON subtype that the saved row lacks. A `REAL` column never equalled an integer above 2^53. | The text of a JSON constructor is compared without quotes and backslashes, and a large real after a cast. An `UPDATE` of such a JSON row leaves a stale entry, as on a local file. JSONB constructors still count as another version's. |
+| `contentless_index_of_recomputed_column`, `test_contentless_index_keeps_stored_column` | A deleted row still matched, because triggers had copied the old value into a contentless table. | The recomputation is undone if it changes a column that such a trigger names, and import refuses the file. That costs two scans. |
+| `text_comparison_index_unchecked`, with the test of that name | A node missed a row of a partial index that compares a text column with a real in an untyped column. | Any column without text affinity counts as a number, so such an index is checked once. |
+| `nested_content_rounding_unchecked` | The same cause as `test_import_checks_rounding_in_nested_view`. | |
+
 ## Entries that a transaction has copied (open)
 
 After `INSERT ... SELECT *` from a file of another SQLite version, a host's transaction misses rows of a computed index. Its commit

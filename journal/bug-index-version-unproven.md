@@ -28,11 +28,18 @@ missed the row, and `DELETE` got `SQLITE_CORRUPT`.
 
 **Cause.** A new index counted as computed by its writer, although it copies `STORED` values that nothing had checked.
 
-**Fix.** A commit that adds such an index to a table with rows stores no version. The next write recomputes the column.
+**Failed attempt.** In 3e95736, such a commit stored no version, so the next write recomputed the column. A model that tested it found that
+this changed values without a message, also values of the same version (`same_version_stored_column_stale`), missed an index that was
+dropped and created under one name (`redefined_index_unchecked`), and failed a later migration of the same run
+(`migration_fails_after_stored_index`). It was undone.
 
-**Cost.** One more check after that commit, and after a `VACUUM` that moves such an index.
+**Fix.** The commit compares a new index, identified by its name and SQL, with its table and the expressions of its `STORED` columns. It is refused if
+they differ, and the error names the `UPDATE` that recomputes them. A difference that a replaced function explains is accepted, as before.
 
-**Remaining.** The transaction that creates the index has its pages in SQLite's cache, so it can update a row and then miss it.
+**Cost.** Two scans of the table and one of the index in that commit, also after a rename. Such a migration fails on the tenants with other values,
+until it has that `UPDATE`.
+
+**Remaining.** The transaction that creates the index has its pages in SQLite's cache, so it can update a row and then miss it. It cannot commit.
 `test_transaction_reads_new_index_on_old_stored_column` is an expected failure.
 
-**Test.** `test_index_on_old_stored_column`.
+**Tests.** `test_index_on_old_stored_column`, `test_migration_recomputes_stored_column_before_index`.

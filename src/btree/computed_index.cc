@@ -6,6 +6,7 @@
 
 #include "btree/error_recording_source.h"
 #include "sql/tokenizer.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -103,31 +104,25 @@ class ExpressionClassifier {
       columns_[ConvertToLowerCase(column.name)].traits = uses.GetTraits();
       has_dependent_stored_column_ |= uses.IsDependent() && column.is_stored;
       has_dependent_unique_column_ |= uses.IsDependent() && column.is_in_unique_constraint;
-      has_text_function_in_stored_column_ |= uses.calls_text_function && column.is_stored;
-      has_text_function_in_unique_column_ |=
-          uses.calls_text_function && column.is_in_unique_constraint;
     }
   }
 
-  // Sets the properties of `index`.
-  void ClassifyIndex(std::string_view index_sql, ComputedIndex& index) const {
+  // Sets the properties of `index`, and returns whether it is a computed index.
+  bool ClassifyIndex(std::string_view index_sql, ComputedIndex& index) const {
     IndexExpressions expressions = ParseIndexExpressions(index_sql);
     expressions.keys.push_back(expressions.condition);
     // The index of a constraint has no SQL.
     bool reads_dependent_column = index_sql.empty() && has_dependent_unique_column_;
-    bool reads_text_function_column = index_sql.empty() && has_text_function_in_unique_column_;
-    index.depends_on_version = reads_dependent_column;
-    index.calls_text_function = reads_text_function_column;
+    bool is_dependent = reads_dependent_column;
     for (const std::string_view expression : expressions.keys) {
       const Uses uses = FindUses(expression);
-      index.depends_on_version |= uses.IsDependent();
-      index.calls_text_function |= uses.calls_text_function;
+      is_dependent |= uses.IsDependent();
       reads_dependent_column |= uses.reads_dependent_column;
-      reads_text_function_column |= uses.reads_text_function_column;
     }
     index.is_partial = !expressions.condition.empty();
-    index.uses_stored_column = (reads_dependent_column && has_dependent_stored_column_) ||
-                               (reads_text_function_column && has_text_function_in_stored_column_);
+    index.sql_hash = ComputeChecksum(index_sql);
+    index.uses_stored_column = reads_dependent_column && has_dependent_stored_column_;
+    return is_dependent;
   }
 
   ExpressionTraits ClassifyExpression(std::string_view expression) const {
@@ -151,7 +146,6 @@ class ExpressionClassifier {
     bool extracts_json = false;
     bool calls_text_function = false;
     bool reads_dependent_column = false;
-    bool reads_text_function_column = false;
     bool converts_to_text = false;
     bool converts_to_number = false;
     bool can_read_text = false;
@@ -170,7 +164,7 @@ class ExpressionClassifier {
     }
   };
 
-  // Returns whether one term of `expression` has a comparison, a text column and a numeric column.
+  // Returns whether one term of `expression` has a comparison, a text column and another column.
   bool ComparesTextWithNumber(std::string_view expression) const {
     bool has_comparison = false;
     bool has_text = false;
@@ -188,7 +182,7 @@ class ExpressionClassifier {
       const auto column = columns_.find(ConvertToLowerCase(token.GetUnquotedText()));
       if (column == columns_.end() || token.IsLiteral()) continue;
       has_text |= column->second.is_text;
-      has_number |= column->second.is_number;
+      has_number |= !column->second.is_text;
       if (has_comparison && has_text && has_number) return true;
     }
     return false;
@@ -234,7 +228,6 @@ class ExpressionClassifier {
         if (column == columns_.end()) continue;
         uses.reads_dependent_column |= column->second.is_dependent;
         uses.calls_text_function |= column->second.traits.calls_text_function;
-        uses.reads_text_function_column |= column->second.traits.calls_text_function;
         uses.has_unstable_operation |= column->second.traits.has_unstable_operation;
         uses.has_conditional |= column->second.traits.has_conditional;
         uses.has_long_number |= calls_substr && previous.Matches(",");
@@ -248,8 +241,6 @@ class ExpressionClassifier {
   std::map<std::string, Column> columns_;  // By name in lower case.
   bool has_dependent_stored_column_ = false;
   bool has_dependent_unique_column_ = false;
-  bool has_text_function_in_stored_column_ = false;
-  bool has_text_function_in_unique_column_ = false;
 };
 
 }  // namespace
@@ -318,8 +309,28 @@ std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
   return columns;
 }
 
-std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema,
-                                               IndexDependency dependency) {
+std::set<std::string> ListStoredDependencies(std::string_view table_sql,
+                                             std::vector<std::string_view> expressions) {
+  std::map<std::string, DeclaredColumn> unvisited_columns;
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table_sql)) {
+    unvisited_columns[ConvertToLowerCase(column.name)] = column;
+  }
+  std::set<std::string> names;
+  while (!expressions.empty()) {
+    SqlTokenizer tokenizer(expressions.back());
+    expressions.pop_back();
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      if (!token.IsName() || tokenizer.PeekToken().Matches("(")) continue;
+      const auto column = unvisited_columns.extract(ConvertToLowerCase(token.GetUnquotedText()));
+      if (column.empty()) continue;
+      expressions.push_back(column.mapped().expression);
+      if (column.mapped().is_stored) names.insert(column.mapped().name);
+    }
+  }
+  return names;
+}
+
+std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema) {
   std::map<std::string, std::vector<size_t>> entries_by_table;
   for (size_t index = 0; index < schema.size(); ++index) {
     if (schema[index].type != "index") continue;
@@ -334,18 +345,13 @@ std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> sche
     for (const size_t entry_index : entries.mapped()) {
       const SchemaEntry& entry = schema[entry_index];
       ComputedIndex index{entry.name, entry.root_page, entry_index, table_index};
-      classifier.ClassifyIndex(entry.sql, index);
-      if (index.depends_on_version ||
-          (index.calls_text_function && dependency == IndexDependency::kVersionOrTextFunction)) {
-        indexes.push_back(std::move(index));
-      }
+      if (classifier.ClassifyIndex(entry.sql, index)) indexes.push_back(std::move(index));
     }
   }
   return indexes;
 }
 
-Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages,
-                                                       IndexDependency dependency) {
+Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages) {
   if (pages.GetPageCount() == 0) return std::vector<ComputedIndex>();
   ASSIGN_OR_RETURN(const Bytes first_page, pages.ReadPage(1));
   const Result<DatabaseHeader> header = ParseDatabaseHeader(first_page.view());
@@ -353,7 +359,7 @@ Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages,
   const Result<std::vector<SchemaEntry>> schema =
       ReadUnlessMalformed(pages, [&](PageSource& source) { return ReadSchema(source, *header); });
   RETURN_IF_ERROR(schema);
-  return ListComputedIndexes(*schema, dependency);
+  return ListComputedIndexes(*schema);
 }
 
 }  // namespace coldpage

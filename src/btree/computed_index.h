@@ -2,9 +2,9 @@
 
 // A computed index is one whose entries can depend on the version of SQLite that wrote them: its
 // keys, its WHERE clause or its generated columns convert between text and real numbers, or call a
-// function that is not known to be stable. See journal/sqlite-versions.md. An index that only calls
-// a text function, such as lower, needs the same checks if an application has replaced that.
+// function that is not known to be stable. See journal/sqlite-versions.md.
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,18 +22,13 @@ struct ComputedIndex {
   bool is_partial = false;
   // Each UPDATE recomputes a STORED column, but updates its index only if its inputs were assigned.
   bool uses_stored_column = false;
-  bool depends_on_version = true;  // Otherwise it depends only on text functions.
-  bool calls_text_function = false;
+  uint64_t sql_hash = 0;  // Of its CREATE INDEX statement.
 };
 
-enum class IndexDependency { kVersion, kVersionOrTextFunction };
-
 // The analysis is lexical, and can list an index that is stable. It takes linear time.
-std::vector<ComputedIndex> ListComputedIndexes(
-    std::span<const SchemaEntry> schema, IndexDependency dependency = IndexDependency::kVersion);
+std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema);
 // The result is empty if the database is empty or ReadSchema finds it malformed.
-Result<std::vector<ComputedIndex>> ReadComputedIndexes(
-    PageSource& pages, IndexDependency dependency = IndexDependency::kVersion);
+Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages);
 
 // These include the generated columns that the expression reads.
 struct ExpressionTraits {
@@ -68,5 +63,9 @@ struct DeclaredColumn {
   bool has_unstable_default = false;
 };
 std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql);
+
+// Returns the names of the STORED columns that `expressions` read, also through generated columns.
+std::set<std::string> ListStoredDependencies(std::string_view table_sql,
+                                             std::vector<std::string_view> expressions);
 
 }  // namespace coldpage

@@ -1,6 +1,7 @@
 #include "pack/full_text_import.h"
 
 #include <map>
+#include <set>
 
 #include "btree/error_recording_source.h"
 #include "btree/page_source_connection.h"
@@ -216,6 +217,34 @@ Result<ContentHashes> HashContent(sqlite3* connection, const SchemaEntry& table,
   return ContentHashes{hash, indexed_hash};
 }
 
+// Hashes the generated columns of `table` that a trigger can copy into the contentless `index`.
+Result<uint64_t> HashCopiedColumns(sqlite3* connection, const SchemaEntry& index,
+                                   const SchemaEntry& table, std::span<const SchemaEntry> schema) {
+  std::set<std::string> copied_names;
+  for (const SchemaEntry& trigger : schema) {
+    if (trigger.type != "trigger" ||
+        ConvertToLowerCase(trigger.table_name) != ConvertToLowerCase(table.name)) {
+      continue;
+    }
+    std::set<std::string> names;
+    SqlTokenizer tokenizer(trigger.sql);
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      names.insert(ConvertToLowerCase(token.GetUnquotedText()));
+    }
+    if (names.contains(ConvertToLowerCase(index.name))) copied_names.merge(names);
+  }
+  std::vector<std::string> columns;
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
+    if (column.expression.empty() || !copied_names.contains(ConvertToLowerCase(column.name)))
+      continue;
+    columns.push_back(QuoteIdentifier(column.name));
+  }
+  if (columns.empty()) return uint64_t{0};
+  const std::string query = fmt::format("SELECT {} FROM main.{} NOT INDEXED",
+                                        fmt::join(columns, ", "), QuoteIdentifier(table.name));
+  return HashIndexedText(connection, index, query, kRealDigitCount);
+}
+
 std::string DescribeUncheckedIndex(std::string_view cause) {
   return fmt::format(
       "{}; SQLite before 3.52 indexes other tokens for real numbers, so if it has any, index its "
@@ -284,6 +313,26 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
         "full-text table {:?} has real numbers for which SQLite before 3.52 indexes other tokens; "
         "it was rebuilt, so such a program must run its 'rebuild' command before it writes",
         table.name));
+  }
+  return {};
+}
+
+Status PreserveContentlessIndexes(sqlite3* connection, std::span<const SchemaEntry> schema,
+                                  const SchemaEntry& table,
+                                  const std::function<Status()>& update_rows) {
+  std::vector<std::pair<const SchemaEntry*, uint64_t>> old_hashes;
+  for (const SchemaEntry& entry : schema) {
+    if (!IsVirtualTable(entry)) continue;
+    const VirtualTableDefinition definition(entry);
+    if (!definition.IsFullText() || FindContentOption(definition) != "") continue;
+    ASSIGN_OR_RETURN(const uint64_t hash, HashCopiedColumns(connection, entry, table, schema));
+    old_hashes.emplace_back(&entry, hash);
+  }
+  RETURN_IF_ERROR(update_rows());
+  for (const auto& [index, old_hash] : old_hashes) {
+    ASSIGN_OR_RETURN(const uint64_t hash, HashCopiedColumns(connection, *index, table, schema));
+    if (hash == old_hash) continue;
+    return MakeError(StatusCode::kUnsupported, "full-text table {:?} is contentless", index->name);
   }
   return {};
 }

@@ -23,6 +23,13 @@ bool HasExternalContent(const SchemaEntry& entry);
 Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
                             std::vector<std::string>& warnings);
 
+// Calls `update_rows`, which changes `table` without triggers. Returns kUnsupported if that changes
+// a generated column that a trigger can copy into a contentless full-text index. The caller must
+// then roll back.
+Status PreserveContentlessIndexes(sqlite3* connection, std::span<const SchemaEntry> schema,
+                                  const SchemaEntry& table,
+                                  const std::function<Status()>& update_rows);
+
 // Calls `update_rows`, which changes table `table_name` without triggers, and rebuilds each
 // full-text index whose external content changes with it. It can undo and repeat that call. Returns
 // kUnsupported if an index has a changed row, but is incomplete or cannot be rebuilt. Requires a

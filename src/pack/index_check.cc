@@ -106,29 +106,58 @@ void RegisterNonAsciiComparison(sqlite3* connection) {
                           compare_values, nullptr, nullptr);
 }
 
+// Returns whether `expression` has a function that quotes text unless it has the JSON subtype.
+bool ReadsJsonSubtype(std::string_view expression) {
+  SqlTokenizer tokenizer(expression);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"json_array", "json_object", "json_quote", "json_insert", "json_replace",
+                          "json_set"})) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns the condition that this SQLite cannot have computed the value of the STORED `column`.
+std::string FormatStaleValueCondition(const DeclaredColumn& column) {
+  // The unary plus makes the comparison apply the column's affinity to the expression.
+  std::string condition = "{0} COLLATE BINARY IS NOT +({1})";
+  // A REAL column rounds an integer above 2^53, but a comparison does not.
+  if (column.has_numeric_affinity) {
+    condition +=
+        " AND (typeof({0}) != 'real' OR abs({0}) < 9e15 OR {0} IS NOT CAST(({1}) AS REAL))";
+  }
+  // An inserted value keeps its JSON subtype until the row is saved.
+  if (ReadsJsonSubtype(column.expression)) {
+    condition += R"( AND (typeof({0}) != 'text' OR replace(replace({0}, '"', ''), '\', ''))"
+                 R"( COLLATE BINARY IS NOT replace(replace(({1}), '"', ''), '\', '')))";
+  }
+  return fmt::format(fmt::runtime(condition), QuoteIdentifier(column.name), column.expression);
+}
+
 struct StoredColumnConditions {
-  // A STORED column of the row differs from its expression.
+  // One of the given STORED columns of the row differs from its expression.
   std::string is_stale = "0";
-  // It calls a text function, and only the text of a real number could make versions of SQLite
-  // differ in that way. This needs RegisterNonAsciiComparison.
+  // Any STORED column does. An UPDATE of the row recomputes all of them.
+  std::string has_any_difference = "0";
+  // Such a column calls a text function, and only the text of a real number could make versions of
+  // SQLite differ in that way. This needs RegisterNonAsciiComparison.
   std::string has_replaced_function = "0";
 };
 
-StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql) {
+StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
+                                                    const std::set<std::string>& column_names) {
+  std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table_sql);
+  std::erase_if(columns, [](const DeclaredColumn& column) { return !column.is_stored; });
   std::vector<std::string> names;
-  std::vector<std::string_view> expressions;
-  for (const DeclaredColumn& column : ParseDeclaredColumns(table_sql)) {
-    if (!column.is_stored) continue;
-    names.push_back(QuoteIdentifier(column.name));
-    expressions.push_back(column.expression);
-  }
+  names.reserve(columns.size());
+  for (const DeclaredColumn& column : columns) names.push_back(QuoteIdentifier(column.name));
   const std::vector<ExpressionTraits> traits = ClassifyExpressions(table_sql, names);
   StoredColumnConditions conditions;
   for (size_t index = 0; index < names.size(); ++index) {
-    // The unary plus makes the comparison apply the column's affinity to the expression.
-    const std::string term =
-        fmt::format(" OR {} COLLATE BINARY IS NOT +({})", names[index], expressions[index]);
-    conditions.is_stale += term;
+    const std::string term = " OR " + FormatStaleValueCondition(columns[index]);
+    if (column_names.contains(columns[index].name)) conditions.is_stale += term;
+    conditions.has_any_difference += term;
     if (!traits[index].calls_text_function ||
         (traits[index].has_unstable_operation && traits[index].has_conditional)) {
       continue;
@@ -137,7 +166,7 @@ StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql) 
     if (!traits[index].depends_on_version) continue;
     conditions.has_replaced_function +=
         fmt::format(" AND typeof({0}) = typeof({1}) AND NOT coldpage_has_same_non_ascii({0}, {1})",
-                    names[index], expressions[index]);
+                    names[index], columns[index].expression);
   }
   return conditions;
 }
@@ -259,7 +288,14 @@ class IndexChecker {
                                                  FormatTableAccessPath(indexes.get()));
     if (sqlite3_reset(indexes.get()) != SQLITE_OK) return MakeCheckError(index);
     // A new value can also move a row into a partial index, so this covers the whole table.
-    if (index.uses_stored_column) RETURN_IF_ERROR(CompareStoredColumns(table_clause, index));
+    if (index.uses_stored_column) {
+      std::vector<std::string_view> inputs(keys.begin(), keys.end());
+      inputs.push_back(expressions.condition);
+      index.stored_column_names = ListStoredDependencies(table.sql, std::move(inputs));
+    }
+    if (!index.stored_column_names.empty()) {
+      RETURN_IF_ERROR(CompareStoredColumns(table_clause, index));
+    }
     const std::string from_clause = fmt::format("{} WHERE CASE WHEN {} THEN 1 END", table_clause,
                                                 index.is_partial ? expressions.condition : "1");
     ASSIGN_OR_RETURN(const bool is_computable, CompareKeys({from_clause, keys, 0, orders}, index));
@@ -274,10 +310,12 @@ class IndexChecker {
   // Sets `has_stale_column` and `needs_application` of `index`.
   Status CompareStoredColumns(std::string_view table_clause, IndexMismatch& index) {
     enum { kIsStale = 0, kHasReplacedFunction = 1 };
-    const StoredColumnConditions conditions =
-        FormatStoredColumnConditions(schema_[index.table_entry_index].sql);
+    const StoredColumnConditions conditions = FormatStoredColumnConditions(
+        schema_[index.table_entry_index].sql, index.stored_column_names);
+    // The first column also finds any function or collation that an UPDATE of the row would lack.
     const StatementHandle rows = Prepare(fmt::format(
-        "SELECT {}, {} {}", conditions.is_stale, conditions.has_replaced_function, table_clause));
+        "SELECT CASE WHEN {0} THEN {1} END, CASE WHEN {0} THEN {2} END {3}", conditions.is_stale,
+        conditions.has_any_difference, conditions.has_replaced_function, table_clause));
     if (!rows && !IsUnknownFunctionError()) return MakeCheckError(index);
     has_called_placeholder_ = false;
     bool has_stale_column = false;
@@ -463,13 +501,14 @@ class IndexChecker {
 };
 
 // An UPDATE of any ordinary column recomputes every STORED column of its row.
-std::string FormatStoredColumnUpdate(const SchemaEntry& table) {
+std::string FormatStoredColumnUpdate(const SchemaEntry& table,
+                                     const std::set<std::string>& column_names) {
   const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table.sql);
   const auto ordinary = std::ranges::find(columns, std::string_view(), &DeclaredColumn::expression);
   if (ordinary == columns.end()) return "";
   return fmt::format("UPDATE OR ABORT {0} NOT INDEXED SET {1} = {1} WHERE {2};",
                      QuoteIdentifier(table.name), QuoteIdentifier(ordinary->name),
-                     FormatStoredColumnConditions(table.sql).is_stale);
+                     FormatStoredColumnConditions(table.sql, column_names).is_stale);
 }
 
 // Appends the text of `columns` in each row of `sql` to `rows`.
@@ -538,11 +577,18 @@ std::string FormatReindex(const ComputedIndex& index) {
 Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> schema,
                               const ComputedIndex& index, std::span<const IndexMismatch> indexes) {
   const SchemaEntry& table = schema[index.table_entry_index];
+  std::vector<const IndexMismatch*> stale_indexes;
+  std::set<std::string> column_names;
+  for (const IndexMismatch& other : indexes) {
+    if (!other.has_stale_column || other.table_entry_index != index.table_entry_index) continue;
+    stale_indexes.push_back(&other);
+    column_names.insert(other.stored_column_names.begin(), other.stored_column_names.end());
+  }
   const auto update_rows = [&]() -> Status {
-    RETURN_IF_ERROR(RunRebuildSql(connection, index, FormatStoredColumnUpdate(table)));
-    for (const IndexMismatch& other : indexes) {
-      if (!other.has_stale_column || other.table_entry_index != index.table_entry_index) continue;
-      RETURN_IF_ERROR(RunRebuildSql(connection, other, FormatReindex(other)));
+    RETURN_IF_ERROR(
+        RunRebuildSql(connection, index, FormatStoredColumnUpdate(table, column_names)));
+    for (const IndexMismatch* other : stale_indexes) {
+      RETURN_IF_ERROR(RunRebuildSql(connection, *other, FormatReindex(*other)));
     }
     return {};
   };
@@ -553,7 +599,9 @@ Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> 
                      sqlite3_libversion(), index.name, dependent);
   };
   ASSIGN_OR_RETURN(const auto old_orphans, ListOrphans(connection, schema, index));
-  const Status status = UpdateFullTextContent(connection, schema, table.name, update_rows);
+  const Status status = PreserveContentlessIndexes(connection, schema, table, [&] {
+    return UpdateFullTextContent(connection, schema, table.name, update_rows);
+  });
   if (status.code() == StatusCode::kUnsupported) {
     return make_error(fmt::format("a full-text index ({})", status.message()));
   }
@@ -573,9 +621,7 @@ uint32_t ParseIndexVersion(std::string_view header) {
   const char* field = &header[kIndexVersionFieldOffset];
   const bool is_valid =
       LoadBigEndian32(field + 4) == LoadBigEndian32(&header[kChangeCounterOffset]);
-  const uint32_t version_number = LoadBigEndian32(field);
-  if (is_valid) return version_number;
-  return MayHaveReplacedFunctions(version_number) ? kUnknownFunctionsVersion : 0;
+  return is_valid ? LoadBigEndian32(field) : 0;
 }
 
 std::string FormatIndexVersionField(std::string_view header, uint32_t version_number) {

@@ -14,9 +14,8 @@ inline constexpr int kOldRealDigitCount = 15;
 inline constexpr int kRealDigitCount = 17;
 void SetRealDigitCount(sqlite3* connection, int digit_count);
 
-// Returns the ComputeIndexVersion that every computed index is known to agree with, or else zero or
-// kUnknownFunctionsVersion. The field is valid for one change counter, so a commit by a build that
-// ignores it resets it to one of those.
+// Returns the ComputeIndexVersion that every computed index is known to agree with, or zero. The
+// field is valid for one change counter, so a commit by a build that ignores it resets it to zero.
 uint32_t ParseIndexVersion(std::string_view header);
 // Returns the bytes at kIndexVersionFieldOffset that state `version_number` for `header`.
 std::string FormatIndexVersionField(std::string_view header, uint32_t version_number);
@@ -24,10 +23,13 @@ std::string FormatIndexVersionField(std::string_view header, uint32_t version_nu
 struct IndexMismatch : ComputedIndex {
   // Its entries differ from the table's rows, or cannot be computed.
   bool has_other_keys = false;
-  // A STORED column differs from its expression. Only a later UPDATE makes the index wrong.
+  // One of `stored_column_names` differs from its expression. Only a later UPDATE makes the index
+  // wrong.
   bool has_stale_column = false;
   // A rebuild needs a function or collation that the application has defined or replaced.
   bool needs_application = false;
+  // The STORED columns that it reads. No other column causes a row to be recomputed.
+  std::set<std::string> stored_column_names;
 };
 
 // Returns the members of `indexes` that differ from their tables. It skips the keys and conditions

@@ -161,8 +161,7 @@ std::optional<std::string> FindFileDamage(PageSource& pages) {
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency) {
-  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
-                   ReadComputedIndexes(*pages, IndexDependency::kVersionOrTextFunction));
+  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
   ASSIGN_OR_RETURN(auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));
   for (const IndexMismatch& index : mismatched_indexes) {
     if (index.needs_application) warnings.push_back("on nodes, " + DescribeApplicationIndex(index));
@@ -178,8 +177,8 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(*pages));
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection.get()));
   connection.reset();
-  return std::make_unique<IndexVersionSource>(
-      std::move(pages), kept_count == 0 ? version_number : kUnknownFunctionsVersion);
+  return std::make_unique<IndexVersionSource>(std::move(pages),
+                                              kept_count == 0 ? version_number : 0);
 }
 
 }  // namespace coldpage

@@ -44,6 +44,7 @@ void AddCalledFunctions(std::string_view sql, std::set<std::string>& names) {
 }  // namespace
 
 Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection) {
+  constexpr int kVersionBitCount = 22;
   const uint32_t version_number = sqlite3_libversion_number();
   const auto replaced_functions = ListReplacedFunctions(connection);
   if (replaced_functions.empty()) return version_number;
@@ -51,8 +52,7 @@ Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection) {
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
   std::set<std::string> names;
   std::set<size_t> visited_tables;
-  for (const ComputedIndex& index :
-       ListComputedIndexes(schema, IndexDependency::kVersionOrTextFunction)) {
+  for (const ComputedIndex& index : ListComputedIndexes(schema)) {
     AddCalledFunctions(schema[index.entry_index].sql, names);
     if (!visited_tables.insert(index.table_entry_index).second) continue;
     for (const DeclaredColumn& column : ParseDeclaredColumns(schema[index.table_entry_index].sql)) {

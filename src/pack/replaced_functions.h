@@ -10,16 +10,7 @@
 
 namespace coldpage {
 
-inline constexpr int kVersionBitCount = 22;
-// The index version of a database whose indexes no SQLite is known to agree with, and which can be
-// those of replaced functions. No result of ComputeIndexVersion has these upper bits.
-inline constexpr uint32_t kUnknownFunctionsVersion = 2U << kVersionBitCount;
-
-inline bool MayHaveReplacedFunctions(uint32_t index_version) {
-  return (index_version >> kVersionBitCount) != 0;
-}
-
-// Returns SQLite's version number. If the indexes of `pages` can call built-in functions
+// Returns SQLite's version number. If the computed indexes of `pages` can call built-in functions
 // that `connection` has replaced, the upper bits are a hash of their names. `connection` can be
 // null.
 Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection);

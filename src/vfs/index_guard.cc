@@ -61,30 +61,6 @@ bool MayHaveCopiedEntries(sqlite3* connection, bool trusts_temporary_tables) {
   return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
 }
 
-// CREATE INDEX reads a STORED column without computing it, and nothing checks a column without an
-// index. Returns the members of `indexes` that are such new indexes of a table with rows.
-Result<std::vector<ComputedIndex>> ListNewStoredColumnIndexes(
-    PageSource& pages, std::vector<ComputedIndex> indexes,
-    const IndexGuard::IndexesByRootPage& base_indexes) {
-  std::erase_if(indexes, [&](const ComputedIndex& index) {
-    const auto base = base_indexes.find(index.root_page);
-    return !index.uses_stored_column ||
-           (base != base_indexes.end() && base->second.uses_stored_column &&
-            base->second.name == index.name);
-  });
-  if (indexes.empty()) return indexes;
-  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
-  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
-  std::vector<ComputedIndex> new_indexes;
-  for (const ComputedIndex& index : indexes) {
-    const PageNumber root_page = schema[index.table_entry_index].root_page;
-    ASSIGN_OR_RETURN(const Bytes image, pages.ReadPage(root_page));
-    const auto page = BtreePage::Parse(image.view(), root_page, header.usable_size);
-    if (!page || page->GetCellCount() != 0) new_indexes.push_back(index);
-  }
-  return new_indexes;
-}
-
 Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session& session,
                                                     std::span<const IndexMismatch> indexes,
                                                     IndexGuard::ProgressCheck check_progress) {
@@ -209,7 +185,6 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
   if (!version.snapshot || version.snapshot->GetPageCount() == 0) {
     schema_cookie_.reset();
     indexes_.clear();
-    all_indexes_.clear();
     return {};
   }
   const std::unique_ptr<PageSource> pages = CreatePageSource(version.snapshot, {});
@@ -217,14 +192,9 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
   index_version_ = ParseIndexVersion(first_page.view());
   const uint32_t schema_cookie = LoadBigEndian32(&first_page.view()[kSchemaCookieOffset]);
   if (schema_cookie_ != schema_cookie) {
-    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
-                     ReadComputedIndexes(*pages, IndexDependency::kVersionOrTextFunction));
+    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
     indexes_.clear();
-    all_indexes_.clear();
-    for (const ComputedIndex& index : indexes) {
-      all_indexes_[index.root_page] = index;
-      if (index.depends_on_version) indexes_[index.root_page] = index;
-    }
+    for (const ComputedIndex& index : indexes) indexes_[index.root_page] = index;
     schema_cookie_ = schema_cookie;
   }
   state_id_ = version.state_id;
@@ -233,7 +203,7 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
 
 // A host can replace a function at any time between two statements.
 Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
-  if (all_indexes_.empty() || GetHost(connection) == nullptr) return {};
+  if (indexes_.empty() || GetHost(connection) == nullptr) return {};
   const std::unique_ptr<PageSource> pages = CreatePageSource(session.GetVersion().snapshot, {});
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection));
   if (std::exchange(own_version_, version_number) != version_number) mismatches_.reset();
@@ -247,13 +217,13 @@ void IndexGuard::DiscardCachedState() {
 }
 
 bool IndexGuard::IsVerified() const {
-  return GetCheckedIndexes().empty() || index_version_ == own_version_ ||
+  return indexes_.empty() || index_version_ == own_version_ ||
          (mismatches_ && mismatches_->empty());
 }
 
 Result<const IndexGuard::IndexesByRootPage*> IndexGuard::FindUnverifiedIndexes(Session& session) {
   RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
-  return IsVerified() ? nullptr : &GetCheckedIndexes();
+  return IsVerified() ? nullptr : &std::as_const(indexes_);
 }
 
 Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, sqlite3* connection,
@@ -262,7 +232,7 @@ Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, 
   if (IsVerified()) return std::vector<IndexMismatch>();
   if (!mismatches_) {
     std::vector<ComputedIndex> indexes;
-    for (const auto& [root_page, index] : GetCheckedIndexes()) indexes.push_back(index);
+    for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
     SessionPageSource pages(session, check_progress);
     ASSIGN_OR_RETURN(mismatches_, ListMismatchedIndexes(pages, indexes, GetHost(connection)));
   }
@@ -301,11 +271,11 @@ Status IndexGuard::MakeMismatchError(const IndexMismatch& index) const {
 
 Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t offset) {
   RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
-  if (all_indexes_.empty()) return {};
+  if (indexes_.empty()) return {};
   const auto page_number = static_cast<PageNumber>(offset / session.GetPageSize() + 1);
-  if (!all_indexes_.contains(page_number)) return {};
+  if (!indexes_.contains(page_number)) return {};
   RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
-  if (IsVerified() || !GetCheckedIndexes().contains(page_number)) return {};
+  if (IsVerified()) return {};
   has_opened_index_ = true;
   // These use no entry. Inside a transaction, a rollback would leave the old root page cached.
   if (sqlite3_get_autocommit(connection) != 0 &&
@@ -321,29 +291,56 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   return has_repairs_ && has_correct_keys ? Status() : MakeMismatchError(*index);
 }
 
+// CREATE INDEX copies the values of a STORED column, which nothing checks while it has no index.
+Status IndexGuard::CheckNewStoredColumnIndexes(PageSource& changes, sqlite3* connection,
+                                               std::vector<ComputedIndex> indexes) const {
+  std::set<std::pair<std::string_view, uint64_t>> old_indexes;
+  for (const auto& [root_page, index] : indexes_) old_indexes.emplace(index.name, index.sql_hash);
+  std::erase_if(indexes, [&](const ComputedIndex& index) {
+    return !index.uses_stored_column || old_indexes.contains({index.name, index.sql_hash});
+  });
+  if (indexes.empty()) return {};
+  ASSIGN_OR_RETURN(const auto mismatches,
+                   ListMismatchedIndexes(changes, indexes, GetHost(connection)));
+  for (const IndexMismatch& index : mismatches) {
+    if (index.needs_application || index.stored_column_names.empty()) continue;
+    return MakeError(
+        StatusCode::kUnsupported,
+        "index {:?} reads STORED columns ({:?}) with a value that SQLite {} does not compute, "
+        "so an UPDATE would corrupt it; recompute them before CREATE INDEX by an UPDATE of all "
+        "rows (SET c = c, for any ordinary column c), or make them ordinary columns",
+        index.name, fmt::join(index.stored_column_names, ", "), sqlite3_libversion());
+  }
+  return {};
+}
+
 Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, sqlite3* connection,
                                                 bool has_schema_changed) {
   if (IsVerified()) return own_version_;
   const auto has_index = [&](bool ComputedIndex::*property) {
-    return std::ranges::any_of(GetCheckedIndexes(),
-                               [&](const auto& entry) { return entry.second.*property; });
+    return std::ranges::any_of(indexes_, [&](const auto& entry) { return entry.second.*property; });
   };
   // A write can recompute a STORED column, or omit a row from a partial index, without opening the
   // index.
   if (has_index(&ComputedIndex::uses_stored_column) && !has_unchecked_page_) {
     ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection));
     if (mismatches.empty()) return own_version_;
-    const auto index = std::ranges::find_if(mismatches, &ComputedIndex::uses_stored_column);
-    if (index != mismatches.end()) {
-      const bool can_repair = has_repairs_ && repair_error_.ok() && !index->needs_application;
-      if (HasIndexVersion() && !can_repair) return MakeMismatchError(*index);
+    const bool can_repair = has_repairs_ && repair_error_.ok();
+    for (const IndexMismatch& index : mismatches) {
+      // An index of the application's functions stays unverified, so it blocks no other table.
+      if (index.uses_stored_column && !index.needs_application && HasIndexVersion() &&
+          !can_repair) {
+        return MakeMismatchError(index);
+      }
+    }
+    if (std::ranges::any_of(mismatches, &ComputedIndex::uses_stored_column)) {
       has_unchecked_page_ = true;
-      return GetUnknownVersion();
+      return 0;
     }
   }
   const bool is_unaffected =
       !has_schema_changed && !has_opened_index_ && !has_index(&ComputedIndex::is_partial);
-  return is_unaffected ? index_version_ : GetUnknownVersion();
+  return is_unaffected ? index_version_ : 0;
 }
 
 Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes) {
@@ -352,42 +349,28 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
   std::string header(kDatabaseHeaderSize, '\0');
   RETURN_IF_ERROR(changes.Read(0, header));
   const bool has_schema_changed = schema_cookie_ != LoadBigEndian32(&header[kSchemaCookieOffset]);
-  bool needs_version = !all_indexes_.empty();
-  uint32_t version_number = 0;
-  std::vector<ComputedIndex> unchecked_indexes;
+  bool needs_version = !indexes_.empty();
+  std::vector<ComputedIndex> indexes;
   if (has_schema_changed) {
     // A backup and VACUUM INTO copy the index entries of another file.
     const SqlToken keyword = GetRunningKeyword(connection);
     const bool is_copy = !keyword || (keyword.Matches("VACUUM") && session.GetFileSize() == 0);
-    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
-                     ReadComputedIndexes(changes, IndexDependency::kVersionOrTextFunction));
+    ASSIGN_OR_RETURN(indexes, ReadComputedIndexes(changes));
     needs_version = !is_copy && !indexes.empty();
-    if (is_copy) {
-      unchecked_indexes = indexes;
-    } else {
-      ASSIGN_OR_RETURN(unchecked_indexes,
-                       ListNewStoredColumnIndexes(changes, indexes, all_indexes_));
-    }
+    has_unchecked_page_ |= is_copy && !indexes.empty();
   }
+  uint32_t version_number = 0;
   if (needs_version) {
     RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
     ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, connection, has_schema_changed));
-    uint32_t unknown_version = GetUnknownVersion();
-    if (has_schema_changed) {
-      ASSIGN_OR_RETURN(const uint32_t new_version,
-                       ComputeIndexVersion(changes, GetHost(connection)));
-      if (MayHaveReplacedFunctions(new_version)) unknown_version = kUnknownFunctionsVersion;
-      version_number = version_number == own_version_ ? new_version : unknown_version;
+    if (has_schema_changed && version_number == own_version_) {
+      RETURN_IF_ERROR(CheckNewStoredColumnIndexes(changes, connection, std::move(indexes)));
+      ASSIGN_OR_RETURN(version_number, ComputeIndexVersion(changes, GetHost(connection)));
     }
-    if (!unchecked_indexes.empty() ||
-        MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_)) {
-      version_number = unknown_version;
+    if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_)) {
+      version_number = 0;
       has_unchecked_page_ = true;
     }
-  }
-  has_unchecked_page_ |= !unchecked_indexes.empty();
-  if (std::ranges::any_of(unchecked_indexes, &ComputedIndex::calls_text_function)) {
-    version_number = kUnknownFunctionsVersion;
   }
   const std::string field = FormatIndexVersionField(header, version_number);
   if (header.compare(kIndexVersionFieldOffset, field.size(), field) == 0) return {};
@@ -428,7 +411,7 @@ Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection, bool upd
                                  const ProgressCheck& check_progress) {
   constexpr size_t kUserVersionOffset = 60;
   ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection, check_progress));
-  if (GetCheckedIndexes().empty() || index_version_ == own_version_) return {};
+  if (indexes_.empty() || index_version_ == own_version_) return {};
   ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, updates_rows));
   if (repairs.empty() && !mismatches.empty()) return {};
   mismatches_.emplace();
@@ -441,7 +424,7 @@ Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection, bool upd
   };
   if (!result->error.ok() || std::ranges::any_of(mismatches, is_unrepaired)) {
     mismatches_ = mismatches;
-    index_version_ = GetUnknownVersion();
+    index_version_ = 0;
   }
   // The pragma changes nothing, but makes SQLite write page 1.
   ASSIGN_OR_RETURN(const Bytes first_page, SessionPageSource(session, {}).ReadPage(1));

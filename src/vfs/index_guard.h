@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "pack/index_check.h"
-#include "pack/replaced_functions.h"
 #include "util/sqlite_api.h"
 #include "vfs/session.h"
 #include "vfs/write_buffer.h"
@@ -16,7 +15,6 @@ namespace coldpage {
 // The database header names the SQLite version that all such indexes agree with. If that is not
 // this one, they are unverified. Every use of an index starts at its root page, so the first read
 // of such a page compares the indexes with their tables, and a read of a mismatched one fails.
-// Indexes on text functions count only if the header or this connection has replaced functions.
 //
 // A read-only request can use an overlay instead: the pages of its version with a rebuild that only
 // this connection sees.
@@ -51,9 +49,7 @@ class IndexGuard {
   Result<std::vector<IndexMismatch>> ListRepairs(Session& session, bool updates_rows,
                                                  const ProgressCheck& check_progress = {});
   // Returns whether the header of the last transaction names a SQLite version.
-  bool HasIndexVersion() const {
-    return index_version_ != 0 && index_version_ != kUnknownFunctionsVersion;
-  }
+  bool HasIndexVersion() const { return index_version_ != 0; }
 
   // Returns whether all indexes of the last transaction are known to be correct.
   bool IsVerified() const;
@@ -81,19 +77,12 @@ class IndexGuard {
  private:
   Status SelectVersion(const DatabaseVersion& version);
   Status UpdateOwnVersion(Session& session, sqlite3* connection);
-  bool ChecksTextFunctions() const {
-    return MayHaveReplacedFunctions(index_version_) || MayHaveReplacedFunctions(own_version_);
-  }
-  const IndexesByRootPage& GetCheckedIndexes() const {
-    return ChecksTextFunctions() ? all_indexes_ : indexes_;
-  }
-  // Returns the index version for indexes that no SQLite is known to agree with.
-  uint32_t GetUnknownVersion() const {
-    return ChecksTextFunctions() ? kUnknownFunctionsVersion : 0;
-  }
   // Nodes and the CLI have the same functions on every connection.
   sqlite3* GetHost(sqlite3* connection) const { return has_repairs_ ? nullptr : connection; }
   Status MakeMismatchError(const IndexMismatch& index) const;
+  // `indexes` are the computed indexes of `changes`.
+  Status CheckNewStoredColumnIndexes(PageSource& changes, sqlite3* connection,
+                                     std::vector<ComputedIndex> indexes) const;
   Result<uint32_t> ChooseIndexVersion(Session& session, sqlite3* connection,
                                       bool has_schema_changed);
 
@@ -108,11 +97,10 @@ class IndexGuard {
   std::shared_ptr<const WriteBuffer> overlay_;
   std::shared_ptr<const WriteBuffer> active_overlay_;  // That of SQLite's last transaction.
 
-  // The key of `indexes_` and `all_indexes_`.
+  // The key of `indexes_`.
   uint64_t lineage_id_ = 0;
   std::optional<uint32_t> schema_cookie_;
   IndexesByRootPage indexes_;
-  IndexesByRootPage all_indexes_;  // Also those that depend only on text functions.
 
   bool has_opened_index_ = false;  // An unverified one. SQLite can still have its root page.
   bool has_unchecked_page_ = false;

@@ -6,8 +6,6 @@ from contextlib import closing
 import pytest
 
 from support.deployment import Deployment
-from support.hrana import HranaError
-from support.programs import Programs
 
 needs_old_sqlite = pytest.mark.skipif(
     sqlite3.sqlite_version_info >= (3, 44),
@@ -146,32 +144,38 @@ def test_update_of_replaced_stored_column_misses_no_row(deployment: Deployment,
     assert deployment.run_sql("acme", query) == "1"
 
 
+@pytest.mark.parametrize("column_type", ["TEXT", ""])
+@pytest.mark.parametrize("writer", ["node", "host"])
+def test_replaced_stored_column_blocks_no_other_table(deployment: Deployment, writer: str,
+                                                      column_type: str) -> None:
+    script = f"""CREATE TABLE t(name {column_type}, key AS (lower(name)) STORED UNIQUE);
+        INSERT INTO t VALUES ('É')"""
+    prefix = f"{HOST_PROLOGUE}connection = register_functions(connect('acme'))\n"
+    deployment.run_python(f"{prefix}connection.executescript({script!r})")
+    if writer == "node":
+        deployment.start_node().run_sql("acme", "CREATE TABLE other(a)")
+    else:
+        deployment.run_python("connect('acme').execute('CREATE TABLE other(a)')")
+    assert deployment.run_python(prefix + """print(connection.execute(
+        "SELECT count(*) FROM t WHERE key = 'é'").fetchall())""").stdout == "[(1,)]\n"
+
+
+def test_node_keeps_index_of_replaced_round(deployment: Deployment) -> None:
+    """Python rounds 2.5 to 2, and SQLite to 3."""
+    prefix = f"{HOST_PROLOGUE}connection = register_functions(connect('acme'))\n"
+    deployment.run_python(prefix + """connection.executescript(
+        "CREATE TABLE t(a); CREATE INDEX i ON t(round(a)); INSERT INTO t VALUES (2.5)")""")
+    deployment.start_node().run_sql("acme", "CREATE TABLE other(a)")
+    assert deployment.run_python(prefix + """
+try:
+    print(connection.execute("SELECT a FROM t WHERE round(a) = 2").fetchall())
+except sqlite3.Error:
+    print(get_last_error())""").stdout == "[(2.5,)]\n"
+
+
 TEXT_INDEX_SCRIPT = """CREATE TABLE t(name TEXT); CREATE INDEX i ON t(lower(name));
-    CREATE TABLE other(a); INSERT INTO t VALUES ('É')"""
+    INSERT INTO t VALUES ('É')"""
 TEXT_INDEX_QUERY = "SELECT count(*) FROM t WHERE lower(name) = lower('É')"
-
-
-@pytest.mark.parametrize("writer", ["import", "backup", "host", "host_insert"])
-def test_node_checks_text_index_of_replaced_function(deployment: Deployment, writer: str) -> None:
-    path = deployment.work_directory / "source.db"
-    target = "connect('acme')" if writer.startswith("host") else f"sqlite3.connect('{path}')"
-    script = TEXT_INDEX_SCRIPT
-    if writer == "host_insert":
-        schema, script = script.rsplit(";", 1)
-        deployment.create_database("acme", schema)
-    deployment.run_python(f"{HOST_PROLOGUE}register_functions({target}).executescript({script!r})")
-    if writer == "import":
-        deployment.run_command("import", path, "acme")
-    if writer == "backup":
-        deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
-    # Programs without the function keep the header's flag.
-    deployment.run_python("connect('acme').executescript('CREATE TABLE third(a)')")
-    node = deployment.start_node()
-    node.run_sql("acme", "INSERT INTO other VALUES (1)")
-    with pytest.raises(HranaError, match="REINDEX"):
-        node.run_sql("acme", TEXT_INDEX_QUERY)
-    node.run_sql("acme", "REINDEX i")
-    assert node.run_sql("acme", TEXT_INDEX_QUERY) == [(1,)]
 
 
 def test_host_checks_text_index_with_its_function(deployment: Deployment) -> None:
@@ -187,11 +191,28 @@ for _ in range(2):
         connection.execute("REINDEX i")""").stdout == "[(1,)]\nTrue\n[(1,)]\n"
 
 
-def test_older_import_of_replaced_text_function(deployment: Deployment,
-                                                previous_release: Programs) -> None:
+def test_text_index_runs_no_pragma_in_host(deployment: Deployment) -> None:
+    """The host's authorizer and progress handler would apply to that pragma."""
+    assert deployment.run_python(HOST_PROLOGUE + f"""
+register_functions(connect("acme")).executescript({TEXT_INDEX_SCRIPT!r})
+connection = register_functions(connect("acme"))
+actions = []
+connection.set_authorizer(lambda action, *_: actions.append(action) or sqlite3.SQLITE_OK)
+connection.execute("INSERT INTO t VALUES ('a')")
+print(connection.execute("{TEXT_INDEX_QUERY}").fetchall(), sqlite3.SQLITE_PRAGMA in actions)
+""").stdout == "[(1,)] False\n"
+
+
+def test_write_beside_replaced_text_function_scans_no_table(deployment: Deployment) -> None:
     path = deployment.work_directory / "source.db"
-    deployment.run_python(f"{HOST_PROLOGUE}register_functions(sqlite3.connect('{path}'))"
-                          f".executescript({TEXT_INDEX_SCRIPT!r})")
-    previous_release.run_command("import", path, "acme")
-    result = deployment.try_command("sql", "acme", TEXT_INDEX_QUERY)
-    assert result.stdout == "1\n" or "REINDEX" in result.stderr
+    script = """CREATE TABLE t(name TEXT, key TEXT AS (lower(name)) STORED UNIQUE);
+        CREATE TABLE other(a); INSERT INTO t VALUES ('É')"""
+    deployment.run_python(
+        f"{HOST_PROLOGUE}register_functions(sqlite3.connect('{path}')).executescript({script!r})")
+    deployment.run_command("import", path, "acme")
+    assert deployment.run_python("""
+arguments = []
+connection = connect("acme")
+connection.create_function("lower", 1, arguments.append, deterministic=True)
+connection.execute("INSERT INTO other VALUES (1)")
+print(arguments)""").stdout == "[]\n"

@@ -73,27 +73,105 @@ def test_recomputed_column_detects_each_orphan(deployment: Deployment, script: s
 STORED_TABLE = "(net, status, total AS (round(net, 2)) STORED)"
 
 
-@pytest.mark.parametrize("statements", [
-    ["CREATE INDEX i ON t(total)", "UPDATE t SET status = 1"],
-    ["BEGIN; CREATE INDEX i ON t(total); UPDATE t SET status = 1; COMMIT"],
-    [f"""BEGIN; CREATE TABLE copy{STORED_TABLE}; INSERT INTO copy SELECT * FROM t; DROP TABLE t;
-         ALTER TABLE copy RENAME TO t; CREATE INDEX i ON t(total); COMMIT""",
-     "UPDATE t SET status = 1"]], ids=["separate", "transaction", "copied_table"])
-def test_index_on_old_stored_column(deployment: Deployment, statements: list[str]) -> None:
+@pytest.mark.parametrize("script", [
+    "CREATE INDEX j ON t(total)",
+    "BEGIN; CREATE INDEX j ON t(total); UPDATE t SET status = 1; COMMIT",
+    f"""BEGIN; CREATE TABLE copy{STORED_TABLE}; INSERT INTO copy SELECT * FROM t; DROP TABLE t;
+        ALTER TABLE copy RENAME TO t; CREATE INDEX j ON t(total); COMMIT""",
+    "BEGIN; DROP INDEX i; CREATE INDEX i ON t(total); COMMIT"],
+    ids=["separate", "transaction", "copied_table", "redefined"])
+def test_index_on_old_stored_column(deployment: Deployment, script: str) -> None:
+    deployment.import_database("acme", f"""CREATE TABLE t{STORED_TABLE};
+        CREATE TABLE u{STORED_TABLE}; CREATE INDEX i ON u(total);
+        INSERT INTO t VALUES (2.675, 0)""")
+    result = deployment.try_command("sql", "acme", script)
+    assert 'STORED columns ("total")' in result.stderr and result.returncode == 1
+    assert deployment.run_sql("acme", "CREATE TABLE other(a); SELECT total FROM t") == "2.68"
+    deployment.run_sql("acme", f"UPDATE t SET status = status; {script}; UPDATE t SET status = 2")
+    assert deployment.run_sql("acme", """VACUUM; SELECT status FROM t WHERE total = 2.67;
+        PRAGMA integrity_check""") == "2\nok"
+
+
+def test_migration_recomputes_stored_column_before_index(deployment: Deployment) -> None:
     deployment.import_database(
         "acme", f"CREATE TABLE t{STORED_TABLE}; INSERT INTO t VALUES (2.675, 0)")
-    node = deployment.start_node()
-    for sql in statements:
-        node.run_sql("acme", *sql.split(";"))
-    assert node.run_sql("acme", "SELECT status FROM t WHERE total = 2.67") == [(1,)]
-    assert node.run_sql("acme", "PRAGMA integrity_check") == [("ok",)]
+    directory = deployment.write_files("migrations", {
+        "1_index.sql": "UPDATE t SET status = status; CREATE INDEX i ON t(total)",
+        "2_status.sql": "UPDATE t SET status = 1",
+        "3_status.sql": "UPDATE t SET status = 2 WHERE total = 2.67"})
+    deployment.run_command("sql", "acme", "--migrations", directory)
+    assert deployment.run_sql("acme", "SELECT status FROM t") == "2"
 
 
 def test_transaction_reads_new_index_on_old_stored_column(deployment: Deployment) -> None:
     deployment.import_database(
         "acme", f"CREATE TABLE t{STORED_TABLE}; INSERT INTO t VALUES (2.675, 0)")
     assert deployment.run_sql("acme", """BEGIN; CREATE INDEX i ON t(total); UPDATE t SET status = 1;
-        SELECT status FROM t WHERE total = 2.67; COMMIT""") == "1"
+        SELECT status FROM t WHERE total = 2.67; ROLLBACK""") == "1"
+
+
+@pytest.mark.parametrize("expression", ["lower(email)", "date(time)"])
+@pytest.mark.parametrize("writer", ["import", "command", "host"])
+def test_index_recomputes_no_other_column(deployment: Deployment, writer: str,
+                                          expression: str) -> None:
+    script = f"""
+        CREATE TABLE t(email TEXT, time, net, key AS ({expression}) STORED,
+                       total AS (round(net, 2)) STORED);
+        INSERT INTO t VALUES ('Ann', '2024-01-01', 2.675);"""
+    index_sql = "CREATE INDEX i ON t(key);"
+    if writer == "host":
+        deployment.create_database("acme", script)
+        deployment.run_python(f"connect('acme').executescript('{index_sql} CREATE TABLE u(a)')")
+    else:
+        deployment.import_database("acme", script + (index_sql if writer == "import" else ""))
+        if writer == "command":
+            deployment.run_sql("acme", index_sql)
+    deployment.run_sql("acme", "CREATE TABLE other(a)")
+    total = deployment.run_sql("acme", "SELECT total FROM t INDEXED BY i WHERE key > ''")
+    assert total == ("2.67" if writer == "host" else "2.68")
+
+
+@pytest.mark.parametrize("definition", ["(label)", "(net) WHERE t.'label' = '2.67'"])
+def test_index_recomputes_indirect_stored_column(deployment: Deployment, definition: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(id, net, label AS ([Total] || ''), total AS (round(net, 2)) STORED);
+        CREATE INDEX i ON t{definition}; INSERT INTO t VALUES (1, 2.675)""")
+    assert deployment.run_sql("acme", "UPDATE t SET id = 2; PRAGMA integrity_check") == "ok"
+
+
+@pytest.mark.parametrize("columns, value", [
+    ("key TEXT AS (json_object('tags', data)) STORED", "json_array('a')"),
+    ("tags AS (json_array(data)) STORED, key AS (json_array(tags, data)) STORED", "'a'"),
+    ("key REAL AS (data ->> 'ns') STORED", "json_object('ns', 1700000000123456789)")],
+    ids=["inserted_json", "generated_json", "large_integer"])
+@pytest.mark.parametrize("writer", ["import", "command"])
+def test_stored_value_of_same_version_is_kept(deployment: Deployment, writer: str, columns: str,
+                                              value: str) -> None:
+    script = f"""CREATE TABLE t(data TEXT, {columns}); INSERT INTO t VALUES ({value});
+        CREATE TABLE expected AS SELECT key FROM t; CREATE INDEX i ON t(key)"""
+    if writer == "import":
+        deployment.import_database("acme", script)
+    else:
+        deployment.create_database("acme", script)
+    deployment.run_python("connect('acme').execute('INSERT INTO t VALUES (1)')")
+    assert deployment.run_sql("acme", """CREATE TABLE other(a);
+        SELECT count(*) FROM t NATURAL JOIN expected""") == "1"
+
+
+def test_stored_json_of_other_version_is_recomputed(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE t(id, net, key AS (json_array(round(net, 2))) STORED UNIQUE);
+        INSERT INTO t VALUES (1, 2.675)""")
+    assert deployment.run_sql("acme", "SELECT key FROM t") == "[2.67]"
+
+
+@pytest.mark.parametrize("column_type", ["", "BLOB"])
+def test_text_comparison_index_unchecked(deployment: Deployment, column_type: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(id, expected TEXT, actual {column_type});
+        CREATE INDEX i ON t(id) WHERE expected <> coalesce(actual, '');
+        INSERT INTO t VALUES (1, '0.3', 0.1 + 0.2)""")
+    assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
 
 
 def test_stale_column_outside_partial_index(deployment: Deployment) -> None:
@@ -148,6 +226,20 @@ def test_unknown_tokenizer_keeps_stored_column(deployment: Deployment, column: s
         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'porter', 'x')""")
     result = deployment.run_command("import", path, "acme", exit_code=exit_code)
     assert ("ordinary column" in result.stderr) == bool(exit_code)
+
+
+@pytest.mark.parametrize("column, exit_code", [("total", 1), ("label", 1), ("key", 0)])
+def test_contentless_index_keeps_stored_column(deployment: Deployment, column: str,
+                                               exit_code: int) -> None:
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE t(name, net, key AS (lower(name)) STORED, label AS (total || ' EUR'),
+                       total AS (round(net, 2)) STORED UNIQUE);
+        CREATE VIRTUAL TABLE f USING fts5(body, content='');
+        CREATE TRIGGER copy AFTER INSERT ON t
+            BEGIN INSERT INTO f(rowid, body) VALUES (new.rowid, new.{column}); END;
+        INSERT INTO t VALUES ('Ann', 2.675)""")
+    result = deployment.run_command("import", path, "acme", exit_code=exit_code)
+    assert ("is contentless" in result.stderr) == bool(exit_code)
 
 
 def test_failing_content_view_allows_recomputation(deployment: Deployment) -> None:
