@@ -26,3 +26,9 @@ compacted, because the preserved manifest kept its archive, which a leaf may not
 A model that read this fix saw that `versions` ignored the preserved copies. In fact it failed there with `CORRUPT_OBJECT`, at the lost leaf,
 although `--at` read those versions. It now merges each copy's versions, for one GET a copy. In a manifest with such copies it skips
 lost leaves, which `verify` still reports. `test_backup_lists_preserved_versions` shows it.
+
+A model testing the operator's tools found `backup_drops_version_on_lost_base`. Only the run that first met a lost object preserved
+a copy, but the source's later leaves replay on the lost one until a new chain starts. Each run now preserves the manifest that it replaces if
+that one's versions have moved to a chain with a lost object. That costs a copy, and a second read of the chain, in each such run.
+A manifest lists at most 64 copies, and then keeps the older ones, so the versions of later runs on the same chain are still lost.
+`test_backup_drops_version_on_lost_base` shows it.

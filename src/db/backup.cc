@@ -241,7 +241,9 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   BackupObjects objects(stores_, copy, manifest);
   RETURN_IF_ERROR(
       objects.CopyObjects(checks_objects || copy.lineage_id() != manifest.lineage_id()));
-  if (keeps_history && !is_current && objects.HasLostNewObjects()) {
+  ASSIGN_OR_RETURN(const bool preserves_versions,
+                   keeps_history && !is_current ? objects.CanLoseLoggedVersions() : false);
+  if (preserves_versions) {
     RETURN_IF_ERROR(PreserveLoggedVersions(stores_, copy, manifest));
     RETURN_IF_ERROR(objects.CopyObjects(/*replaces_all_hints=*/false));
   }

@@ -66,13 +66,18 @@ void InheritPreservedVersions(const Manifest& previous, Manifest& manifest) {
     return retained.label().empty() && retained.has_manifest_copy();
   });
   std::set<ObjectId> listed_copies;
+  std::vector<RetainedVersion> newest_versions;  // Of each copy, in descending order.
   for (auto entry = preserved.rbegin(); entry != preserved.rend(); ++entry) {
     const RetainedVersion& retained = entry->second;
     if (retained.label().empty() && retained.replaced_time() > manifest.expired_through_time() &&
-        listed_copies.insert(GetObjectId(retained.manifest_copy())).second &&
-        ++unlabelled_count <= kMaxUnlabelledVersionCount) {
-      *manifest.add_retained() = retained;
+        listed_copies.insert(GetObjectId(retained.manifest_copy())).second) {
+      newest_versions.push_back(retained);
     }
+  }
+  // At the limit, a new copy does not displace one that is already preserved.
+  for (; !newest_versions.empty() && ++unlabelled_count <= kMaxUnlabelledVersionCount;
+       newest_versions.pop_back()) {
+    *manifest.add_retained() = newest_versions.back();
   }
   std::stable_sort(
       manifest.mutable_retained()->begin(), manifest.mutable_retained()->end(),

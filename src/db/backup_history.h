@@ -1,6 +1,6 @@
 #pragma once
 
-// Versions that only a backup has. If the source loses the object that took over the log of the
+// Versions that only a backup has. If the source loses an object that replays the log of the
 // backup's manifest, that manifest is stored as a manifest copy before it is replaced. Its
 // successors list its labels and its newest version in `retained`, until the source removes or
 // expires them. A reader finds the earlier versions in the copy.

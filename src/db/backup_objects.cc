@@ -1,5 +1,6 @@
 #include "db/backup_objects.h"
 
+#include "db/archive_reader.h"
 #include "db/backup_history.h"
 #include "db/cleanup.h"
 #include "db/confirmed_read.h"
@@ -145,6 +146,41 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
     }
   }
   return {};
+}
+
+bool BackupObjects::IsLost(const ObjectName& name) const {
+  const MutexLock lock(mutex_);
+  return lost_keys_.contains(GetObjectKey(manifest_.database_name(), name));
+}
+
+Result<bool> BackupObjects::CanLoseLoggedVersions() {
+  if (has_lost_new_objects_) return true;
+  if (CheckIsComplete().ok()) return false;
+  const auto logged = std::ranges::find_if(previous_.retained(), IsLoggedVersion);
+  const uint64_t first_version =
+      logged == previous_.retained().end() ? previous_.state_version() : logged->version();
+  ArchiveReader archive(stores_.source.scheduler, MakeBackupFetchOptions().context);
+  archive.SetCopyReader(std::bind_front(&BackupObjects::ReadCopy, this));
+  ASSIGN_OR_RETURN(const auto leaf, archive.FindFirstLeaf(manifest_, [&](const auto& entry) {
+    return entry.last_version() >= first_version;
+  }));
+  if (!leaf) return false;
+  bool is_lost = false;
+  RETURN_IF_ERROR(archive.VisitEntries(
+      manifest_,
+      [&](const ArchiveEntry& entry) {
+        const bool is_replayed = entry.last_version() >= leaf->base_version() &&
+                                 entry.first_version() <= previous_.state_version();
+        return is_replayed ? ArchiveReader::Action::kRead : ArchiveReader::Action::kSkip;
+      },
+      [&](const ArchiveEntry& entry, const Manifest* node) {
+        is_lost |= IsLost(entry.object());
+        if (entry.level() > 0) return Status();
+        for (const ObjectRef& object : ListLeafObjects(entry, *node))
+          is_lost |= IsLost(object.name());
+        return Status();
+      }));
+  return is_lost;
 }
 
 Status BackupObjects::DeleteUnneededObjects() const {

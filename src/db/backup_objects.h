@@ -42,8 +42,9 @@ class BackupObjects {
 
   // These require CopyObjects.
   bool HasCopiedObjects() const { return has_copied_objects_; }
-  // Returns whether the source has lost an object that was uploaded after `previous`.
-  bool HasLostNewObjects() const { return has_lost_new_objects_; }
+  // Returns whether the versions in the log of `previous` can depend on a lost object in
+  // `manifest`: one that was uploaded after `previous`, or one of the leaves that replay them.
+  Result<bool> CanLoseLoggedVersions();
   bool HasUnneededObjects() const { return !unneeded_keys_.empty(); }
   // Returns whether objects of the replaced version stay for its readers, until the next run.
   bool HasDeferredDeletions() const { return has_deferred_deletions_; }
@@ -58,6 +59,7 @@ class BackupObjects {
   // `object` has no identity for a manifest copy.
   Result<Bytes> ReadIntactObject(FetchScheduler& store, const ObjectRef& object) const;
   Status CopyObject(const ObjectRef& object, bool has_copy);
+  bool IsLost(const ObjectName& name) const;
   // Returns `status`, unless the manifest may be published without the object.
   Status RecordLostObject(const ObjectName& name, const Status& status);
 

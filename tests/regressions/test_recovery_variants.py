@@ -493,3 +493,41 @@ def test_late_update_without_import_record(deployment: Deployment) -> None:
     deployment.run_command("import", path, "acme", "--update")
     resume_command(update)
     assert deployment.run_sql("acme", "SELECT x FROM t") == "2"
+
+
+@pytest.mark.parametrize("run_count", [3, pytest.param(66, marks=pytest.mark.slow)])
+def test_backup_drops_version_on_lost_base(deployment: Deployment, run_count: int) -> None:
+    """The padding keeps all leaves on one replay chain. A manifest lists 64 preserved copies."""
+    deployment.create_database("acme", f"{CREATE_TABLE}; CREATE TABLE p AS SELECT randomblob(1e5)")
+    deployment.run_command("compact", "acme")
+    deployment.run_command("backup", BACKUP_URL)
+    copied_paths = deployment.rig.list_objects("/objects/")
+    deployment.run_sql("acme", "UPDATE t SET x = 2")
+    deployment.run_command("compact", "acme")
+    deployment.run_sql("acme", "UPDATE t SET x = 3")
+    for path, body in deployment.rig.read_objects("/objects/").items():
+        if path in copied_paths:
+            continue
+        deployment.rig.send_request("DELETE", path)
+        verification = deployment.try_command("verify", "acme")
+        if "retained manifest" not in verification.stdout + verification.stderr:
+            deployment.rig.send_request("PUT", path, body)
+        else:
+            break
+    deployment.run_command("backup", BACKUP_URL, "--force", exit_code=1)
+    versions = {}
+    for value in range(3, 3 + run_count):
+        versions[value] = deployment.query_json("inspect", "acme")["version"]
+        deployment.run_sql("acme", "UPDATE t SET x = x + 1")
+        deployment.run_command("compact", "acme")
+        deployment.run_command("backup", BACKUP_URL, exit_code=1)
+    for value, version in versions.items():
+        assert query_backup(deployment, "--at", str(version)) == str(value)
+
+    def count_preserved_copies() -> int:
+        return sum("-0-" in path for path in deployment.rig.list_objects("/objects/", BACKUP_URL))
+
+    copy_count = count_preserved_copies()
+    deployment.run_sql("acme", "UPDATE t SET x = x + 1")
+    deployment.run_command("backup", BACKUP_URL, exit_code=1)
+    assert count_preserved_copies() == copy_count
