@@ -53,8 +53,8 @@ bool IsPlaceholder(const Manifest& copy) {
   return copy.state() == Manifest::CREATING && copy.owner().id() == kBackupOwnerId;
 }
 
-// Manifests that earlier releases created all have the same `origin_id`, so this also compares what
-// both manifests record of the past.
+// A source that was rolled back keeps its `origin_id`, and manifests that earlier releases created
+// all have the same one, so this also compares what both manifests record of the past.
 Result<bool> CanBeDescendant(FetchScheduler& source, const Manifest& copy,
                              const Manifest& original) {
   if (!ContinuesOrigin(copy, original) || copy.epoch() > original.epoch()) return false;
@@ -62,25 +62,29 @@ Result<bool> CanBeDescendant(FetchScheduler& source, const Manifest& copy,
     return copy.state_version() == original.state_version() &&
            copy.state_id() == original.state_id();
   }
-  if (copy.origin_id() != 0) return true;
   const uint64_t history_index = original.epoch() - copy.epoch();
   if (copy.epoch() > 1 && !copy.history().empty() &&
-      history_index < static_cast<uint64_t>(original.history_size())) {
-    return copy.history(0) == original.history(static_cast<int>(history_index));
+      history_index < static_cast<uint64_t>(original.history_size()) &&
+      copy.history(0) != original.history(static_cast<int>(history_index))) {
+    return false;
   }
   if (copy.state() != Manifest::LIVE) return true;
   ArchiveReader archive(source, MakeBackupFetchOptions().context);
   const Result<FoundVersion> found =
       FindVersion(archive, original, std::to_string(copy.state_version()));
   // A correction only lowers a time.
-  if (found.ok()) return found->retained.time() <= copy.state_time();
+  if (found.ok()) {
+    return found->retained.version() == copy.state_version() &&
+           found->retained.time() <= copy.state_time();
+  }
   const StatusCode code = found.status().code();
   if (code != StatusCode::kNotFound && code != StatusCode::kNoSuchDatabase &&
       code != StatusCode::kSnapshotExpired && code != StatusCode::kCorrupt) {
     return found.status();
   }
   // A creation ends the first epoch.
-  return copy.epoch() > 1 || ResolveOutcome(copy, original).code() != StatusCode::kFenced;
+  return copy.origin_id() != 0 || copy.epoch() > 1 ||
+         ResolveOutcome(copy, original).code() != StatusCode::kFenced;
 }
 
 Status CheckIsReplaceable(FetchScheduler& source, const Manifest& copy, const Manifest& original) {
@@ -90,8 +94,8 @@ Status CheckIsReplaceable(FetchScheduler& source, const Manifest& copy, const Ma
     ASSIGN_OR_RETURN(const bool is_descendant, CanBeDescendant(source, copy, original));
     if (is_descendant) return {};
     reason =
-        "the source has lost the database that the backup holds, and has since purged the name or "
-        "created another one; export the backup's if you need it";
+        "the source has lost the database that the backup holds, and has since been rolled back, "
+        "purged the name or created another one; export the backup's if you need it";
   }
   return MakeError(StatusCode::kAlreadyExists, "{}; `--force --database {}` replaces it", reason,
                    copy.database_name());

@@ -531,3 +531,25 @@ def test_backup_drops_version_on_lost_base(deployment: Deployment, run_count: in
     deployment.run_sql("acme", "UPDATE t SET x = x + 1")
     deployment.run_command("backup", BACKUP_URL, exit_code=1)
     assert count_preserved_copies() == copy_count
+
+
+@pytest.mark.parametrize("uses_node", [False, True])
+def test_backup_accepts_rolled_back_source(deployment: Deployment, uses_node: bool) -> None:
+    """With a node, the source returns to an earlier version of the epoch that the backup holds."""
+    deployment.create_database("acme", CREATE_TABLE)
+    node = deployment.start_node("--drain-time", "0s") if uses_node else None
+    run_sql = node.run_sql if node else deployment.run_sql
+    run_sql("acme", "UPDATE t SET x = 2")
+    earlier_objects = deployment.rig.read_objects("-acme/")
+    run_sql("acme", "UPDATE t SET x = 3")
+    deployment.run_command("backup", BACKUP_URL)
+    if node:
+        node.terminate()
+    for path, body in earlier_objects.items():
+        deployment.rig.send_request("PUT", path, body)
+    for arguments in [["sql", "acme", "UPDATE t SET x = x + 10"]] * 3 + [["compact", "acme"]]:
+        deployment.run_command(*arguments)
+        deployment.run_command("backup", BACKUP_URL, exit_code=1)
+        assert query_backup(deployment) == "3"
+    deployment.run_command("backup", BACKUP_URL, "--force", "--database", "acme")
+    assert query_backup(deployment) == "32"
