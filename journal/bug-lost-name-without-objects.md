@@ -23,6 +23,7 @@ object of the source store was byte for byte as before the creation. The import 
 backup's URL, and an export has no mark. So it must act on an unused name as it does on that lost one. A flag for stores that this release created
 does not help, since 68d8f78 writes the same format.
 
-**Cost:** that purge sends a request to each node, and revokes the tokens of an unused name. Every purge reads the manifest once more.
+**Cost:** that purge sends a request to each node, and treats an unused name as any purged one: its tokens are revoked, and its creation waits up to 6 s
+(`forced_purge_of_unused_name`). The name can be a lost one, whose revoked tokens must stay so. Every purge reads the manifest once more.
 
 **Tests:** `test_lost_database_cannot_be_purged`, `test_purge_of_lost_name_reaches_backup`, `test_forced_first_import_revokes_tokens` (expected to fail).

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <cctype>
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "cli/sqlite_extensions.h"
@@ -41,14 +43,21 @@ int GetExitCode(StatusCode code) {
   }
 }
 
-// A mistyped store URL can contain a secret key, before an '@' or in a query or comment.
+// A mistyped store URL can contain a secret key, as its user or in text that follows it.
 std::string RedactStoreUrl(const std::string& argument) {
-  const bool can_have_secret = argument.find("://") != std::string::npos &&
-                               argument.find_first_of("@?#; ") != std::string::npos;
-  return can_have_secret ? "(redacted URL)" : argument;
+  constexpr std::string_view kStoreOptionPrefix = "--store=";
+  if (argument.find("://") == std::string::npos) return argument;
+  const auto is_path_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 ||
+           std::string_view("/:._-").find(character) != std::string_view::npos;
+  };
+  std::string_view url = argument;
+  if (url.starts_with(kStoreOptionPrefix)) url.remove_prefix(kStoreOptionPrefix.size());
+  return std::ranges::all_of(url, is_path_character) ? argument : "(redacted URL)";
 }
 
 void PrintAdminAction(std::span<const char* const> arguments, int exit_code) {
+  signal(SIGPIPE, SIG_IGN);  // The exit code must state the command's outcome.
   std::vector<std::string> redacted_arguments;
   std::ranges::transform(arguments, std::back_inserter(redacted_arguments), RedactStoreUrl);
   PrintDiagnostic("{}\n", FormatJson(nlohmann::ordered_json{

@@ -1,6 +1,7 @@
 """An operator's actions beside settings, held streams and short stalls of the peer network."""
 
 import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -51,10 +52,19 @@ def test_command_logs_no_admin_action(deployment: Deployment) -> None:
             ["undelete", "acme"]):
         assert read_log(*arguments) == [("admin action", arguments, 0)]
     assert read_log("revoke", "absent") == [("admin action", ["revoke", "absent"], 3)]
-    assert "secret" not in str(read_log("delete", "acme", "--store=http://key:secret@store"))
+    for url in ("http://key:secret@store", "s3://bucket/x\nKEY=secret", "s3://bucket/x,KEY=secret"):
+        assert "secret" not in str(read_log("delete", "acme", f"--store={url}"))
     for arguments in (["list"], ["configure", "acme"], ["undelete", "acme", "--list"], ["upgrade"],
                       ["gc", "acme", "--dry-run"], ["sql", "acme", "SELECT 1"]):
         assert read_log(*arguments) == []
+
+
+def test_admin_action_record_raises_sigpipe(deployment: Deployment) -> None:
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    command = deployment.start_command("create", "acme", stderr=write_descriptor)
+    os.close(write_descriptor)
+    assert command.wait() == 0
 
 
 @pytest.mark.slow
