@@ -91,7 +91,19 @@ ordinary schemas, so it was undone:
 | `flagged_database_scans_on_each_write` | Each write to any table scanned the indexed one | `test_write_beside_replaced_text_function_scans_no_table` |
 | `old_release_drops_function_flag` | A commit of 0.2.0 cleared the flag | |
 
-A host with a computed index still runs that pragma for each commit, and counts as one without replaced functions if it fails.
-
 **Expected failures.** `test_replaced_function_in_ordinary_index`, `test_host_checks_text_index_with_its_function`,
 `test_update_of_replaced_stored_column_misses_no_row[lower(name)]`, and for a replaced `round`, `test_node_keeps_index_of_replaced_round`.
+
+## The host's progress handler and authorizer
+
+`progress_handler_counts_function_list` and `authorizer_hides_replaced_function` also apply to computed indexes, for which each commit of a host lists its functions.
+
+**Symptom.** The 2,200 instructions of `PRAGMA function_list` used up a progress handler's limit, so a saved `INSERT` returned `SQLITE_INTERRUPT`. If the
+handler stopped only the pragma, the host counted as one without replaced functions, and nodes missed rows of its index.
+
+**Fix.** The list is read from the constants in `EXPLAIN PRAGMA function_list`, which calls no progress handler. The CPU time of a commit did not
+measurably change. Test: `test_progress_handler_counts_function_list`.
+
+**Remaining.** An authorizer that denies the pragma has that second effect. SQLite has no other list of functions, and no call that returns the authorizer for
+restoring it. Recording no version instead was rejected: every such host would scan its computed indexes after each commit.
+`test_authorizer_hides_replaced_function` is an expected failure.

@@ -9,21 +9,37 @@ namespace coldpage {
 namespace {
 
 // Returns the argument counts of each built-in function that `connection` defines again.
+//
+// The program of the pragma only loads constants, which EXPLAIN lists. Running it would call the
+// host's progress handler, which could stop it, or the statement whose commit has been saved.
 std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) {
-  enum { kName = 0, kIsBuiltIn = 1, kArgumentCount = 4 };
+  enum { kOpcode = 1, kP1 = 2, kP2 = 3, kP4 = 5 };
+  enum { kNameRegister = 1, kIsBuiltInRegister = 2, kArgumentCountRegister = 5 };
   if (connection == nullptr) return {};
   sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(connection, "PRAGMA function_list", -1, &statement, nullptr);
+  sqlite3_prepare_v2(connection, "EXPLAIN PRAGMA function_list", -1, &statement, nullptr);
   const StatementHandle handle(statement);
+  const auto get_text = [&](int column) {
+    const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, column));
+    if (text == nullptr) throw std::bad_alloc();
+    return std::string_view(text);
+  };
   std::set<std::string> built_in_names;
   std::map<std::string, std::set<int>> functions;
+  std::string name;
+  bool is_built_in = false;
   while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
-    const auto* name = reinterpret_cast<const char*>(sqlite3_column_text(statement, kName));
-    if (name == nullptr) throw std::bad_alloc();
-    if (sqlite3_column_int(statement, kIsBuiltIn) != 0) {
-      built_in_names.insert(ConvertToLowerCase(name));
-    } else {
-      functions[ConvertToLowerCase(name)].insert(sqlite3_column_int(statement, kArgumentCount));
+    const int register_number = sqlite3_column_int(statement, kP2);
+    if (register_number == kNameRegister && get_text(kOpcode) == "String8") {
+      name = ConvertToLowerCase(get_text(kP4));
+    } else if (register_number == kIsBuiltInRegister && get_text(kOpcode) == "Integer") {
+      is_built_in = sqlite3_column_int(statement, kP1) != 0;
+    } else if (register_number == kArgumentCountRegister && get_text(kOpcode) == "Integer") {
+      if (is_built_in) {
+        built_in_names.insert(name);
+      } else {
+        functions[name].insert(sqlite3_column_int(statement, kP1));
+      }
     }
   }
   std::erase_if(functions,

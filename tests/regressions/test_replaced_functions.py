@@ -88,6 +88,37 @@ def test_command_checks_index_of_host_with_same_sqlite(deployment: Deployment, s
     assert deployment.run_sql("acme", "SELECT a FROM t WHERE round(a) = 3") == "2.5"
 
 
+@pytest.mark.parametrize("has_bundled_sqlite", [False, True])
+@pytest.mark.parametrize("instruction_count, call_count", [(10, 100), (1000, 0)])
+def test_progress_handler_counts_function_list(deployment: Deployment, has_bundled_sqlite: bool,
+                                               instruction_count: int, call_count: int) -> None:
+    """The handler allows 1,000 instructions, and the INSERT needs about 20."""
+    if has_bundled_sqlite:
+        deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    deployment.create_database("acme", "CREATE TABLE t(a); CREATE INDEX i ON t(round(a))")
+    assert deployment.run_python(HOST_PROLOGUE + f"""
+connection = register_functions(connect("acme"))
+calls = []
+connection.set_progress_handler(lambda: calls.append(1) or len(calls) > {call_count},
+                                {instruction_count})
+try:
+    print(connection.execute("INSERT INTO t VALUES (2.5)").rowcount)
+except sqlite3.Error as error:
+    print(error)""").stdout == "1\n"
+    assert deployment.run_sql("acme", "SELECT a FROM t WHERE round(a) = 3") == "2.5"
+
+
+def test_authorizer_hides_replaced_function(deployment: Deployment) -> None:
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    deployment.create_database("acme", "CREATE TABLE t(a); CREATE INDEX i ON t(round(a))")
+    deployment.run_python(HOST_PROLOGUE + """
+connection = register_functions(connect("acme"))
+results = {sqlite3.SQLITE_PRAGMA: sqlite3.SQLITE_DENY}
+connection.set_authorizer(lambda action, *_: results.get(action, sqlite3.SQLITE_OK))
+connection.execute("INSERT INTO t VALUES (2.5)")""")
+    assert deployment.run_sql("acme", "SELECT a FROM t WHERE round(a) = 3") == "2.5"
+
+
 def test_host_does_not_check_its_own_index(deployment: Deployment) -> None:
     assert deployment.run_python(HOST_PROLOGUE + """
 register_functions(connect("acme")).executescript(
