@@ -13,6 +13,12 @@ extern const sqlite3_api_routines* sqlite3_api;
 
 namespace coldpage {
 
+// False if the host program's SQLite has no mutexes. Only the host's own thread may then call it.
+bool IsSqliteThreadSafe();
+// Sets the result of IsSqliteThreadSafe. The first call opens a connection, and later ones do
+// nothing, so an auto-extension can call it.
+void DetectSqliteThreadSafety();
+
 struct SqliteDeleter {
   void operator()(sqlite3* connection) const { sqlite3_close_v2(connection); }
   void operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }

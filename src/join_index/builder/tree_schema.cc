@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 
 #include "btree/page_source_connection.h"
 #include "btree/tree.h"
 #include "sql/cpu_limit.h"
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
+#include "util/log.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -238,6 +240,15 @@ uint32_t TreeSchema::ComputeSchemaChecksum() const {
 
 Result<std::vector<TreeSchema>> ReadTreeSchemas(PageSource& pages,
                                                 const JoinIndexBuildOptions& options) {
+  if (!IsSqliteThreadSafe()) {
+    static std::once_flag warning_flag;
+    std::call_once(warning_flag, [] {
+      GetLogger().warn(
+          "this process writes no join index, because its SQLite is single-threaded; cold queries "
+          "take more rounds until 'coldpage compact' runs");
+    });
+    return std::vector<TreeSchema>();
+  }
   const Result<DatabaseHeader> header = ReadDatabaseHeader(pages);
   if (!header.ok()) return std::vector<TreeSchema>();
   const Result<std::vector<SchemaEntry>> entries = ReadSchema(pages, *header);

@@ -67,7 +67,7 @@ struct TreeSchema {
 };
 
 // Returns the trees of the user's tables and indexes, ordered by root page. Returns none if SQLite
-// cannot load the schema.
+// cannot load the schema, or is not thread-safe: the builder runs on the library's own threads.
 Result<std::vector<TreeSchema>> ReadTreeSchemas(PageSource& pages,
                                                 const JoinIndexBuildOptions& options);
 

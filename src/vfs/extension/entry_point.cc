@@ -67,5 +67,6 @@ int sqlite3_coldpage_init(sqlite3* connection, char** error_message,
     *error_message = api->mprintf("%s", error);
     return SQLITE_ERROR;
   }
+  coldpage::DetectSqliteThreadSafety();
   return coldpage::InitializeConnection(connection, error_message, api);
 }
