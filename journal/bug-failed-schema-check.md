@@ -43,3 +43,9 @@ manifest, and can fail. `test_layout_after_failed_lock_matches_local_file` compa
 A third model found `forked_child_writes_other_attachment`. A forked child had read no version, and loaded the schema as
 empty, so a `DELETE` ran on another attachment's table. Without such a version, the error is now not deferred. The test of
 that name shows it.
+
+A model running random scripts on these fixes found that `main` still became unusable if the attached database was deleted,
+undeleted, read only by a pragma, and deleted again. That pragma ended the use of the last version before SQLite had loaded
+the schema from it. The defect came with the placeholder, and 7a544fb extended it to a prepare beside a cursor. The last version
+now serves until that load (`test_attachment_deleted_twice_keeps_main_usable`). If SQLite itself discards all schemas, as in the
+rollback of a schema change, an unreadable attached database fails every prepare until `DETACH`, as in 68d8f78.

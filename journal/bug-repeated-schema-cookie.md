@@ -23,3 +23,15 @@ become empty is not enough: `BEGIN IMMEDIATE` absorbs that error without checkin
 instead of 0. Writers of earlier releases are not checked.
 
 **Tests.** The regression tests of those names, and `ConnectionStateTest`.
+
+## Cookie 0
+
+A model testing the extension found `zero_cookie_keeps_old_schema`. After a forced import between two files with
+`schema_version` 0, an open connection returned the rows of another table, because `CacheInvalidator` took that cookie for
+"no schema was read". The same held from or to an empty database, and for every second import once the offset cookie had
+wrapped from 2^32 - 1. Cookie 0 is now offset too, unless every page 1 that the connection has read had an empty
+`sqlite_schema`. No attempt failed. Cost: as with any other cookie, `PRAGMA schema_version` of that connection is then too high.
+A node's stream with state had the bug too. Tests: `test_zero_cookie_keeps_old_schema` and `test_zero_cookie_keeps_old_schema_on_node`.
+
+The same model found `schema_version_rises_with_each_commit`. A commit that left a computed index unchecked also offset the
+cookie, although only the page cache is outdated. It now invalidates only that. The test has the report's name.

@@ -210,6 +210,7 @@ int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
     if (offset + output.size() == serialized_image_.size()) std::string().swap(serialized_image_);
     return SQLITE_OK;
   }
+  if (offset == 0 && IsLocked() && !assumed_page_size_) assumed_page_size_ = output.size();
   const int result_code = DatabaseFile::Read(offset, output);
   if (!GetTransactionError().ok() && IsCheckingIntegrity(GetHost().GetHandle())) {
     sqlite3_interrupt(GetHost().GetHandle());
@@ -226,6 +227,16 @@ int ApplicationFile::Write(uint64_t offset, std::string_view bytes) {
 
 // sqlite3_serialize fills an unreadable page with zeros. Only its PRAGMA page_count can fail.
 int ApplicationFile::ReadImageForSerialization() {
+  // It also keeps the page size from before that pragma. SQLite locks the file again after it has
+  // read a header with another one, so a second call succeeds.
+  const std::optional<DatabaseHeader>& header = GetInvalidator().GetLastHeader();
+  if (header && assumed_page_size_.value_or(header->page_size) != header->page_size) {
+    return ReportError(
+        SQLITE_IOERR_READ,
+        MakeError(StatusCode::kStaleSnapshot,
+                  "the page size has changed from {} to {}; call sqlite3_serialize again",
+                  *std::exchange(assumed_page_size_, std::nullopt), header->page_size));
+  }
   const uint64_t file_size = std::min(GetSize(), GetSession().GetFileSize());
   const uint32_t page_size = GetSession().GetPageSize();
   if (file_size > INT_MAX) return SQLITE_OK;  // SQLite cannot allocate that image.
@@ -250,7 +261,10 @@ bool ApplicationFile::CanReadOpeningVersion() const {
 // SQLite can answer these pragmas without a new transaction or a check of its schema.
 int ApplicationFile::PreparePragma(const SqlToken& name) {
   // sqlite3_serialize prepares its statement with sqlite3_prepare_v2, just before the lock.
-  if (name.Matches("page_count")) is_application_page_count_ = IsCalledFromAny(sqlite3_prepare_v3);
+  if (name.Matches("page_count")) {
+    is_application_page_count_ = IsCalledFromAny(sqlite3_prepare_v3);
+    assumed_page_size_.reset();
+  }
   if (name.Matches("page_count") && IsLocked() && IsCalledFromAny(sqlite3_serialize) &&
       !GetHost().HasLeakedReadTransaction()) {
     FailTransaction(ValidateKeptTransaction(0));
@@ -315,14 +329,17 @@ int ApplicationFile::Lock(int level) {
     if (!reads_opening_version_) opening_version_.reset();
     has_opening_schema_ = opening_version_ && !is_loading_header_;
     reads_opening_version_ |= needs_fallback_schema_ && !has_unreported_lock_error_ &&
-                              IsLockTransient(GetHost()) && GetHost().IsLoadingSchema();
+                              IsLockTransient(GetHost()) && GetHost().IsLoadingSchema() &&
+                              HasReadableFallbackVersion();
     const auto& version = opening_version_ ? opening_version_ : fallback_version_;
     if (reads_opening_version_ && version) GetSession().BeginRequestAt(*version);
   }
   int result_code = DatabaseFile::Lock(level);
   if (result_code == SQLITE_OK && begins_transaction) {
     is_attached_ = IsAttached();
-    needs_fallback_schema_ &= reads_opening_version_;
+    // A pragma can read the current version, and leave the schema unloaded.
+    has_unloaded_schema_ &= !reads_opening_version_;
+    needs_fallback_schema_ &= reads_opening_version_ || has_unloaded_schema_;
     has_placeholder_layout_ &= GetSession().GetFileSize() == 0;
     if (!is_application_page_count_ && GetHost().IsSerializing()) {
       result_code = ReadImageForSerialization();
@@ -337,7 +354,7 @@ int ApplicationFile::Lock(int level) {
     deferred_lock_error_ = result_code;
     has_unreported_lock_error_ = true;
     has_placeholder_layout_ |= !GetInvalidator().GetLastHeader();
-    needs_fallback_schema_ = IsAttached();
+    needs_fallback_schema_ = has_unloaded_schema_ = IsAttached();
     return SQLITE_OK;
   }
   return result_code;

@@ -85,14 +85,16 @@ class ApplicationFile final : public DatabaseFile {
   TimePoint opening_time_;             // When sqlite3_open returned.
   bool has_kept_transaction_ = false;  // See HostConnection::CompleteRollback.
   bool is_loading_header_ = false;
-  bool reads_opening_version_ = false;      // Or `fallback_version_`, in the current transaction.
-  std::string serialized_image_;            // The whole file, during sqlite3_serialize.
-  bool is_application_page_count_ = false;  // Of the last PRAGMA page_count that was prepared.
-  bool has_opening_schema_ = false;         // SQLite has loaded the schema from `opening_version_`.
-  bool is_attached_ = false;  // As of the last lock. IsAttached is invalid during a close.
+  bool reads_opening_version_ = false;       // Or `fallback_version_`, in the current transaction.
+  std::string serialized_image_;             // The whole file, during sqlite3_serialize.
+  bool is_application_page_count_ = false;   // Of the last PRAGMA page_count that was prepared.
+  std::optional<size_t> assumed_page_size_;  // In the first read of page 1 after that pragma.
+  bool has_opening_schema_ = false;  // SQLite has loaded the schema from `opening_version_`.
+  bool is_attached_ = false;         // As of the last lock. IsAttached is invalid during a close.
   // The last one that an attached database has read.
   std::optional<DatabaseVersion> fallback_version_;
   bool needs_fallback_schema_ = false;  // See CanDeferLockError.
+  bool has_unloaded_schema_ = false;    // From a deferred lock error until that version is read.
   bool has_failed_precheck_ = false;    // In the current write transaction.
   CommitPrecheck commit_precheck_{GetHost(), GetSession()};
 };

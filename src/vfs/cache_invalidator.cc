@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "btree/database_header.h"
+#include "btree/page.h"
 #include "btree/sqlite_coding.h"
 
 namespace coldpage {
@@ -17,6 +18,14 @@ uint32_t LoadCookie(std::span<const char> header) {
 
 void StoreCookie(std::span<char> header, uint32_t cookie) {
   StoreBigEndian32(&header[kSchemaCookieOffset], cookie);
+}
+
+// Returns whether sqlite_schema, whose root follows the header in `first_page`, can have a row.
+bool HasSchemaEntry(std::span<const char> first_page) {
+  constexpr size_t kCellCountOffset = kDatabaseHeaderSize + 3;
+  return first_page.size() < kCellCountOffset + 2 ||
+         first_page[kDatabaseHeaderSize] != static_cast<char>(PageType::kTableLeaf) ||
+         LoadBigEndian16(&first_page[kCellCountOffset]) != 0;
 }
 
 }  // namespace
@@ -37,6 +46,7 @@ void CacheInvalidator::RecordOwnCommit(const DatabaseVersion& version, uint32_t 
 void CacheInvalidator::InvalidateAll() {
   is_page_cache_stale_ = true;
   is_schema_stale_ = max_cookie_ != 0;
+  was_invalidated_ = true;
 }
 
 bool CacheInvalidator::AnswerCheck(std::span<char> check_bytes) {
@@ -52,10 +62,14 @@ bool CacheInvalidator::AnswerCheck(std::span<char> check_bytes) {
 void CacheInvalidator::TranslateReadHeader(std::span<char> header) {
   ClearWalFlags(header);
   const uint32_t stored_cookie = LoadCookie(header);
+  // Cookie 0 identifies only the empty schema, because an imported file can have it with any other.
+  has_seen_schema_entry_ |= HasSchemaEntry(header);
+  is_schema_stale_ |= was_invalidated_ && has_seen_schema_entry_ && max_cookie_ == 0;
   // While the page cache is stale, this is the old transaction reading page 1 again.
   if (is_schema_stale_ && !is_page_cache_stale_) {
     cookie_offset_ = stored_cookie > max_cookie_ ? 0 : max_cookie_ + 1 - stored_cookie;
-    is_schema_stale_ = false;
+    max_cookie_ = stored_cookie + cookie_offset_;  // It wraps to 0 after UINT32_MAX.
+    is_schema_stale_ = was_invalidated_ = false;
   }
   StoreCookie(header, stored_cookie + cookie_offset_);
   max_cookie_ = std::max(max_cookie_, stored_cookie + cookie_offset_);

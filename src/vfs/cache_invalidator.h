@@ -27,6 +27,8 @@ class CacheInvalidator {
   void RecordOwnCommit(const DatabaseVersion& version, uint32_t cookie_increase);
   // Called when SQLite may hold pages and a schema that will never be published.
   void InvalidateAll();
+  // Makes SQLite read its pages again in the next transaction. It keeps its schema.
+  void InvalidatePageCache() { is_page_cache_stale_ = true; }
 
   // Fills `check_bytes` and returns true, unless the cache is valid and the true bytes are unknown.
   bool AnswerCheck(std::span<char> check_bytes);
@@ -51,6 +53,8 @@ class CacheInvalidator {
   std::optional<uint64_t> lineage_id_;
   bool is_page_cache_stale_ = false;
   bool is_schema_stale_ = false;
+  bool was_invalidated_ = false;  // By InvalidateAll, since `cookie_offset_` was last chosen.
+  bool has_seen_schema_entry_ = false;
   std::optional<std::array<char, kCheckLength>> check_bytes_;  // Those in SQLite's page 1.
   uint32_t cookie_offset_ = 0;  // The cookie that SQLite sees, less the stored one.
   uint32_t max_cookie_ = 0;     // The highest that SQLite has seen.

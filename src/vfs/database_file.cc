@@ -240,7 +240,7 @@ int DatabaseFile::Unlock(int level) {
   }
   is_commit_saved_ = false;
   write_buffer_.reset();
-  if (has_unchecked_page) invalidator_.InvalidateAll();
+  if (has_unchecked_page) invalidator_.InvalidatePageCache();
   if (level == SQLITE_LOCK_NONE) {
     session_.EndTransaction();
   } else {

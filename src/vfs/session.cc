@@ -117,11 +117,29 @@ ReadOptions Session::MakeReadOptions() {
   return options;
 }
 
+void Session::InheritCreation(const Session& parent) {
+  may_create_database_ = parent.may_create_database_;
+  inherited_version_ = parent.inherited_version_;
+  if (const auto& past = parent.past_version_) inherited_version_ = {past->version, past->time};
+}
+
+Result<DatabaseVersion> Session::ResolvePastVersion() {
+  if (!inherited_version_) return database_->BeginReadAt(options_.version_selector, context_);
+  const auto [number, time] = *inherited_version_;
+  ASSIGN_OR_RETURN(auto version, database_->BeginReadAt(std::to_string(number), context_));
+  // A purged name starts its version numbers again.
+  if (version.version == number && version.time == time) return version;
+  return MakeError(StatusCode::kNotFound,
+                   "version {} of database {}, which the parent process opened, no longer exists; "
+                   "open a new connection",
+                   number, database_->GetName());
+}
+
 Result<DatabaseVersion> Session::ReadCurrentVersion() {
   const StoppableWaitScope wait_scope;
   if (!options_.version_selector.empty()) {
     if (!past_version_) {
-      ASSIGN_OR_RETURN(past_version_, database_->BeginReadAt(options_.version_selector, context_));
+      ASSIGN_OR_RETURN(past_version_, ResolvePastVersion());
     }
     return *past_version_;
   }

@@ -66,10 +66,9 @@ class Session {
   Status Commit(PageChanges& changes);
   // Releases the writer lock, if it is held. The transaction can still read.
   void EndWrite();
-  // For a forked child: a database that `parent` has read is not created again after a delete.
-  void InheritCreation(const Session& parent) {
-    may_create_database_ = parent.may_create_database_;
-  }
+  // For a forked child: a database that `parent` has read is not created again after a delete, and
+  // a version selector that `parent` has resolved selects the same version.
+  void InheritCreation(const Session& parent);
   void EndTransaction();
 
   bool AllowsWrites() const;
@@ -91,6 +90,7 @@ class Session {
 
  private:
   ReadOptions MakeReadOptions();
+  Result<DatabaseVersion> ResolvePastVersion();
   Status CheckToken(const DatabaseVersion& version) const;
   void SetVersion(DatabaseVersion version);
   Status CreateMissingDatabase(Duration lock_timeout);
@@ -126,6 +126,8 @@ class Session {
   std::optional<BoundStatement> running_statement_;
   std::optional<DatabaseVersion> request_version_;
   std::optional<DatabaseVersion> past_version_;  // Resolved once, so that a label cannot move.
+  // The number and time of the parent process's `past_version_`, whose snapshot is unusable here.
+  std::optional<std::pair<uint64_t, WallTime>> inherited_version_;
 
   std::optional<DatabaseVersion> version_;
   uint32_t page_size_ = 0;

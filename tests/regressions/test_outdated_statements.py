@@ -216,3 +216,20 @@ def test_python_hides_refused_commit(run_host: HostRunner, write_code: str) -> N
         assert try_sql("SELECT * FROM old") == "SQLITE_IOERR_LOCK"
         assert "previous statement" in get_last_error()
         assert try_sql("SELECT * FROM old") == [("old",)]""")
+
+
+@pytest.mark.parametrize("pragma", ["user_version", "user_version=3"])
+def test_attachment_deleted_twice_keeps_main_usable(run_host: HostRunner, pragma: str) -> None:
+    run_host(f"""
+        connection = connect("other")
+        connection.executescript("CREATE TABLE entries AS SELECT 7; {ATTACH_SQL}")
+        run_command("delete", "acme")
+        assert try_sql("SELECT * FROM missing") == "SQLITE_CANTOPEN"
+        run_command("undelete", "acme")
+        connection.execute("PRAGMA tenant.{pragma}").fetchall()
+        run_command("delete", "acme")
+        assert try_sql("SELECT * FROM entries") == [(7,)]
+        assert try_sql("SELECT * FROM notes") == "SQLITE_CANTOPEN"
+        run_command("undelete", "acme")
+        run_command("sql", "acme", "CREATE TABLE added AS SELECT 8")
+        assert try_sql("SELECT * FROM added") == [(8,)]""")
