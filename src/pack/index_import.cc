@@ -54,7 +54,7 @@ Result<std::vector<IndexMismatch>> CheckFileIndexes(PageSource& pages,
                                                     std::span<const ComputedIndex> indexes,
                                                     size_t concurrency) {
   if (indexes.empty()) return std::vector<IndexMismatch>();
-  const size_t task_count = std::min(concurrency, indexes.size());
+  const size_t task_count = IsSqliteThreadSafe() ? std::min(concurrency, indexes.size()) : 1;
   std::vector<std::vector<IndexMismatch>> results(task_count);
   RETURN_IF_ERROR(RunInParallel(GetSystemRuntime(), task_count, task_count, [&](size_t task_index) {
     const size_t begin = indexes.size() * task_index / task_count;

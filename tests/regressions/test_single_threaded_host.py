@@ -26,7 +26,8 @@ __attribute__((constructor)) static void ConfigureSqlite(void) {
 }
 """
 SCHEMA_SQL = ("CREATE TABLE items(id INTEGER PRIMARY KEY, price, body);"
-              "CREATE INDEX rounded ON items(round(price)); CREATE INDEX day ON items(date(price));")
+              "CREATE INDEX rounded ON items(round(price));"
+              "CREATE INDEX day ON items(date(price));")
 INSERT_SQL = ("WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 500)"
               " INSERT INTO items SELECT NULL, n, randomblob(1000) FROM series")
 
