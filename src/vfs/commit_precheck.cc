@@ -2,6 +2,7 @@
 
 #include "db/database_handle.h"
 #include "db/settings.h"
+#include "sql/tokenizer.h"
 #include "vfs/running_statement.h"
 
 namespace coldpage {
@@ -16,10 +17,12 @@ Status CheckKnownWriteBlock(Session& session) {
   return latest ? CheckWritesAreNotBlocked(latest->manifest) : Status();
 }
 
-// A blob is a statement without text.
+// A blob is a statement without text. PRAGMA incremental_vacuum returns rows without columns.
 bool ReturnsBeforeCommit(sqlite3_stmt* statement) {
+  const char* sql = sqlite3_sql(statement);
   return sqlite3_stmt_readonly(statement) == 0 &&
-         (sqlite3_column_count(statement) > 0 || sqlite3_sql(statement) == nullptr);
+         (sqlite3_column_count(statement) > 0 || sql == nullptr ||
+          TokenizeFirstStatement(sql).ReadToken().Matches("PRAGMA"));
 }
 
 }  // namespace

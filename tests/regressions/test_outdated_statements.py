@@ -233,3 +233,18 @@ def test_attachment_deleted_twice_keeps_main_usable(run_host: HostRunner, pragma
         run_command("undelete", "acme")
         run_command("sql", "acme", "CREATE TABLE added AS SELECT 8")
         assert try_sql("SELECT * FROM added") == [(8,)]""")
+
+
+def test_blocked_incremental_vacuum_succeeds(run_host: HostRunner) -> None:
+    run_host("""
+        connection = connect("other")
+        connection.executescript(
+            "PRAGMA auto_vacuum=2; CREATE TABLE files AS SELECT zeroblob(99999); DELETE FROM files")
+        run_command("configure", "other", "--writes", "blocked")
+        for sql in ("PRAGMA incremental_vacuum(1)", "; /**/ pragma main.incremental_vacuum"):
+            try:
+                connection.execute(sql)
+                assert False, sql
+            except sqlite3.Error as error:
+                assert error.sqlite_errorname == "SQLITE_IOERR_WRITE", error
+            assert try_sql("SELECT * FROM files") == []""")
