@@ -18,6 +18,8 @@ cursor (`removed_write_block_persists`, found by a model testing this fix).
 That early failure gave a write to a full-text or R-tree table plain `SQLITE_IOERR` (a lead of the same model), because
 their nested statements drop the extended code. It now applies only to a blob or a statement with result columns. Any other
 fails at its commit, as in 68d8f78 (`test_write_block_has_extended_result_code`).
+A model testing that change found `blocked_incremental_vacuum_succeeds`: this pragma returns rows without columns, so Python
+reported success and the next query got the error. A pragma that writes now fails early too. The test has the report's name.
 
 **Failed attempt (68ffcc0).** The size limit became `max_page_count` during a statement with `RETURNING`. That model found
 `returning_crashes_after_vacuum`, `returning_refuses_shrinking_update` and `returning_leaves_max_page_count`, so it was undone.

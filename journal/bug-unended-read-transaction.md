@@ -30,7 +30,18 @@ No VFS can fix that case. SQLite 3.40.1 and 3.54.1 return the same stale rows fr
 between the failed statement's last read and the `xUnlock` after the stale statement's last row. With the page cache off
 (`cache_size=-1`), a table's read does reach the VFS, but a cached `PRAGMA user_version` still answers from the pinned page 1.
 That read also looks like one beside an open cursor, which must keep its version. The one callback at that rollback is
-`sqlite3_rollback_hook`. It cannot be chained, so the extension would replace the hook of the application or of another
-extension, and hand them its own argument as their previous one.
+`sqlite3_rollback_hook`.
+
+**Failed attempt.** A prototype auto-extension installed that hook, and discarded the schemas in it as above. With the system's
+and the bundled SQLite, the next query was then current, but not after `BEGIN`, which would still need the failing read. It was
+not kept. A connection has one hook, and SQLite returns only the previous one's argument, so it cannot be chained or restored:
+
+| Another extension's hook is installed | Stale read | Calls of that hook |
+|---|---|---|
+| Before the prototype's | No | 0 instead of 1, at every rollback and with no error |
+| After it | Yes | 1 |
+
+An extension that discards uncommitted state in its hook would thus keep it after any rollback, which is worse than a stale read that
+SQLite also has. SQLite's documentation also forbids a prepare in that hook.
 
 **Tests.** The regression tests of those names, and `ConnectionStateTest.FailedRtreeWriteLeavesNoStaleTransaction`.

@@ -165,6 +165,9 @@ class AllowedDifferences:
         leaves_orphans = any(row[2] != name for row in self.list_child_rows(name, has_parent=True))
         if has_violations or (self.connection.is_autocommit() and leaves_orphans
                               and not is_query_only):
+            if not has_violations:
+                # The rollback of the failed commit discards the schemas, with the views' columns.
+                self.connection.query_rows("PRAGMA writable_schema = RESET")
             raise SqlError("SQLITE_CONSTRAINT")
         if not self.orphans_before_drop:
             self.schema_version_before_drop = self.read_schema_version()
