@@ -31,7 +31,8 @@ def programs(build_directory: Path, store_environment: dict[str, str], shop_path
 
 
 def list_preload_files(cluster: Cluster, node: Node) -> list[Path]:
-    return list((cluster.work_directory / node.node_id).glob("*.preload.coldpage-cache"))
+    """Includes temporary files. The name of each starts with the database's id."""
+    return list((cluster.work_directory / node.node_id).glob("[0-9a-f]" * 16 + "*"))
 
 
 def test_unknown_join_takes_one_round_after_restart(cluster: Cluster, programs: Programs) -> None:

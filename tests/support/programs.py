@@ -36,6 +36,17 @@ def create_sqlite_file(path: Path, script: str) -> Path:
     return path
 
 
+def check_admin_record(record: dict[str, Any], arguments: Sequence[str | Path],
+                       exit_code: int) -> None:
+    """Asserts that `record` has no other text than `arguments`, and no URL that can be secret."""
+    expected_arguments = [
+        "(redacted URL)" if "://" in text and not re.fullmatch(r"(?a)(--store=)?[\w/:.-]+", text)
+        else text for text in (os.fsencode(item).decode(errors="replace") for item in arguments)]
+    assert re.fullmatch(r"[\d:.TZ-]+", record.pop("time"))
+    assert record == {"level": "info", "message": "admin action", "arguments": expected_arguments,
+                      "exit_code": exit_code, "user_id": os.getuid()}
+
+
 class Programs:
     """Each method asserts the exit code of its process, unless `exit_code` is None."""
 
@@ -53,9 +64,12 @@ class Programs:
 
     def run_command(self, *arguments: str | Path, input_text: str = "",
                     exit_code: int | None = 0) -> Completed:
-        """The result's `stderr` has the warnings and errors, without the admin action's record."""
+        """The admin action's record is checked, and removed from the result's `stderr`: it repeats
+        `arguments`, and so would satisfy assertions about warnings and errors."""
         completed = self.run_process([self.executable, *arguments], input_text, exit_code)
-        completed.stderr = ADMIN_ACTION_PATTERN.sub("", completed.stderr, count=1)
+        if match := ADMIN_ACTION_PATTERN.search(completed.stderr):
+            check_admin_record(json.loads(match[0]), arguments, completed.returncode)
+            completed.stderr = completed.stderr.replace(match[0], "", 1)
         return completed
 
     def try_command(self, *arguments: str | Path, input_text: str = "") -> Completed:
