@@ -25,3 +25,6 @@ tests/cli/test_migration_directory.py.
 **Second report:** a model testing this fix found `comment_still_truncates` and `down_section_still_runs`. A bare marker
 after a tool's up marker, inside a statement or among non-Latin words still cut a file, and three forms of marker were
 missed. They are now possible markers. A marker without any of the keywords cannot be recognized.
+
+**Third report:** a model testing the operator's tools saw the sections after `-- reverse` and tern's
+`create above / drop below` run. A line with only such words is now a possible marker; `-- Reverse lookup index` is not.

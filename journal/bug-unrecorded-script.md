@@ -24,3 +24,6 @@ later table, and a query with `DROP TABLE IF EXISTS temp.report` got one and pri
 targets now decide. An unqualified name is temporary if the script creates a temporary object with that name.
 
 **Tests.** `test_script_with_temporary_table_runs_once`, `test_query_that_drops_temporary_table_repeats`.
+
+Another model saw that `CREATE TEMP TABLE t(x); CREATE TABLE IF NOT EXISTS t(x)` got no record. An unqualified `CREATE` of a
+table or view always targets `main` (`test_creation_beside_temporary_namesake_runs_once`).

@@ -88,6 +88,9 @@ bool CanWriteMainSchemaLater(std::string_view sql) {
     if (!keyword.MatchesAny({"CREATE", "DROP"})) continue;
     const SchemaTarget target = ReadSchemaTarget(tokenizer);
     if (target.schema_name == "main") return true;
+    // A temporary object of that name does not change where a table or view is created.
+    if (keyword.Matches("CREATE") && target.schema_name.empty() && target.name == target.table_name)
+      return true;
     if (keyword.Matches("CREATE") &&
         (!target.schema_name.empty() || temporary_names.contains(target.table_name))) {
       temporary_names.insert(target.name);

@@ -75,6 +75,9 @@ std::optional<SectionMarker> ParseSectionMarker(const CommentLine& line, bool fo
       R"(^[\W_]*(?:(?!(?:[a-z\d]+[\W_]+){3}[a-z\d])(?:[a-z\d]+[\W_]+){1,2})??)"
       R"((up|down|undo|roll ?back|revert)(?:s|grade)?(?![a-z\d]))");
   static const std::regex kSentencePattern(R"(\b(down) (?:migration|section|script))");
+  // These words also occur in ordinary comments, so the line must have no others.
+  static const std::regex kWholeLinePattern(
+      R"(^[\W_]*(reverse|backwards?|teardown|create above\W+drop below)(?: +migration)?[\W_]*$)");
   std::smatch match;
   const auto make_marker = [&](MarkerStyle style) {
     return SectionMarker{line.offset, match.str(1) == "up", style, line.follows_words,
@@ -88,7 +91,8 @@ std::optional<SectionMarker> ParseSectionMarker(const CommentLine& line, bool fo
     return make_marker(line.follows_token || line.has_other_letters ? kPossible : kBare);
   }
   if (std::regex_search(line.text, match, kPossiblePattern) ||
-      std::regex_search(line.text, match, kSentencePattern)) {
+      std::regex_search(line.text, match, kSentencePattern) ||
+      std::regex_search(line.text, match, kWholeLinePattern)) {
     return make_marker(kPossible);
   }
   return std::nullopt;

@@ -106,6 +106,8 @@ def test_drizzle_journal_selects_and_orders_files(migrations: Migrations) -> Non
     ("2_b.sql", "-- migrate:down\nSELECT 1;\n-- migrate:up", "line 1 starts a down section"),
     ("2_b.sql", "SELECT 1;\n/* DOWN */\nDROP TABLE log", "line 2 may start a down section"),
     ("2_b.sql", "SELECT 1;\n-- Rollback of the above:\nDROP TABLE log", "line 2 may start"),
+    ("2_b.sql", "SELECT 1;\n---- create above / drop below ----\nDROP TABLE log", "line 2 may"),
+    ("2_b.sql", "SELECT 1;\n-- Reverse:\nDROP TABLE log", "line 2 may start"),
     ("2_b.sql", "SELECT 1; -- migrate:down\nDROP TABLE log", "line 1 may start"),
     ("2_b.sql", "-- 2 down\nDROP TABLE log;\n-- 2 up\nSELECT 1", "line 1 may start"),
     ("2_b.sql", "-- 2 up\n-- 2 down\nDROP TABLE log", "line 2 may start"),

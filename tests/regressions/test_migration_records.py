@@ -53,6 +53,15 @@ def test_script_with_temporary_table_runs_once(deployment: Deployment, script: s
     assert deployment.run_sql("acme", "SELECT x FROM drafts") == "1"
 
 
+def test_creation_beside_temporary_namesake_runs_once(deployment: Deployment) -> None:
+    script = "CREATE TEMP TABLE drafts(x); CREATE TABLE IF NOT EXISTS drafts(x)"
+    deployment.create_database("acme", "CREATE TABLE drafts(x)")
+    deployment.run_command("sql", "--all", script)
+    deployment.run_sql("acme", "DROP TABLE drafts")
+    deployment.run_command("sql", "--all", script)
+    assert deployment.run_sql("acme", "SELECT 1 FROM sqlite_schema WHERE name = 'drafts'") == ""
+
+
 @pytest.mark.parametrize("script", [
     "DROP TABLE IF EXISTS temp.report",
     "CREATE TABLE IF NOT EXISTS temp.r(x); CREATE UNIQUE INDEX IF NOT EXISTS i ON R(x); "
