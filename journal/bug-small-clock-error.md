@@ -36,6 +36,10 @@ Neither was kept.
 0.1 s behind. Two unit tests failed with only that change, so a node now calibrates at its start (failover on a new node took
 5.4 s instead of under 4.5 s), and a reader of a time reads the manifest again after the wait (it wrote needless barriers).
 
+**Regressions.** A model testing the fix found `first_writes_exceed_busy_timeout` and `first_write_fenced_by_node_read`. The
+wait ran inside the commit, so new processes waited in turn under the machine's writer lock, and a node's read could replace
+the commit's base. `CalibrateClock` now runs before any lock, and reads the manifest again (`test_calibration_precedes_locks`).
+
 **Cost.** A process's first write waits up to a second, and sends a listing for each round trip meanwhile. On a store without
 delay, commands in sequence take a second each. Under the reference profile the probe hides most of it: of 20 commands beside
 a writing node, the median took 0.77 to 0.78 s instead of 0.71 to 0.74 s, and the slowest 1.28 s instead of 0.92 s. None
@@ -49,3 +53,5 @@ failover would exceed its promised times. That follows from the code; it was not
 the expected failure `test_clock_error_within_round_trip_includes_later_commit`. Three unit tests that required no request
 before a first write now begin after the calibration, and `IdleDatabaseIsEvictedAndCostsNoRequests` counts over a whole
 number of poll intervals, since its count depended on their phase.
+`RewriteOfRestoredContentStartsItsOwnGracePeriod` now waits for its first process's background rewrite, which raced with the
+second process's later commit.

@@ -113,6 +113,7 @@ TEST_F(CleanupTest, RewriteOfRestoredContentStartsItsOwnGracePeriod) {
   ASSERT_OK(RestoreDatabase(*tool_->engine, kTenant, "first"));
   ASSERT_OK(DeleteSnapshotLabel(*tool_->engine, kTenant, "first"));
   const auto snapshot = GetValueOrThrow(StartProcess().Open()->BeginRead({})).snapshot;
+  ASSERT_OK(tool_->Open()->FinishBackgroundWork());  // It would race with the next process.
   RewriteAllPages(StartProcess());
   Collect();
   EXPECT_OK(snapshot->ReadPage(kLargePageCount, {}));

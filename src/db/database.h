@@ -129,6 +129,9 @@ class Database {
   virtual Result<DatabaseVersion> BeginReadAt(const std::string& selector,
                                               const FetchContext& context) = 0;
 
+  // Waits for the calibration that a commit would need, and then reads the manifest again. Call it
+  // before taking a lock that other writers wait for.
+  virtual Status CalibrateClock() = 0;
   // Waits up to `lock_timeout` for the writer lock (else kBusy), and prepares a takeover if this
   // process is not the owner. `options` applies if the manifest has to be read.
   virtual Result<std::unique_ptr<WriteTransaction>> BeginWrite(const ReadOptions& options,

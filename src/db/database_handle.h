@@ -17,6 +17,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   bool CanReadUnderLease() const override { return reader_->ReadUnderLease().has_value(); }
   Result<DatabaseVersion> BeginReadAt(const std::string& selector,
                                       const FetchContext& context) override;
+  Status CalibrateClock() override { return ownership_.CalibrateClock(); }
   Result<std::unique_ptr<WriteTransaction>> BeginWrite(const ReadOptions& options,
                                                        WriterSession& session,
                                                        Duration lock_timeout) override;

@@ -185,7 +185,16 @@ Result<WriterLock> Ownership::LockWriterUnlessReleased(const AccessRequest& requ
   return Status(StatusCode::kFenced, "the database was released while the write waited");
 }
 
+Status Ownership::CalibrateClock() {
+  // A node calibrates at its start.
+  if (engine_.IsNode() || !engine_.scheduler.GetClock().NeedsCalibration()) return {};
+  engine_.probe.Start();
+  RETURN_IF_ERROR(engine_.clock_calibrator.CalibrateIfNeeded());
+  return reader_->GetTracker().Refresh().status();
+}
+
 Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
+  RETURN_IF_ERROR(CalibrateClock());
   const TimePoint start_time = engine_.runtime.GetTime();
   const TimePoint deadline = start_time + engine_.options.limits.takeover_timeout;
   ASSIGN_OR_RETURN(WriterLock writer_lock, LockWriterUnlessReleased(request));

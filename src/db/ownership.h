@@ -73,6 +73,8 @@ class Ownership {
  public:
   Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reader);
 
+  // See Database::CalibrateClock. Acquire calls it.
+  Status CalibrateClock();
   // Takes the writer lock, and prepares a takeover unless this process is the owner. The manifest
   // must have been read before. Blocks.
   Result<WriteAccess> Acquire(const AccessRequest& request);

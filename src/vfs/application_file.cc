@@ -405,6 +405,7 @@ int ApplicationFile::Control(int opcode, void* argument) {
 }
 
 Status ApplicationFile::BeginWrite(Duration lock_timeout) {
+  RETURN_IF_ERROR(GetSession().GetDatabase().CalibrateClock());
   RETURN_IF_ERROR(machine_lock_.Acquire(lock_timeout));
   RETURN_IF_ERROR(DatabaseFile::BeginWrite(lock_timeout));
   RecordWriteBase();
@@ -412,6 +413,7 @@ Status ApplicationFile::BeginWrite(Duration lock_timeout) {
 }
 
 Status ApplicationFile::UpgradeToWrite() {
+  RETURN_IF_ERROR(GetSession().GetDatabase().CalibrateClock());
   // SQLite calls no busy handler for a transaction that has read, so that one ends an optional
   // hold.
   RETURN_IF_ERROR(machine_lock_.Acquire(Duration(GetHost().HasTransaction() ? 1 : 0)));

@@ -47,6 +47,39 @@ def test_small_clock_error_includes_later_commit(deployment: Deployment) -> None
     assert result.stdout == "1\n"
 
 
+@pytest.mark.parametrize("begin_sql", ["BEGIN IMMEDIATE", "BEGIN; SELECT * FROM notes"])
+@pytest.mark.parametrize("competitor", ["node", "extension"])
+def test_calibration_precedes_locks(deployment: Deployment, begin_sql: str,
+                                    competitor: str) -> None:
+    """Another process uses the database while the writer waits for the store's clock."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    node = deployment.start_node() if competitor == "node" else None
+    is_first_listing = threading.Lock()
+    is_calibrating, may_continue = threading.Event(), threading.Event()
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if "probes%2F" in request.target and is_first_listing.acquire(blocking=False):
+            is_calibrating.set()
+            may_continue.wait(60)
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    writer = deployment.start_process([*deployment.make_clock_prefix(-1.5),
+                                       *deployment.make_python_command(f"""
+        connect("acme").executescript("{begin_sql}; INSERT INTO notes VALUES (2); COMMIT")""")])
+    try:
+        assert is_calibrating.wait(60)
+        if node:
+            assert node.send_sql("acme", "SELECT * FROM notes").error_code is None
+        else:
+            deployment.run_python(
+                'connect("acme", timeout=0).executescript("BEGIN IMMEDIATE; ROLLBACK")')
+    finally:
+        may_continue.set()
+    assert writer.wait(60) == 0
+    assert deployment.run_sql("acme", "SELECT count(*) FROM notes") == "2"
+
+
 def test_clock_error_within_round_trip_includes_later_commit(deployment: Deployment) -> None:
     """The node's commit needs no start of a process, which would take longer than the error."""
     deployment.create_database("acme", NOTES_SCHEMA)
