@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 
 from support.deployment import Deployment
-from support.processes import wait_until
+from support.processes import repeat_for, wait_until
 
 
 @pytest.mark.parametrize("operation", ["creation", "import"])
@@ -65,15 +65,17 @@ def test_draining_import_fenced(deployment: Deployment) -> None:
     body = deployment.create_file(
         "new.db", "CREATE TABLE items AS SELECT randomblob(2000000) AS name").read_bytes()
     node, peer = deployment.start_nodes(2, "--drain-time", "1s")
-    name = peer.find_placed_name()
-    peer.create_items_database(name)
-    peer.create_database("other")
-    deployment.rig.add_fault("delay", method="PUT", key=f"*-{name}/objects/*", delay_ms=500)
+    name, other_name = "acme", node.find_placed_name()
+    peer.call_admin("PUT", f"{name}/file", body)
+    peer.create_database(other_name)
+    deployment.rig.set_profile("reference")
     with ThreadPoolExecutor() as executor:
-        executor.submit(node.call_admin, "POST", "other/revoke")  # Keeps the port open for 5 s.
+        # This keeps the port open for 5 s.
+        executor.submit(node.call_admin, "POST", f"{other_name}/revoke")
         time.sleep(0.3)
         node.process.terminate()
-        time.sleep(1.5)
+        for _ in repeat_for(2):
+            peer.send_sql(name, "INSERT INTO items VALUES ('next')")
         response = executor.submit(node.send_request, "PUT",
                                    f"/admin/databases/{name}/file?force=true", body)
         while not response.done():
