@@ -33,3 +33,6 @@ A model testing that found `draining_import_fenced`: writes on a peer replaced t
 
 `forwarded_creation_times_out`, found by a model that checked recorded histories: the node that received a forwarded creation sent no
 heartbeats, so one that took over 2 s got `COMMIT_OUTCOME_UNKNOWN`. It now runs as any forwarded operation. The test has that name.
+
+The same model found `statement_outlasts_drain_timeout`: a statement ran through both waits of a drain, and then got `CANCELLED`. One that
+began before SIGTERM now stops after the first, with `UNAVAILABLE`. **Cost:** it no longer has twice the timeout. The test has that name.

@@ -354,6 +354,7 @@ Status Node::Shutdown() {
     const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };
     return !has_requests() && runner_.GetStreams().GetStreamCount() == 0 && !has_requests();
   });
+  runner_.StopQueriesBefore(start_time);
   delayed_releases.clear();
   runner_.GetStreams().CloseAllStreams();
   const auto store_usage = [this] {

@@ -12,8 +12,8 @@ import pytest
 from support.deployment import Deployment
 from support.haproxy import run_haproxy
 from support.hrana import make_execute_request, send_request
-from support.node_limits import count_running_requests
-from support.processes import wait_until
+from support.node_limits import count_running_requests, make_series
+from support.processes import measure_seconds, wait_until
 from support.sockets import WebSocketStream, encode_request, start_request
 from support.streams import encode_pipeline
 
@@ -71,3 +71,15 @@ def test_drain_cuts_late_requests(deployment: Deployment) -> None:
             time.sleep(0.3)
             client.sendall(request[-1:])
             assert client.recv(12) == b"HTTP/1.1 200"
+
+
+def test_statement_outlasts_drain_timeout(deployment: Deployment) -> None:
+    node = deployment.start_node("--drain-time", "0s", "--drain-timeout", "6s")
+    node.create_database("acme")
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(node.send_sql, "acme",
+                                f"{make_series(10**12)} SELECT count(*) FROM series")
+        wait_until(lambda: count_running_requests(node) > 0)
+        node.process.send_signal(signal.SIGTERM)
+        assert 5 < measure_seconds(reply.result) < 11
+        assert reply.result().error_code == "UNAVAILABLE"

@@ -419,10 +419,15 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
     if (ownership.IsPreempted() && session.HoldsWriterLock()) was_preempted = true;
     return was_preempted.load();
   };
+  const auto has_outlasted_drain = [&] { return query.start_time < min_start_time_.load(); };
   const auto check_progress = [&](bool is_stepping) -> Status {
     if (entry.IsCancelled()) return {StatusCode::kCancelled, "an operator cancelled the query"};
     if (runtime.GetTime() < next_check_time) return {};
     if (is_preempted()) return MakePreemptionError();
+    if (has_outlasted_drain()) {
+      return {StatusCode::kUnavailable,
+              "the node is shutting down, and its --drain-timeout has ended"};
+    }
     if (is_cancelled()) {
       return copy != nullptr ? copy->MakeCancellationError()
                              : Status(StatusCode::kCancelled, "the client disconnected");
@@ -444,7 +449,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   };
   const StatementWatch watch([&] {
     return GetSystemRuntime().GetTime() > deadline || entry.IsCancelled() || is_cancelled() ||
-           is_preempted();
+           is_preempted() || has_outlasted_drain();
   });
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,

@@ -83,6 +83,8 @@ class QueryRunner {
 
   // While true, optional work is dropped, and databases that hold much memory get no new stream.
   void SetMemoryPressure(bool has_pressure);
+  // For a shutdown. Stops the queries that started before `time`.
+  void StopQueriesBefore(TimePoint time) { min_start_time_ = time; }
   void CloseExpiredStreams();
   // Returns whether the database has a running request, or a stream that cannot move.
   bool IsDatabaseInUse(const std::string& database_name) const;
@@ -139,6 +141,7 @@ class QueryRunner {
   UsageMeter usage_meter_{engine_.GetScheduler(), node_id_};
   std::atomic<uint64_t> handled_lease_loss_count_ = 0;
   std::atomic<bool> has_memory_pressure_ = false;
+  std::atomic<TimePoint> min_start_time_ = TimePoint::min();
 };
 
 }  // namespace coldpage
