@@ -30,3 +30,9 @@ into free pages above a limit of 1 MiB. The net growth is now at most 16 times t
 
 **Cost:** a delete whose triggers add more is refused. Pages do not show whether a trigger wrote them, so explicit inserts get
 the same allowance, and many such commits can still fill the free pages. **Test:** `test_any_delete_bypasses_size_limit`.
+
+The allowance now needs a trigger on a table that has shrunk, or on a view. Without one, such commits stop at the limit. **Cost:** the
+inserts of a temporary trigger get no allowance.
+
+**Open:** with such a trigger, they still fill the free pages. A trigger can insert the same rows as a statement, so no comparison of
+pages separates them. **Test:** `test_repeated_deletes_fill_free_pages`, whose case `trigger` is an expected failure.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "btree/virtual_table_definition.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -98,6 +99,25 @@ Result<PayloadIncreases> MeasurePayloadIncreases(PageSource& base, PageChanges& 
   return increases;
 }
 
+// Returns whether a table that has lost payload bytes has a trigger.
+Result<bool> HasTriggerOnShrunkTable(PageSource& base, const PayloadIncreases& increases) {
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(base));
+  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(base, header));
+  std::set<std::string> shrunk_table_names;
+  for (const SchemaEntry& entry : schema) {
+    const auto increase = increases.find(entry.root_page);
+    // The rows of a view or virtual table are in other trees.
+    if (entry.root_page == 0 ? entry.type != "trigger"
+                             : increase != increases.end() && increase->second < 0) {
+      shrunk_table_names.insert(ConvertToLowerCase(entry.table_name));
+    }
+  }
+  return std::ranges::any_of(schema, [&](const SchemaEntry& entry) {
+    return entry.type == "trigger" &&
+           shrunk_table_names.contains(ConvertToLowerCase(entry.table_name));
+  });
+}
+
 }  // namespace
 
 Status CheckSizeLimit(const std::string& database_name, uint64_t max_bytes, PageSource& base,
@@ -121,7 +141,8 @@ Status CheckSizeLimit(const std::string& database_name, uint64_t max_bytes, Page
     // The triggers of a delete may use free pages.
     if (!grows_file && removed_bytes > 0 &&
         total_increase <= kTriggerGrowthFactor * removed_bytes + int64_t{changes.GetPageSize()}) {
-      return {};
+      ASSIGN_OR_RETURN(const bool has_trigger, HasTriggerOnShrunkTable(base, increases));
+      if (has_trigger) return {};
     }
   }
   return MakeError(StatusCode::kLimitExceeded,

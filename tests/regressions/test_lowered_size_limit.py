@@ -1,5 +1,7 @@
 """Writes to a database that is far above its size limit."""
 
+import pytest
+
 from support.deployment import Deployment
 
 
@@ -28,3 +30,21 @@ def test_any_delete_bypasses_size_limit(deployment: Deployment) -> None:
     assert node.send_sql("acme", insert_sql).error_code == "LIMIT_EXCEEDED"
     reply = node.send_sql("acme", "BEGIN", "DELETE FROM jobs", insert_sql, "COMMIT")
     assert reply.error_code == "LIMIT_EXCEEDED"
+
+
+@pytest.mark.parametrize("trigger_sql", [
+    "", "CREATE TRIGGER ignore_job AFTER DELETE ON jobs BEGIN SELECT 1; END"],
+    ids=["no_trigger", "trigger"])
+def test_repeated_deletes_fill_free_pages(deployment: Deployment, trigger_sql: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE files(body); CREATE TABLE jobs(body);
+        WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 20)
+        INSERT INTO jobs SELECT zeroblob(10000) FROM s;
+        INSERT INTO files VALUES (zeroblob(5000000)); DELETE FROM files; {trigger_sql}""")
+    deployment.run_command("configure", "acme", "--max-size", "1MiB")
+    for rowid in range(1, 21):
+        node.send_sql("acme", "BEGIN", f"DELETE FROM jobs WHERE rowid = {rowid}",
+                      "INSERT INTO files VALUES (zeroblob(150000))", "COMMIT")
+    assert node.run_sql("acme", "SELECT sum(length(body)) BETWEEN 1 AND 1 << 20 FROM files") == [
+        (1,)]
