@@ -59,9 +59,16 @@ A model testing the clients also found `escaped_baton_survives_refusal`. The sca
 Found by a model that checked recorded histories: `record/expired_stream_continues`. The entry node reported `STREAM_EXPIRED` once
 the holder's lease was revoked. A paused or partitioned holder did not know that yet, and committed the stream's next request.
 
-**Fix.** Unless its lease permits reads, the holder lets a transaction's request wait for its next poll of the lease. It closes the stream if the
+**Fix.** Unless its lease permits reads, the holder lets a request that commits, or that moves an empty transaction, wait for its next poll of the lease. It closes the stream if the
 lease is lost, if it is isolated, or after 20 s. Rejected by argument: always waiting for the idle timeout on the entry node, which
 would delay the error of every failover by 10 s.
 
-**Cost.** During an outage of the store, the statements of an open transaction wait, also cached reads, unless the token is read-only.
-On a store that takes over 195 ms a request, they can wait for a poll. **Test.** `test_expired_stream_continues`.
+The first version made every request of a transaction wait. A model testing it found that this made each statement take a poll on a store
+with 500 ms of latency (`lease_wait_expires_queue_lease`), and ended forwarded transactions in a stall of 1 s
+(`short_store_stall_ends_transaction`). Other statements now run at once. A stream records the node's count of lost leases, so a loss
+during a request ends it too.
+
+**Cost.** On a store that takes over 195 ms a request, a commit and the request after a lone `BEGIN` can wait for a poll. If one of them is
+forwarded while the holder alone cannot reach the store, it gets `STREAM_EXPIRED`.
+
+**Tests.** `test_expired_stream_continues`, `test_statements_wait_for_no_lease_poll`.

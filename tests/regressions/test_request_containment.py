@@ -222,7 +222,7 @@ def test_cursor_fetches_expire_transaction(deployment: Deployment) -> None:
         assert "error" not in stream.run_request(make_execute_request("COMMIT"))
 
 
-@pytest.mark.parametrize("sql", ["BEGIN", "BEGIN IMMEDIATE"])
+@pytest.mark.parametrize("sql", ["BEGIN", "BEGIN IMMEDIATE", "BEGIN; SELECT * FROM entries"])
 def test_expired_stream_continues(deployment: Deployment, sql: str) -> None:
     """The holder's lease is revoked during a pause, and its reads of the store are then slow."""
     proxy = deployment.start_proxy()
@@ -246,3 +246,16 @@ def test_expired_stream_continues(deployment: Deployment, sql: str) -> None:
         holder.resume()
         assert client.recv(12) == b"HTTP/1.1 400"
     assert entry_node.run_sql(name, "SELECT * FROM entries") == []
+
+
+def test_statements_wait_for_no_lease_poll(deployment: Deployment) -> None:
+    node = deployment.start_node("--transaction-idle-timeout", "60s")
+    node.create_database("acme", SCHEMA_SQL)
+    stream = node.open_stream("acme")
+    stream.run_sql("BEGIN", INSERT_SQL)
+    deployment.rig.add_fault("delay", method="GET", key="*lease*", delay_ms=1500)
+    time.sleep(1)
+    assert measure_seconds(stream.run_each, *[INSERT_SQL] * 10) < 5
+    deployment.rig.clear_faults()
+    stream.run_sql("COMMIT")
+    assert node.run_sql("acme", "SELECT count(*) FROM entries") == [(11,)]

@@ -12,6 +12,7 @@
 #include "server/hrana/pipeline_encoder.h"
 #include "server/hrana/request_fingerprint.h"
 #include "server/monitoring/structured_log.h"
+#include "sql/tokenizer.h"
 #include "sqlite_guard/statement_watch.h"
 
 namespace coldpage {
@@ -51,6 +52,24 @@ void RecordStepCounts(const Pipeline& pipeline, const PipelineOutcome& outcome,
 
 bool MayNeedWriterLock(const Query& query) {
   return query.allows_writes && ClassifyPipeline(query.pipeline) != PipelineEffect::kReads;
+}
+
+// Returns whether `pipeline` can commit changes of the transaction that `session` has open.
+bool MayCommitChanges(const Pipeline& pipeline, const SqlSession& session) {
+  if (!session.IsInWriteTransaction() && ClassifyPipeline(pipeline) != PipelineEffect::kCanCommit) {
+    return false;
+  }
+  for (size_t index = 0; index < pipeline.statements.size(); ++index) {
+    const SqlAnalysis& analysis = pipeline.settings[index].analysis;
+    if (!analysis.ends_transaction && !analysis.may_leave_transaction_open) continue;
+    for (std::string_view sql = pipeline.statements[index].sql;;) {
+      const auto [text, kind] = ConsumeStatement(sql);
+      if (kind == StatementKind::kNone) break;
+      if (TokenizeFirstStatement(text).ReadToken().MatchesAny({"COMMIT", "END", "RELEASE"}))
+        return true;
+    }
+  }
+  return false;
 }
 
 bool HasError(const PipelineOutcome& outcome, StatusCode code) {
@@ -154,6 +173,9 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
        }});
   RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
+  if (stream.session->IsAutocommit() || !query.pipeline.baton) {
+    stream.lease_loss_count = engine_.GetContext().lease->GetLossCount();
+  }
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
   ASSIGN_OR_RETURN(const CrashRecord crash_record, quarantine_.CheckRequest(query.fingerprint));
   const RequestQuarantine::Execution execution(quarantine_, crash_record, query.database_name);
@@ -253,22 +275,27 @@ void QueryRunner::CloseTransactionsAfterLeaseLoss() {
   handled_lease_loss_count_ = loss_count;
 }
 
-void QueryRunner::WaitForLeaseConfirmation(const Query& query) {
-  const std::optional<std::string>& baton = query.pipeline.baton;
-  if (!baton || !query.allows_writes || GetTransactionFingerprint(*baton) == 0) return;
+bool QueryRunner::WaitForLeaseConfirmation(const Query& query) {
   const NodeLease& lease = *engine_.GetContext().lease;
   Runtime& runtime = engine_.GetRuntime();
   const TimePoint start_time = runtime.GetTime();
   const uint64_t incarnation = lease.GetIncarnation();
   while (incarnation != 0 && incarnation == lease.GetIncarnation() && !lease.IsValid(incarnation) &&
-         !lease.IsConfirmedSince(start_time) && streams_.RenewStream(*baton)) {
+         !lease.IsConfirmedSince(start_time)) {
     if (IsIsolated(engine_) || query.is_client_disconnected() ||
         runtime.GetTime() >= start_time + engine_.GetContext().options.limits.commit_timeout) {
-      streams_.TakeStream(*baton);
-      return;
+      return false;
     }
     runtime.SleepFor(kLeaseConfirmationPollInterval);
   }
+  return true;
+}
+
+bool QueryRunner::CanContinueStream(const Query& query, const Stream& stream,
+                                    bool needs_confirmation) {
+  if (stream.session->IsAutocommit()) return true;
+  if (needs_confirmation && query.allows_writes && !WaitForLeaseConfirmation(query)) return false;
+  return stream.lease_loss_count == engine_.GetContext().lease->GetLossCount();
 }
 
 void QueryRunner::CloseExpiredStreams() {
@@ -314,7 +341,6 @@ bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {
 }
 
 void QueryRunner::DetachStream(Query& query, size_t body_bytes) {
-  WaitForLeaseConfirmation(query);
   CloseTransactionsAfterLeaseLoss();
   if (!query.pipeline.baton) return;
   std::optional<Stream> stream =
@@ -322,7 +348,8 @@ void QueryRunner::DetachStream(Query& query, size_t body_bytes) {
         return held.session->GetDatabaseName() == query.database_name &&
                held.session->IsStreamPortable() && CanMoveStoredSql(held.stored_sql, body_bytes);
       });
-  if (!stream) return;
+  // The node that continues it knows nothing of this one's lease.
+  if (!stream || !CanContinueStream(query, *stream, /*needs_confirmation=*/true)) return;
   query.is_detached_stream = true;
   query.pipeline.baton.reset();
   query.stored_sql = std::move(stream->stored_sql);
@@ -345,6 +372,9 @@ Result<Stream> QueryRunner::OpenStream(Query& query) {
     std::optional<Stream> stream = streams_.TakeStream(*query.pipeline.baton);
     if (!stream) return Status(StatusCode::kNotFound, "the baton has expired or was already used");
     RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, stream->stored_sql, *query.account));
+    if (!CanContinueStream(query, *stream, MayCommitChanges(query.pipeline, *stream->session))) {
+      return Status(StatusCode::kNotFound, "its node has lost its lease, or cannot read it");
+    }
     RETURN_IF_ERROR(charge_stored_sql(stream->stored_sql));
     return *std::move(stream);
   }

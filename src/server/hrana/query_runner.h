@@ -109,9 +109,11 @@ class QueryRunner {
   Status WaitForCurrentWriter(const std::string& database_name);
   // Once this node's lease was revoked, other nodes report its transactions as rolled back.
   void CloseTransactionsAfterLeaseLoss();
-  // So a transaction that may write continues only once the node knows whether that has happened.
-  // Closes the stream of `query` if the store does not tell.
-  void WaitForLeaseConfirmation(const Query& query);
+  // Waits until the node knows whether that has happened. Returns false if the store does not tell.
+  bool WaitForLeaseConfirmation(const Query& query);
+  // Returns false if other nodes can have reported the stream's transaction as rolled back. Without
+  // `needs_confirmation`, only a known loss of the lease counts.
+  bool CanContinueStream(const Query& query, const Stream& stream, bool needs_confirmation);
   // Call it before and after each request.
   void UpdateLease(Stream& stream);
   // Returns the next baton, which is empty if the stream is closed.

@@ -108,15 +108,14 @@ std::optional<Stream> StreamRegistry::TakeStream(
   return RemoveEntry(entry);
 }
 
-bool StreamRegistry::RenewStream(const std::string& baton) {
+void StreamRegistry::RenewStream(const std::string& baton) {
   const MutexLock lock(mutex_);
   const TimePoint now = GetSystemRuntime().GetTime();
   const auto entry = entries_.find(baton);
-  if (entry == entries_.end() || entry->second.expiry_time <= now) return false;
+  if (entry == entries_.end() || entry->second.expiry_time <= now) return;
   const Duration idle_time = now - std::exchange(entry->second.idle_start_time, now);
   entry->second.expiry_time += idle_time;
   entry->second.contended_expiry_time += idle_time;
-  return true;
 }
 
 void StreamRegistry::CloseStreams(TimePoint max_expiry_time, const ReleaseCheck& is_releasing) {

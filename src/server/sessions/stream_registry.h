@@ -14,6 +14,7 @@ struct Stream {
   StoredSql stored_sql;
   uint64_t transaction_fingerprint = 0;  // Zero outside a transaction.
   TransactionQueue::LeasePointer lease;  // Null outside a transaction.
+  uint64_t lease_loss_count = 0;         // NodeLease::GetLossCount when the transaction began.
 };
 
 // The streams that hold a transaction, stored SQL or session state, and wait for their next
@@ -54,8 +55,8 @@ class StreamRegistry {
   // Leaves a stream for which `condition`, if given, is false.
   std::optional<Stream> TakeStream(const std::string& baton,
                                    const std::function<bool(const Stream&)>& condition = nullptr);
-  // Restarts the idle timeouts of the stream, unless it has expired. Returns whether it is open.
-  bool RenewStream(const std::string& baton);
+  // Restarts the idle timeouts of the stream, unless it has expired.
+  void RenewStream(const std::string& baton);
 
   // These roll back the streams' transactions. A release counts as a LockWaiter.
   using ReleaseCheck = std::function<bool(const std::string& database_name)>;
