@@ -52,6 +52,19 @@ def test_transaction_after_write_is_queued(cluster: Cluster, scripts: list[str])
         other_write.result()
 
 
+def test_write_then_read_keeps_queue_position(cluster: Cluster) -> None:
+    node = cluster.start_node("--transaction-lease-time", "20s")
+    client = node.create_items_database("tenant")
+    client.send({"type": "sequence", "sql": f"BEGIN; {INSERT_SQL}"}, keeps_open=True)
+    with ThreadPoolExecutor() as executor:
+        reader = executor.submit(begin_and_read, client)
+        time.sleep(0.5)
+        client.send({"type": "sequence", "sql": f"COMMIT; BEGIN; {COUNT_SQL}"}, keeps_open=True)
+        time.sleep(0.5)
+        client.execute_script(f"{INSERT_SQL}; COMMIT")
+        reader.result().execute_script(f"{INSERT_SQL}; COMMIT")
+
+
 @pytest.mark.parametrize("begin_sql, earlier_count", [("BEGIN TRANSACTION READONLY", 0),
                                                       ("BEGIN", MAX_READ_ONLY_COUNT)])
 def test_read_only_transaction_takes_no_lease(client: HranaClient, begin_sql: str,

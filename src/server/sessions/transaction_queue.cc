@@ -64,7 +64,8 @@ class TransactionQueue::Lease {
 
   TransactionQueue& owner;
   const std::string database_name;
-  const std::optional<uint64_t> query_hash;
+  std::optional<uint64_t>
+      query_hash;  // Only the lease's stream changes it, under the owner's mutex.
   // The owner's mutex guards these.
   std::optional<std::list<Lease*>::iterator> queue_entry;
   std::optional<TimePoint> expiry_time;  // Set by the grant.
@@ -141,15 +142,17 @@ void TransactionQueue::RenewWriterLease(Lease& lease, Duration extra_time) {
 
 void TransactionQueue::ReplaceWriterLease(LeasePointer& lease, std::string_view query) {
   if (lease->IsExclusive()) return;
-  const std::string database_name = lease->database_name;
-  lease.reset();
-  if (query.empty()) return;
-  lease.reset(new Lease{*this, database_name, ComputeQueryHash(database_name, query)});
+  if (query.empty()) return lease.reset();
+  const uint64_t query_hash = ComputeQueryHash(lease->database_name, query);
   const MutexLock lock(mutex_);
-  if (IsPredictedReadOnly(*lease) || queues_.contains(database_name)) return;
-  std::list<Lease*>& leases = queues_[database_name].leases;
-  lease->queue_entry = leases.insert(leases.end(), lease.get());
-  AdvanceQueue(database_name);
+  if (!lease->queue_entry) return;
+  const std::list<Lease*>& leases = queues_.at(lease->database_name).leases;
+  const auto is_other_holder = [&](const Lease* other) {
+    return other != lease.get() && other->expiry_time;
+  };
+  if (std::ranges::any_of(leases, is_other_holder)) return;
+  lease->query_hash = query_hash;
+  if (IsPredictedReadOnly(*lease)) RemoveLease(*lease);
 }
 
 void TransactionQueue::WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled) {

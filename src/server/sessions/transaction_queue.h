@@ -39,8 +39,8 @@ class TransactionQueue {
   void RenewWriterLease(Lease& lease, Duration extra_time = {});
   // Call it after a request that leaves a deferred transaction open, which has not written. A
   // shared `lease` is then that of an earlier write. If `query` has taken the transaction's
-  // snapshot, the lease becomes exclusive unless that needs a wait. If `query` is empty, it is
-  // released.
+  // snapshot, the lease becomes exclusive unless another stream shares it. If `query` is empty, it
+  // is released.
   void ReplaceWriterLease(LeasePointer& lease, std::string_view query);
   Duration GetMaxWaitTime() const;
   // Returns the databases that have a waiting or unexpired lease.
