@@ -34,6 +34,7 @@ Models testing the clients and these fixes found more.
 | `native_prepared_rollback_stays_expired` | The same with `prepare("ROLLBACK").run()` | Its `describe` failed first | That succeeds, and keeps the baton |
 | `native_rollback_hides_commit_error` | `transaction()` threw the error of its `ROLLBACK` instead of `COMMIT_OUTCOME_UNKNOWN` | The failed `COMMIT` had closed the stream | A lone `ROLLBACK` of this client succeeds without a stream, unlike in SQLite |
 | `native_reset_after_cursor_rollback` | If such a stream expired after a rollback in `get()`, later writes committed by themselves | Its baton showed no transaction | The baton has a marker |
+| `native_stays_expired_outside_transaction` | The marker stayed after the client had learned of the rollback | Only transaction control cleared the state | So does `get_autocommit` |
 | `native_exec_ignores_foreign_keys_off` | `exec("PRAGMA foreign_keys=OFF")` has no effect, and a later `REPLACE` cascades | The client closes the stream in the same request | Open |
 
 The pragma cannot be made to last: the client drops its baton after a successful `close`, throws after a failed one, and its next

@@ -81,6 +81,20 @@ def test_native_reset_after_cursor_rollback(deployment: Deployment) -> None:
     assert node.run_sql("acme", "SELECT id FROM items") == []
 
 
+def test_native_stays_expired_outside_transaction(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE items(id CHECK (id > 0))")
+    output = deployment.run_javascript(PRELUDE + """
+        database.exec("BEGIN; INSERT INTO items VALUES (1)");
+        getCode(() => database.prepare("INSERT OR ROLLBACK INTO items VALUES (0)").get());
+        insert(2);
+        await expireStream();
+        console.log(database.inTransaction, insert(3));
+        """, f"{node.url}/db/acme/")
+    assert output == "false ok"
+    assert node.run_sql("acme", "SELECT id FROM items") == [(3,)]
+
+
 def test_native_rollback_hides_commit_error(deployment: Deployment) -> None:
     node = deployment.start_node()
     node.create_database("acme", "CREATE TABLE items(id)")

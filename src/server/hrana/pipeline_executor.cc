@@ -126,6 +126,9 @@ class PipelineRun {
         outcome_.statements[index].was_autocommit = session_.IsAutocommit();
         if (IsConditionTrue(request, index)) RunStatement(request, index);
       }
+      if (request.type == RequestType::kGetAutocommit && pipeline_.client_detects_rollback) {
+        session_.ClearUndetectedRollback();
+      }
       outcome_.autocommit_states.push_back(session_.IsAutocommit());
       ++outcome_.executed_request_count;
       outcome_.is_stream_closed = request.type == RequestType::kClose;

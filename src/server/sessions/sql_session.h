@@ -105,6 +105,8 @@ class SqlSession {
   }
 
   bool HasUndetectedRollback() const { return has_undetected_rollback_; }
+  // Call it when the client is told the autocommit state.
+  void ClearUndetectedRollback() { has_undetected_rollback_ = false; }
   bool HasSessionState() const { return sandbox_.HasSessionState(); }
   // Returns whether the stream has no state other than GetPortableState.
   bool IsStreamPortable() const {
