@@ -8,7 +8,7 @@ Models testing the clients and the cutover found these. The first row's tests ar
 | `clients/dump_sqlite_sequence`, `cutover/dump_after_migration` | The script wrote `sqlite_sequence`, which holds migration ids, but nothing created it. | It creates and drops a table with `AUTOINCREMENT`. |
 | `dump_changes_database`: an empty `sqlite_sequence` got rows | Its `DELETE` preceded only a first row. | It is always written if a table has `AUTOINCREMENT`. |
 | The same: definitions changed | The shell removes a carriage return at a line's end, and takes a line of `/` or `go` as a semicolon. | Such a string becomes a call of `replace`, and such a line starts with a comment. |
-| `clients/dump_drops_carriage_returns`: so did a string after `WHERE`, `AND` and other keywords | The list of tokens that precede an expression was incomplete. | It has them. `ON`, `FROM`, `BY` and `MATCH` can also precede a name, so their context decides (`carriage_return_after_keyword`). |
+| `clients/dump_drops_carriage_returns`: so did a string after `WHERE`, `AND` and other keywords | The list of tokens that precede an expression was incomplete. | It has them. `ON`, `FROM`, `BY` and `MATCH` can also precede a name, so their context decides (`carriage_return_after_keyword`). Parentheses in a trigger's or index's condition are no column list (`dump_drops_carriage_return_in_parentheses`, case `carriage_return_in_condition`). |
 | `dump_changes_database`: UTF-16 became UTF-8 | No `PRAGMA encoding` | It is written, and texts that need a `CAST` have their stored bytes. So do those with an unpaired surrogate, U+FFFE or U+FFFF (`utf_16_surrogates`). |
 | The same: the smallest reals changed | SQLite 3.40 misrounds them. | They are written as an exact quotient. |
 | Status 400 for a value above 64 MiB, or an application's collation | The dump ran with a client's limits. | Its connection has no length limit, and placeholder collations, which a scan never calls. It is not pooled. |

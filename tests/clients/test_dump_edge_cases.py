@@ -22,6 +22,10 @@ CASES = {
           notes.body IS DISTINCT FROM ?, 0 OR ? = notes.body, (SELECT ALL ?), max(DISTINCT ?)
         FROM notes JOIN notes other ON ? = other.body WHERE ? = notes.body
         GROUP BY ? = notes.body HAVING ? = notes.body""".replace("?", "'a\r\n'"), SELECT_RESULT),
+    "carriage_return_in_condition": (
+        """CREATE TABLE notes(body); CREATE UNIQUE INDEX lines ON notes(body) WHERE instr(body, ?);
+        INSERT INTO notes VALUES (char(10)), (char(10)); CREATE VIEW result AS SELECT * FROM notes
+        """.replace("?", "'\r\n'"), SELECT_RESULT),
     "terminator_line": ("CREATE VIEW result AS SELECT 8\n/\n2 AS\n go\n, 1", SELECT_RESULT),
     "empty_sequence": (
         "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO jobs VALUES (5);"

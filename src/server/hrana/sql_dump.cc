@@ -74,11 +74,11 @@ std::string EscapeForShell(std::string_view sql) {
   const char* previous_end = sql.data();
   bool is_in_raise = false;  // Older versions of SQLite accept only a literal there.
   int depth = 0;
-  bool is_in_body = false;  // Of a view or trigger.
+  bool is_in_body = false;  // Of a view or trigger, or in the condition of a trigger or index.
   for (SqlToken earlier, previous, token = tokenizer.ReadToken(); token;
        earlier = std::exchange(previous, std::exchange(token, tokenizer.ReadToken()))) {
     depth += int{token.Matches("(")} - int{token.Matches(")")};
-    is_in_body |= depth == 0 && token.MatchesAny({"AS", "BEGIN"});
+    is_in_body |= depth == 0 && token.MatchesAny({"AS", "BEGIN", "WHEN", "WHERE"});
     const std::string_view separator(previous_end, token.text.begin());
     previous_end = token.text.end();
     escaped += separator;
