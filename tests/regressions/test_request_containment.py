@@ -259,3 +259,19 @@ def test_statements_wait_for_no_lease_poll(deployment: Deployment) -> None:
     deployment.rig.clear_faults()
     stream.run_sql("COMMIT")
     assert node.run_sql("acme", "SELECT count(*) FROM entries") == [(11,)]
+
+
+def test_slow_websocket_reply_expires_transaction(deployment: Deployment) -> None:
+    node = deployment.start_node("--transaction-idle-timeout", "3s")
+    node.create_database("acme", SCHEMA_SQL)
+    with closing(WebSocketStream(node, "acme")) as stream:
+        stream.run_request(make_execute_request("BEGIN IMMEDIATE"))
+        connection = stream.connection.sock
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 100_000)
+        stream.send_request(make_execute_request("SELECT hex(zeroblob(5000000))"))
+        for _ in range(50):
+            stream.connection.frame_buffer.recv_buffer.append(
+                connection.makefile("rb", 0).read(150_000))
+            time.sleep(0.1)
+        stream.connection.recv()
+        assert "error" not in stream.run_request(make_execute_request("COMMIT"))

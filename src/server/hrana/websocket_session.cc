@@ -68,6 +68,12 @@ class WebSocketSession final : public WebSocketHandler {
     if (now < next_renewal_time_ || partial_message_bytes_ < kStreamRenewalBytes) return;
     partial_message_bytes_ = 0;
     next_renewal_time_ = now + kStreamRenewalInterval;
+    RenewStreams();
+  }
+
+  void HandleSendProgress() override { RenewStreams(); }
+
+  void RenewStreams() {
     for (const auto& [stream_id, stream] : streams_) {
       if (stream->is_held) service_.handle_partial_body(stream->baton);
     }

@@ -164,6 +164,11 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
       return Disconnect();
     }
     if (!is_open_) return;
+    // Each piece that the socket accepts starts another write.
+    if (is_writing_ && socket.GetWriteStartTime() !=
+                           std::exchange(last_write_start_time_, socket.GetWriteStartTime())) {
+      handler_->HandleSendProgress();
+    }
     if (IsReadyToDrain(now)) {
       HandleEvent([] {});
     } else if (now > ping_time_) {
@@ -299,6 +304,7 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   bool is_open_ = false;  // Between the opening and the closing handshake.
   bool is_reading_ = false;
   bool is_writing_ = false;
+  std::optional<TimePoint> last_write_start_time_;  // At the last call of CheckTimers.
   std::atomic<bool> is_disconnected_ = false;
   TimePoint last_message_time_ = GetSystemRuntime().GetTime();
   TimePoint deadline_ = last_message_time_ + kHttpHeadTimeout;
