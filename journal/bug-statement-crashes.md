@@ -13,9 +13,12 @@ Granting every allocation of an extension would have removed the memory bound. R
 would have removed a feature for one of several such faults.
 
 **Cost:** with a loaded extension, one failing statement can exceed the memory limit by the reserve, and others
-wait for it for up to 30 s. After that, or above the reserve, the guard abandons the call instead of returning null
-(`test_extension_above_reserve_crashes_node`). It discards the extension's frames too, unless one has a destructor or holds a
-mutex of SQLite. It cannot see another kind of lock, so an extension must hold none while it allocates.
+wait for it for up to 30 s. After that, or above the reserve, the allocation returns null. If the extension then dereferences a null
+pointer, the guard abandons the call. It discards the extension's frames too, unless one has a destructor or holds a mutex of SQLite
+(`test_extension_above_reserve_crashes_node`). Any other fault of its error path stays fatal, and is quarantined.
+
+A first version abandoned the call inside the allocation, which covered every error path. A model testing it found
+`abandoned_extension_keeps_mutex`: a correct extension never unlocked its mutex, and all tenants hung. The test has that name.
 
 ## `fts3InitVtab` reads past a block
 

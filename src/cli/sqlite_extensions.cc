@@ -3,7 +3,6 @@
 #include <dlfcn.h>
 
 #include <filesystem>
-#include <tuple>
 #include <vector>
 
 #include "server/sessions/sqlite_account.h"
@@ -16,8 +15,6 @@ namespace {
 
 using ExtensionEntryPoint = int (*)(sqlite3*, char**, const sqlite3_api_routines*);
 
-constexpr int kMaxSqliteAllocationBytes = 0x7fffff00;
-
 // Never destroyed, since a thread can open a connection while the process exits.
 std::vector<ExtensionEntryPoint>& GetExtensionEntryPoints() {
   static auto* const entry_points = new std::vector<ExtensionEntryPoint>;
@@ -28,15 +25,11 @@ const sqlite3_api_routines* unwrapped_routines = nullptr;
 
 template <auto Routine, typename... Arguments>
 void* AllocateWithReserve(Arguments... arguments) {
-  void* const block = [&] {
-    const ScopedReserveAccess reserve_access;
-    return (unwrapped_routines->*Routine)(arguments...);
-  }();
-  // SQLite itself rejects the other sizes.
-  const auto size = std::get<sizeof...(arguments) - 1>(std::tuple(arguments...));
-  if (block == nullptr && size > 0 && size < kMaxSqliteAllocationBytes) {
-    TryAbandonAfterFailedAllocation(__builtin_return_address(0));
-  }
+  const ScopedReserveAccess reserve_access;
+  void* const block = (unwrapped_routines->*Routine)(arguments...);
+  AbandonableCall* const call = AbandonableCall::innermost_call;
+  if (block == nullptr && call != nullptr)
+    call->failed_allocation_caller = __builtin_return_address(0);
   return block;
 }
 

@@ -33,9 +33,21 @@ bool TryChargeStack(AbandonableCall& call) {
   return false;
 }
 
-[[noreturn]] void JumpFromHook(AbandonableCall& call) {
-  pthread_sigmask(SIG_BLOCK, &stop_signal_set, &call.signal_mask);
+[[noreturn]] void JumpFromSignalHandler(AbandonableCall& call, void* signal_context) {
+  call.signal_mask = static_cast<ucontext_t*>(signal_context)->uc_sigmask;
   siglongjmp(call.jump_buffer, 1);
+}
+
+// For a null dereference. An extension that checks its allocations never gets here, and so releases
+// its own locks.
+void AbandonAfterFailedAllocation(void* signal_context) {
+  AbandonableCall* const call = AbandonableCall::innermost_call;
+  if (call == nullptr || call->failed_allocation_caller == nullptr || HoldsSqliteMutex() ||
+      !CanDiscardExtensionFrames(call->frame_address, call->failed_allocation_caller)) {
+    return;
+  }
+  call->reason = AbandonReason::kExtensionAllocationFailed;
+  JumpFromSignalHandler(*call, signal_context);
 }
 
 void AbandonFromSignalHandler(AbandonReason reason, void* signal_context) {
@@ -45,8 +57,7 @@ void AbandonFromSignalHandler(AbandonReason reason, void* signal_context) {
     call->reason = reason;
   }
   if (!CanAbandonCall(*call, nullptr) || TryChargeStack(*call)) return;
-  call->signal_mask = static_cast<ucontext_t*>(signal_context)->uc_sigmask;
-  siglongjmp(call->jump_buffer, 1);
+  JumpFromSignalHandler(*call, signal_context);
 }
 
 void HandleStopSignal(int /*signal_number*/, siginfo_t* /*info*/, void* signal_context) {
@@ -82,6 +93,7 @@ void HandleFaultSignal(int signal_number, siginfo_t* info, void* signal_context)
     return;
   }
   if (IsNullDereference(*info, signal_context)) {
+    AbandonAfterFailedAllocation(signal_context);
     AbandonFromSignalHandler(AbandonReason::kNullDereference, signal_context);
   }
   // Any other fault is fatal. The previous handler needs the original sender of the signal.
@@ -154,17 +166,8 @@ void InstallAbandonmentHandlers() {
 void TryAbandonCall(const void* hook_return_address) {
   AbandonableCall& call = *AbandonableCall::innermost_call;
   if (TryChargeStack(call) || !CanAbandonCall(call, hook_return_address)) return;
-  JumpFromHook(call);
-}
-
-void TryAbandonAfterFailedAllocation(void* hook_return_address) {
-  AbandonableCall* const call = AbandonableCall::innermost_call;
-  if (call == nullptr || HoldsSqliteMutex() ||
-      !CanDiscardExtensionFrames(call->frame_address, hook_return_address)) {
-    return;
-  }
-  call->reason = AbandonReason::kExtensionAllocationFailed;
-  JumpFromHook(*call);
+  pthread_sigmask(SIG_BLOCK, &stop_signal_set, &call.signal_mask);
+  siglongjmp(call.jump_buffer, 1);
 }
 
 bool StopTarget::IsStopRequested() {

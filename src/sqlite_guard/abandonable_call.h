@@ -39,6 +39,9 @@ struct AbandonableCall {
   AbandonableCall* const outer_call = innermost_call;
   // Set by a signal handler. If the handler cannot jump, the next safe point does.
   volatile AbandonReason reason = AbandonReason::kNone;
+  // An address in a loaded extension that has failed to allocate. If that dereferences a null
+  // pointer, the call is abandoned.
+  void* volatile failed_allocation_caller = nullptr;
 };
 
 // Installs the handlers of SIGSEGV and SIGURG, and the hooks that count SQLite's held mutexes.
@@ -50,9 +53,6 @@ inline bool HoldsSqliteMutex() { return held_sqlite_mutex_count != 0; }
 
 // Abandons the innermost call if that is safe. See CanDiscardFrames for `hook_return_address`.
 void TryAbandonCall(const void* hook_return_address);
-
-// Abandons the innermost call, if there is one and CanDiscardExtensionFrames allows it.
-void TryAbandonAfterFailedAllocation(void* hook_return_address);
 
 // Abandons the innermost call if a signal has asked for that. It must be the first statement of a
 // hook that SQLite calls.

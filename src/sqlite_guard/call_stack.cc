@@ -102,11 +102,11 @@ bool CanDiscardFrames(const void* target_frame, const void* hook_return_address)
                     reinterpret_cast<uintptr_t>(hook_return_address)});
 }
 
-bool CanDiscardExtensionFrames(const void* target_frame, void* hook_return_address) {
+bool CanDiscardExtensionFrames(const void* target_frame, void* extension_address) {
   dl_find_object extension{};
-  return _dl_find_object(hook_return_address, &extension) == 0 &&
+  return _dl_find_object(extension_address, &extension) == 0 &&
          WalkStack({reinterpret_cast<uintptr_t>(target_frame),
-                    reinterpret_cast<uintptr_t>(hook_return_address),
+                    /*hook_return_address=*/0,
                     reinterpret_cast<uintptr_t>(extension.dlfo_map_start),
                     reinterpret_cast<uintptr_t>(extension.dlfo_map_end)});
 }

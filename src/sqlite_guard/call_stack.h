@@ -13,8 +13,8 @@ void LocateSqliteCode();
 // null, and the signal must have interrupted SQLite or a stateless libc function that SQLite
 // called. In a hook that SQLite called, it is the hook's return address. Async-signal-safe.
 bool CanDiscardFrames(const void* target_frame, const void* hook_return_address);
-// As CanDiscardFrames in a hook, but also accepts the frames of the shared library that has called
-// the hook, unless they have destructors or exception handlers.
-bool CanDiscardExtensionFrames(const void* target_frame, void* hook_return_address);
+// As CanDiscardFrames in a signal handler, but also accepts the frames of the shared library that
+// contains `extension_address`, unless they have destructors or exception handlers.
+bool CanDiscardExtensionFrames(const void* target_frame, void* extension_address);
 
 }  // namespace coldpage

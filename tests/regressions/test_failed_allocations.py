@@ -30,21 +30,26 @@ bool AppendMessage(Message* message, std::string* output) {
   return decltype(&AppendMessage)(dlsym(RTLD_NEXT, SYMBOL))(message, output);
 }"""
 INSERT_SQL = "INSERT INTO notes VALUES (1)"
-# fill(N) allocates N bytes, and does not check the result.
+# fill(N) allocates N bytes, and does not check the result. fill(N, 1) checks it, under a mutex.
 EXTENSION_SOURCE = """
+#include <pthread.h>
 #include <sqlite3ext.h>
 #include <string.h>
 SQLITE_EXTENSION_INIT1
 static void FillBytes(sqlite3_context* context, int count, sqlite3_value** values) {
   const int size = sqlite3_value_int(values[0]);
+  static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+  if (count == 2) pthread_mutex_lock(&mutex);
   char* const block = sqlite3_malloc(size);
+  if (count == 2) pthread_mutex_unlock(&mutex);
+  if (count == 2 && block == NULL) return sqlite3_result_error_nomem(context);
   memset(block, 1, size);
   sqlite3_result_int(context, block[size - 1]);
   sqlite3_free(block);
 }
 int sqlite3_extension_init(sqlite3* connection, char** error, const sqlite3_api_routines* api) {
   SQLITE_EXTENSION_INIT2(api);
-  return sqlite3_create_function(connection, "fill", 1, SQLITE_UTF8, 0, FillBytes, 0, 0);
+  return sqlite3_create_function(connection, "fill", -1, SQLITE_UTF8, 0, FillBytes, 0, 0);
 }"""
 
 
@@ -90,3 +95,11 @@ def test_extension_above_reserve_crashes_node(deployment: Deployment) -> None:
             raise AssertionError("the node has crashed") from error
     node.run_sql("acme", "INSERT INTO notes VALUES (fill(1000))")
     assert node.run_sql("acme", "SELECT * FROM notes") == [(1,)]
+
+
+def test_abandoned_extension_keeps_mutex(deployment: Deployment) -> None:
+    node = deployment.start_node("--memory-limit", "256MiB", "--load-extension",
+                                 compile_library(deployment, EXTENSION_SOURCE, "-xc"))
+    node.create_database("acme")
+    assert node.send_sql("acme", f"SELECT fill({400 << 20}, 1)").error_code == "LIMIT_EXCEEDED"
+    assert node.run_sql("acme", "SELECT fill(1000, 1)") == [(1,)]
