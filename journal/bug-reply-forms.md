@@ -22,4 +22,4 @@ an unfinished `INSERT ... RETURNING` commits it.
 
 **Cost.** None. Other exceptions during the execution, or inside the store's client, stay unknown.
 
-**Test.** `test_failed_allocation_reports_outcome`.
+**Tests.** `test_failed_allocation_reports_outcome`, `test_failed_allocation_after_execution`, `test_failed_row_leaves_result_limit`.

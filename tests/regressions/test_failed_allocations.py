@@ -29,6 +29,17 @@ bool AppendMessage(Message* message, std::string* output) {
   }
   return decltype(&AppendMessage)(dlsym(RTLD_NEXT, SYMBOL))(message, output);
 }"""
+# Throws while a stateless baton is formatted, which follows the request's statements.
+BATON_FAILURE_SOURCE = """
+#include <dlfcn.h>
+#include <string>
+#define SYMBOL "_ZN3fmt2v97vformatB5cxx11ENS0_17basic_string_viewIcEENS0_17basic_format_args" \\
+               "INS0_20basic_format_contextINS0_8appenderEcEEEE"
+std::string Format(const char* format, size_t size, long types, void* values) asm(SYMBOL);
+std::string Format(const char* format, size_t size, long types, void* values) {
+  if (std::string(format, size).rfind("{}:{}:{}.{}", 0) == 0) throw std::bad_alloc();
+  return decltype(&Format)(dlsym(RTLD_NEXT, SYMBOL))(format, size, types, values);
+}"""
 INSERT_SQL = "INSERT INTO notes VALUES (1)"
 # fill(N) allocates N bytes, and does not check the result. fill(N, 1) checks it, under a mutex.
 EXTENSION_SOURCE = """
@@ -81,6 +92,27 @@ def test_failed_allocation_reports_outcome(deployment: Deployment, statements: l
     assert reply.error_code == "INTERNAL"
     if row_count != 0:
         assert reply.body["results"][0]["type"] == "ok"
+
+
+def test_failed_row_leaves_result_limit(deployment: Deployment) -> None:
+    deployment.environment["LD_PRELOAD"] = str(
+        compile_library(deployment, ALLOCATOR_SOURCE, '-DFLAG_PATH=""', "-xc++"))
+    node = deployment.start_node()
+    node.create_database("acme")
+    results = node.send_sql("acme", "SELECT zeroblob(1234)", "SELECT 1").body["results"]
+    assert [result["type"] for result in results[:2]] == ["error", "ok"]
+
+
+@pytest.mark.parametrize("sql, expected_code, row_count", [
+    ("SELECT 1", "INTERNAL", 0), (INSERT_SQL, "COMMIT_OUTCOME_UNKNOWN", 1)], ids=["read", "write"])
+def test_failed_allocation_after_execution(deployment: Deployment, sql: str, expected_code: str,
+                                           row_count: int) -> None:
+    deployment.environment["LD_PRELOAD"] = str(
+        compile_library(deployment, BATON_FAILURE_SOURCE, "-xc++"))
+    node = deployment.start_node()
+    deployment.create_database("acme", "CREATE TABLE notes(body)")
+    assert node.open_stream("acme").send_sql(sql).error_code == expected_code
+    assert node.run_sql("acme", "SELECT count(*) FROM notes") == [(row_count,)]
 
 
 def test_extension_above_reserve_crashes_node(deployment: Deployment) -> None:

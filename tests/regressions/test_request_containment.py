@@ -195,7 +195,8 @@ def test_preemption_fails_waiting_write(deployment: Deployment) -> None:
         change.result()
         assert holder.result().error_code == "CANCELLED"
         # A write can hold the lock at the moment of a check.
-        assert {reply.result().error_code for reply in replies} <= {None, "CANCELLED"}
+        error_codes = [reply.result().error_code for reply in replies if reply.result().error]
+        assert error_codes in ([], ["CANCELLED"])
 
 
 def test_queued_commit_waits_twice(deployment: Deployment) -> None:
@@ -233,7 +234,7 @@ def test_expired_stream_continues(deployment: Deployment, sql: str) -> None:
     name = holder.find_placed_name()
     holder.create_database(name, SCHEMA_SQL)
     stream = holder.open_stream(name)
-    stream.run_sql(sql)
+    stream.run_sql(*sql.split("; "))
     holder.pause()
     proxy.is_closing_connections = True
     deployment.rig.add_fault("delay", user_agent=f"coldpage/{holder.node_id}", method="GET",

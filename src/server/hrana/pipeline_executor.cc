@@ -148,6 +148,7 @@ class PipelineRun {
     outcome.is_skipped = false;
     if (options_.running_statement_index != nullptr) *options_.running_statement_index = index;
     const TimePoint start_time = GetSystemRuntime().GetTime();
+    const uint64_t earlier_result_bytes = result_bytes_;
     StatementCall call{.index = index,
                        .precedes_write = precedes_write_[index],
                        .client_detects_rollback = pipeline_.client_detects_rollback,
@@ -192,7 +193,8 @@ class PipelineRun {
     outcome.usage = session_.TakeRowCounts();
     outcome.duration = GetSystemRuntime().GetTime() - start_time;
     if (outcome.error) {
-      result_bytes_ -= outcome.json.size();
+      // After an exception, the last row is in `json` and not counted.
+      result_bytes_ = earlier_result_bytes + outcome.summary.columns_json.size();
       std::string().swap(outcome.json);
       ChargeErrorMessage(*outcome.error);
     }
