@@ -11,7 +11,8 @@ Found by a model testing the operator's tools: `ops/haproxy_cuts_draining_reques
 closed. Later connections do not delay that, and a new WebSocket gets status 503.
 
 A model testing this fix found `drain_cuts_late_requests`. Both waits shared one deadline, so after an idle WebSocket had used it up,
-the requests of later connections were cut. Those now have their own `--drain-timeout` after the port has closed.
+later requests were cut. All requests now have another `--drain-timeout` after the port has closed. Giving it only to later connections
+missed a late request on an older one (`drain_cuts_pooled_connection`).
 
 **Cost.** A drain can take `--drain-time` and three times `--drain-timeout`, which is 47 s by default.
 

@@ -29,7 +29,8 @@ revoke the lease of a node that refuses connections. **Cost:** that engine has i
 work before the node exits. **Tests:** `tests/regressions/test_late_signup.py`.
 
 A model testing that found `draining_import_fenced`: writes on a peer replaced the engine without a lease, so a forced upload got
-`FENCED`. It is now repeated under the node's lease. If that has ended, the reply is a 503. The test has that name.
+`FENCED`. It is now repeated under the node's lease. The test has that name. **Open:** if that lease has ended, the reply is a 503
+(`late_forced_upload_refused`, the test's case `ended`). A lease of its own, as a command takes, was not tried.
 
 `forwarded_creation_times_out`, found by a model that checked recorded histories: the node that received a forwarded creation sent no
 heartbeats, so one that took over 2 s got `COMMIT_OUTCOME_UNKNOWN`. It now runs as any forwarded operation. The test has that name.

@@ -377,14 +377,12 @@ Status Node::Shutdown() {
   const ConnectionId last_connection_id = server_->GetLastConnectionId();
   websockets_.StartDraining();  // Any earlier, a client could reconnect to this node.
   WaitUntil(deadline, [&] {
-    return !server_->HasRequests(0, last_connection_id) && websockets_.GetConnectionCount() == 0;
+    return !server_->HasRequests(last_connection_id) && websockets_.GetConnectionCount() == 0;
   });
   server_->StopAccepting();
-  // The connections that were accepted meanwhile get their own timeout.
-  WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout, [&] {
-    return !server_->HasRequests(
-        GetSystemRuntime().GetTime() < deadline ? 0 : last_connection_id + 1, UINT64_MAX);
-  });
+  // The requests that have arrived meanwhile get their own timeout.
+  WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout,
+            [this] { return !server_->HasRequests(); });
   server_->Stop();
   websockets_.Stop();
   runner_.GetStreams().CloseAllStreams();

@@ -3,12 +3,13 @@
 import http.client
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import pytest
 
 from support.deployment import Deployment
 from support.processes import repeat_for, wait_until
+from support.sockets import encode_request, start_request
 
 
 @pytest.mark.parametrize("operation", ["creation", "import"])
@@ -61,7 +62,8 @@ def test_late_upload_replaces_owned_database(deployment: Deployment) -> None:
         assert peer.run_sql(name, "SELECT a FROM t") == [(7,), (8,)]
 
 
-def test_draining_import_fenced(deployment: Deployment) -> None:
+@pytest.mark.parametrize("lease_state", ["held", "ended"])
+def test_draining_import_fenced(deployment: Deployment, lease_state: str) -> None:
     body = deployment.create_file(
         "new.db", "CREATE TABLE items AS SELECT randomblob(2000000) AS name").read_bytes()
     node, peer = deployment.start_nodes(2, "--drain-time", "1s")
@@ -69,9 +71,13 @@ def test_draining_import_fenced(deployment: Deployment) -> None:
     peer.call_admin("PUT", f"{name}/file", body)
     peer.create_database(other_name)
     deployment.rig.set_profile("reference")
-    with ThreadPoolExecutor() as executor:
-        # This keeps the port open for 5 s.
-        executor.submit(node.call_admin, "POST", f"{other_name}/revoke")
+    with ThreadPoolExecutor() as executor, ExitStack() as connections:
+        # An admin request keeps the lease and the port for 5 s, an unfinished query only the port.
+        if lease_state == "held":
+            executor.submit(node.call_admin, "POST", f"{other_name}/revoke")
+        else:
+            connections.enter_context(start_request(node, encode_request(
+                "POST", f"/db/{name}/v3/pipeline", framing_field="Content-Length: 1")))
         time.sleep(0.3)
         node.process.terminate()
         for _ in repeat_for(2):

@@ -14,7 +14,7 @@ from support.haproxy import run_haproxy
 from support.hrana import make_execute_request, send_request
 from support.node_limits import count_running_requests, make_series
 from support.processes import measure_seconds, wait_until
-from support.sockets import WebSocketStream, encode_request, start_request
+from support.sockets import WebSocketStream, encode_request, open_socket
 from support.streams import encode_pipeline
 
 
@@ -51,7 +51,8 @@ def test_haproxy_cuts_draining_requests(deployment: Deployment, uses_websocket: 
     assert owner.run_sql(name, "SELECT * FROM notes") == [(1,)]
 
 
-def test_drain_cuts_late_requests(deployment: Deployment) -> None:
+@pytest.mark.parametrize("is_pooled", [False, True])
+def test_drain_cuts_late_requests(deployment: Deployment, is_pooled: bool) -> None:
     owner, entry_node = deployment.start_nodes(2, "--drain-time", "0s", "--drain-timeout", "5s")
     name = owner.find_placed_name()
     owner.create_database(name, "CREATE TABLE notes(body)")
@@ -62,11 +63,12 @@ def test_drain_cuts_late_requests(deployment: Deployment) -> None:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", entry_node.port)) != 0
 
-    with closing(WebSocketStream(entry_node, name)) as stream:
+    with closing(WebSocketStream(entry_node, name)) as stream, open_socket(entry_node) as pooled:
         stream.run_request(make_execute_request("CREATE TEMP TABLE state(value)"))
         entry_node.process.send_signal(signal.SIGTERM)
         time.sleep(2.5)
-        with start_request(entry_node, request[:-1]) as client:
+        with pooled if is_pooled else open_socket(entry_node) as client:
+            client.sendall(request[:-1])
             wait_until(is_port_closed)
             time.sleep(0.3)
             client.sendall(request[-1:])

@@ -64,10 +64,8 @@ size_t HttpServer::GetConnectionCount() const {
   return clients_.size();
 }
 
-bool HttpServer::HasRequests(ConnectionId first_id, ConnectionId last_id) const {
-  const auto is_selected = [&](ConnectionId connection_id) {
-    return first_id <= connection_id && connection_id <= last_id;
-  };
+bool HttpServer::HasRequests(ConnectionId last_id) const {
+  const auto is_selected = [&](ConnectionId connection_id) { return connection_id <= last_id; };
   const MutexLock lock(mutex_);
   for (const auto& [connection_id, client] : clients_) {
     if (!is_selected(connection_id)) continue;

@@ -37,9 +37,9 @@ class HttpServer {
   bool IsWildcard() const { return is_wildcard_; }
   size_t GetConnectionCount() const;
   size_t GetWorkerCount() const { return worker_count_; }
-  // Returns whether a request has arrived whose response is not sent yet, on a connection with an
-  // id in the inclusive range. Ids ascend in the order of acceptance.
-  bool HasRequests(ConnectionId first_id, ConnectionId last_id) const;
+  // Returns whether a request has arrived whose response is not sent yet, on a connection that was
+  // accepted no later than `last_id`.
+  bool HasRequests(ConnectionId last_id = UINT64_MAX) const;
   ConnectionId GetLastConnectionId() const;
 
   Status Start(HttpService service, const HttpServerLimits& limits);
