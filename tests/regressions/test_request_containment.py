@@ -238,7 +238,7 @@ def test_expired_stream_continues(deployment: Deployment, sql: str) -> None:
     holder.pause()
     proxy.is_closing_connections = True
     deployment.rig.add_fault("delay", user_agent=f"coldpage/{holder.node_id}", method="GET",
-                             key="*lease*", delay_ms=2000)
+                             key="*nodes/*", delay_ms=2000)
     path = f"/db/{name}/v3/pipeline"
     body = encode_pipeline(INSERT_SQL, baton=stream.baton)
     assert entry_node.send_request("POST", path, body).status == 400
@@ -254,7 +254,7 @@ def test_statements_wait_for_no_lease_poll(deployment: Deployment) -> None:
     node.create_database("acme", SCHEMA_SQL)
     stream = node.open_stream("acme")
     stream.run_sql("BEGIN", INSERT_SQL)
-    deployment.rig.add_fault("delay", method="GET", key="*lease*", delay_ms=1500)
+    deployment.rig.add_fault("delay", method="GET", key="*nodes/*", delay_ms=1500)
     time.sleep(1)
     assert measure_seconds(stream.run_each, *[INSERT_SQL] * 10) < 5
     deployment.rig.clear_faults()
