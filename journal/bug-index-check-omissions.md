@@ -32,6 +32,15 @@ Models that tested those fixes and the extension found the following.
 | `text_comparison_index_unchecked`, with the test of that name | A node missed a row of a partial index that compares a text column with a real in an untyped column. | Any column without text affinity counts as a number, so such an index is checked once. |
 | `nested_content_rounding_unchecked` | The same cause as `test_import_checks_rounding_in_nested_view`. | |
 
+A model testing the tolerance for JSON subtypes (1acc487) found `import_corrupts_stored_json_index`, which has a test of that name.
+The `UPDATE` for a stale `round` column also changed a `STORED` JSON column of that row. Its index was no mismatch, and was not
+rebuilt, so lookups missed the row and `DELETE` failed. Now each `STORED` column is hashed before and after the `UPDATE`, and every
+index that reads a changed one is rebuilt. That costs two scans. Rejected by argument: rebuilding every index on a generated column,
+which fails for one with the application's collation (`test_recomputation_skips_index_of_unchanged_column`).
+
+600 random tables were imported or first written, exported, and compared with stock SQLite 3.54.1 by `integrity_check` and by value.
+The only difference was a `UNIQUE` index that stock `REINDEX` also rejects. Without the fix, 9 more of a sample of 120 were corrupt.
+
 ## Entries that a transaction has copied (open)
 
 After `INSERT ... SELECT *` from a file of another SQLite version, a host's transaction misses rows of a computed index. Its commit

@@ -6,6 +6,7 @@
 
 #include <bit>
 #include <cmath>
+#include <map>
 #include <set>
 
 #include "btree/compare.h"
@@ -192,6 +193,25 @@ std::string FindRowidName(std::string_view table_sql) {
   return names.empty() ? "" : *names.begin();
 }
 
+// NOT INDEXED has no effect on a WITHOUT ROWID table, whose primary key has no schema entry.
+std::string FormatTableAccessPath(sqlite3_stmt* index_list, std::span<const SchemaEntry> schema) {
+  enum { kName = 1, kOrigin = 3 };
+  while (sqlite3_step(index_list) == SQLITE_ROW) {
+    const std::string_view name = GetResultValue(index_list, kName).bytes;
+    if (GetResultValue(index_list, kOrigin).bytes == "pk" &&
+        std::ranges::find(schema, name, &SchemaEntry::name) == schema.end()) {
+      return "INDEXED BY " + QuoteIdentifier(name);
+    }
+  }
+  return "NOT INDEXED";
+}
+
+StatementHandle PrepareStatement(sqlite3* connection, const std::string& sql) {
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+  return StatementHandle(statement);
+}
+
 class IndexChecker {
  public:
   IndexChecker(PageSource& pages, const DatabaseHeader& header, std::vector<SchemaEntry> schema,
@@ -285,7 +305,7 @@ class IndexChecker {
     const StatementHandle indexes = Prepare(FormatSql("PRAGMA index_list(%Q)", table.name.c_str()));
     if (!indexes) return MakeCheckError(index);
     const std::string table_clause = fmt::format("FROM {} {}", QuoteIdentifier(table.name),
-                                                 FormatTableAccessPath(indexes.get()));
+                                                 FormatTableAccessPath(indexes.get(), schema_));
     if (sqlite3_reset(indexes.get()) != SQLITE_OK) return MakeCheckError(index);
     // A new value can also move a row into a partial index, so this covers the whole table.
     if (index.uses_stored_column) {
@@ -342,22 +362,7 @@ class IndexChecker {
   }
 
   StatementHandle Prepare(const std::string& sql) {
-    sqlite3_stmt* statement = nullptr;
-    sqlite3_prepare_v2(connection_.get(), sql.c_str(), -1, &statement, nullptr);
-    return StatementHandle(statement);
-  }
-
-  // NOT INDEXED has no effect on a WITHOUT ROWID table, whose primary key has no schema entry.
-  std::string FormatTableAccessPath(sqlite3_stmt* index_list) const {
-    enum { kName = 1, kOrigin = 3 };
-    while (sqlite3_step(index_list) == SQLITE_ROW) {
-      const std::string_view name = GetResultValue(index_list, kName).bytes;
-      if (GetResultValue(index_list, kOrigin).bytes == "pk" &&
-          std::ranges::find(schema_, name, &SchemaEntry::name) == schema_.end()) {
-        return "INDEXED BY " + QuoteIdentifier(name);
-      }
-    }
-    return "NOT INDEXED";
+    return PrepareStatement(connection_.get(), sql);
   }
 
   // The second message is that for a function in a generated column.
@@ -572,26 +577,88 @@ std::string FormatReindex(const ComputedIndex& index) {
   return fmt::format("REINDEX main.{};", QuoteIdentifier(index.name));
 }
 
-// Recomputes the table of `index`, and rebuilds its members of `indexes` and its full-text indexes.
-// After an error, the caller must undo that.
+// Returns a hash of the values of each STORED column in the table of `index`, by column name.
+Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
+                                                          std::span<const SchemaEntry> schema,
+                                                          const ComputedIndex& index) {
+  const SchemaEntry& table = schema[index.table_entry_index];
+  std::map<std::string, uint64_t> hashes;
+  std::vector<std::string> quoted_names;
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
+    if (column.is_stored) hashes[column.name] = 0;
+  }
+  quoted_names.reserve(hashes.size());
+  for (const auto& [name, hash] : hashes) quoted_names.push_back(QuoteIdentifier(name));
+  const StatementHandle index_list =
+      PrepareStatement(connection, FormatSql("PRAGMA main.index_list(%Q)", table.name.c_str()));
+  if (!index_list) return MakeIndexError(connection, "rebuild", index);
+  const std::string access_path = FormatTableAccessPath(index_list.get(), schema);
+  if (sqlite3_reset(index_list.get()) != SQLITE_OK) {
+    return MakeIndexError(connection, "rebuild", index);
+  }
+  const StatementHandle rows = PrepareStatement(
+      connection, fmt::format("SELECT {} FROM main.{} {}", fmt::join(quoted_names, ", "),
+                              QuoteIdentifier(table.name), access_path));
+  while (rows && sqlite3_step(rows.get()) == SQLITE_ROW) {
+    for (int column = 0; auto& [name, hash] : hashes) {
+      const Value value = GetResultValue(rows.get(), column++, /*keeps_encoding=*/true);
+      // The type is part of the seed, because an expression can distinguish 1 from 1.0.
+      hash = HashKeyValue(value, hash + static_cast<uint64_t>(value.type));
+    }
+  }
+  if (!rows || sqlite3_reset(rows.get()) != SQLITE_OK) {
+    return MakeIndexError(connection, "rebuild", index);
+  }
+  return hashes;
+}
+
+// Recomputes the rows in which one of `column_names` is stale. That UPDATE can change any STORED
+// column without updating its indexes, so each index that reads a changed column is rebuilt.
+Status UpdateStaleRows(sqlite3* connection, std::span<const SchemaEntry> schema,
+                       const ComputedIndex& index, const std::set<std::string>& column_names) {
+  const SchemaEntry& table = schema[index.table_entry_index];
+  ASSIGN_OR_RETURN(const auto old_hashes, HashStoredColumns(connection, schema, index));
+  RETURN_IF_ERROR(RunRebuildSql(connection, index, FormatStoredColumnUpdate(table, column_names)));
+  ASSIGN_OR_RETURN(const auto hashes, HashStoredColumns(connection, schema, index));
+  const auto is_changed = [&](const std::string& name) {
+    return hashes.at(name) != old_hashes.at(name);
+  };
+  for (const SchemaEntry& entry : schema) {
+    if (entry.type != "index" ||
+        ConvertToLowerCase(entry.table_name) != ConvertToLowerCase(table.name)) {
+      continue;
+    }
+    const ComputedIndex table_index{entry.name};
+    // The index of a constraint has no SQL, and the pragma omits expressions.
+    enum { kColumnName = 2 };
+    std::vector<std::vector<std::string>> columns;
+    RETURN_IF_ERROR(ReadTextRows(connection, table_index,
+                                 FormatSql("PRAGMA main.index_info(%Q)", entry.name.c_str()),
+                                 {kColumnName}, columns));
+    auto [inputs, condition] = ParseIndexExpressions(entry.sql);
+    inputs.push_back(condition);
+    for (std::vector<std::string>& column : columns) {
+      column[0] = QuoteIdentifier(column[0]);
+      inputs.emplace_back(column[0]);
+    }
+    if (std::ranges::any_of(ListStoredDependencies(table.sql, inputs), is_changed)) {
+      RETURN_IF_ERROR(RunRebuildSql(connection, table_index, FormatReindex(table_index)));
+    }
+  }
+  return {};
+}
+
+// Recomputes the table of `index` for its members of `indexes`, and rebuilds the indexes and
+// full-text indexes of the changed columns. After an error, the caller must undo that.
 Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> schema,
                               const ComputedIndex& index, std::span<const IndexMismatch> indexes) {
   const SchemaEntry& table = schema[index.table_entry_index];
-  std::vector<const IndexMismatch*> stale_indexes;
   std::set<std::string> column_names;
   for (const IndexMismatch& other : indexes) {
     if (!other.has_stale_column || other.table_entry_index != index.table_entry_index) continue;
-    stale_indexes.push_back(&other);
     column_names.insert(other.stored_column_names.begin(), other.stored_column_names.end());
   }
-  const auto update_rows = [&]() -> Status {
-    RETURN_IF_ERROR(
-        RunRebuildSql(connection, index, FormatStoredColumnUpdate(table, column_names)));
-    for (const IndexMismatch* other : stale_indexes) {
-      RETURN_IF_ERROR(RunRebuildSql(connection, *other, FormatReindex(*other)));
-    }
-    return {};
-  };
+  const auto update_rows = [&] { return UpdateStaleRows(connection, schema, index, column_names); };
   const auto make_error = [&](std::string_view dependent) {
     return MakeError(StatusCode::kInvalidArgument,
                      "SQLite {} cannot rebuild index {:?}: it computes other values for a STORED "

@@ -144,6 +144,15 @@ def test_deleted_attachment_reports_cached_schema_beside_two_cursors(run_host: H
         assert try_sql("SELECT * FROM tenant.added") == 'SQLITE_CANTOPEN'""")
 
 
+def test_deleted_attachment_blocks_main_after_schema_rollback(run_host: HostRunner) -> None:
+    run_host(f"""
+        connection = connect("other")
+        connection.executescript("CREATE TABLE entries AS SELECT 7; {ATTACH_SQL}")
+        connection.executescript("BEGIN; CREATE TABLE main.added(id); ROLLBACK")
+        run_command("delete", "acme")
+        assert try_sql("SELECT * FROM main.entries") == [(7,)]""")
+
+
 def test_serialize_includes_uncommitted_changes(run_host: HostRunner) -> None:
     run_host("""
         connection, copy = connect("acme"), sqlite3.connect(":memory:")

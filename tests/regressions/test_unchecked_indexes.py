@@ -165,6 +165,40 @@ def test_stored_json_of_other_version_is_recomputed(deployment: Deployment) -> N
     assert deployment.run_sql("acme", "SELECT key FROM t") == "[2.67]"
 
 
+@pytest.mark.parametrize("definition", [
+    ", UNIQUE (document))",
+    ") WITHOUT ROWID; CREATE INDEX j ON t(document, total); CREATE INDEX k ON t(document)",
+    ", size AS (length(document))); CREATE INDEX j ON t(size + 1)",
+    "); CREATE INDEX j ON t(net) WHERE length(document) > 14"],
+    ids=["constraint", "covering", "expression", "partial"])
+@pytest.mark.parametrize("writer", ["import", "host"])
+def test_import_corrupts_stored_json_index(deployment: Deployment, writer: str,
+                                           definition: str) -> None:
+    script = f"""
+        CREATE TABLE t(status, id TEXT PRIMARY KEY, net, tags, total AS (round(net, 2)) STORED,
+                       document AS (json_object('tags', tags)) STORED{definition};
+        CREATE INDEX i ON t(total); INSERT INTO t VALUES (0, 'a', 2.675, json_array('x'))"""
+    if writer == "import":
+        deployment.import_database("acme", script)
+    else:
+        deployment.run_python(f"connect('acme').executescript({script!r})")
+    assert deployment.run_sql("acme", """CREATE TABLE other(a); SELECT total FROM t;
+        PRAGMA integrity_check""") == "2.67\nok"
+
+
+def test_recomputation_skips_index_of_unchanged_column(deployment: Deployment) -> None:
+    path = deployment.work_directory / "source.db"
+    deployment.run_python(f"""
+        source = sqlite3.connect("{path}")
+        source.create_collation("custom", lambda left, right: 0)
+        source.executescript('''
+            CREATE TABLE t(id, name TEXT, net, key AS (lower(name)) STORED,
+                           total AS (round(net, 2)) STORED UNIQUE);
+            CREATE INDEX i ON t(key COLLATE custom); INSERT INTO t VALUES (1, 'Ann', 2.675)''')""")
+    deployment.run_command("import", path, "acme")
+    assert deployment.run_sql("acme", "SELECT total FROM t") == "2.67"
+
+
 @pytest.mark.parametrize("column_type", ["", "BLOB"])
 def test_text_comparison_index_unchecked(deployment: Deployment, column_type: str) -> None:
     deployment.import_database("acme", f"""
