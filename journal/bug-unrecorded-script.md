@@ -27,3 +27,6 @@ targets now decide. An unqualified name is temporary if the script creates a tem
 
 Another model saw that `CREATE TEMP TABLE t(x); CREATE TABLE IF NOT EXISTS t(x)` got no record. An unqualified `CREATE` of a
 table or view always targets `main` (`test_creation_beside_temporary_namesake_runs_once`).
+That rule also took a trigger with the name of its temporary table for a table, so the script got a record and printed no rows on its
+second run (`temporary_trigger_records_migration`, found by a model testing it). The rule now reads the object's type. The test is a case of
+`test_query_that_drops_temporary_table_repeats`.

@@ -89,7 +89,7 @@ bool CanWriteMainSchemaLater(std::string_view sql) {
     const SchemaTarget target = ReadSchemaTarget(tokenizer);
     if (target.schema_name == "main") return true;
     // A temporary object of that name does not change where a table or view is created.
-    if (keyword.Matches("CREATE") && target.schema_name.empty() && target.name == target.table_name)
+    if (keyword.Matches("CREATE") && target.schema_name.empty() && !target.is_index_or_trigger)
       return true;
     if (keyword.Matches("CREATE") &&
         (!target.schema_name.empty() || temporary_names.contains(target.table_name))) {

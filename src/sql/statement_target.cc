@@ -24,12 +24,13 @@ SchemaTarget ReadSchemaTarget(SqlTokenizer tokenizer) {
   SchemaTarget target;
   if (tokenizer.SkipToken("TEMP") || tokenizer.SkipToken("TEMPORARY")) target.schema_name = "temp";
   if (tokenizer.PeekToken().MatchesAny({"UNIQUE", "VIRTUAL"})) tokenizer.ReadToken();
-  const bool belongs_to_table = tokenizer.ReadToken().MatchesAny({"INDEX", "TRIGGER"});
+  target.is_index_or_trigger = tokenizer.ReadToken().MatchesAny({"INDEX", "TRIGGER"});
   target.is_conditional = tokenizer.SkipToken("IF");
   tokenizer.SkipToken("NOT");
   tokenizer.SkipToken("EXISTS");
   ReadTargetName(tokenizer, target);
-  while (belongs_to_table && tokenizer.PeekToken() && !tokenizer.PeekToken().Matches("ON")) {
+  while (target.is_index_or_trigger && tokenizer.PeekToken() &&
+         !tokenizer.PeekToken().Matches("ON")) {
     tokenizer.ReadToken();
   }
   target.table_name = tokenizer.SkipToken("ON") ? ReadLowerCaseName(tokenizer) : target.name;

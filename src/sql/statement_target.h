@@ -14,6 +14,7 @@ struct SchemaTarget {
   std::string name;
   std::string table_name;       // That of a created index or trigger, and otherwise `name`.
   bool is_conditional = false;  // The statement has IF EXISTS or IF NOT EXISTS.
+  bool is_index_or_trigger = false;
 };
 
 // `tokenizer` is behind the keyword CREATE or DROP.

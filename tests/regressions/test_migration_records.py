@@ -64,6 +64,7 @@ def test_creation_beside_temporary_namesake_runs_once(deployment: Deployment) ->
 
 @pytest.mark.parametrize("script", [
     "DROP TABLE IF EXISTS temp.report",
+    "CREATE TEMP TABLE r(x); CREATE TRIGGER r AFTER INSERT ON r BEGIN SELECT 1; END",
     "CREATE TABLE IF NOT EXISTS temp.r(x); CREATE UNIQUE INDEX IF NOT EXISTS i ON R(x); "
     "INSERT INTO r VALUES (1); DROP INDEX IF EXISTS i; DROP TABLE IF EXISTS [r]"])
 def test_query_that_drops_temporary_table_repeats(deployment: Deployment, script: str) -> None:
