@@ -40,6 +40,19 @@ Neither was kept.
 wait ran inside the commit, so new processes waited in turn under the machine's writer lock, and a node's read could replace
 the commit's base. `CalibrateClock` now runs before any lock, and reads the manifest again (`test_calibration_precedes_locks`).
 
+**Stale first write (open).** A model testing that change found `first_write_stale_after_calibration`: a transaction that has selected its
+version is stale if another process commits during the wait. `test_calibration_precedes_locks[committing_extension-deferred]` is an
+expected failure. An attempt calibrated under the machine's lock if that was free. It moved the failures to the other process, and was not
+kept. In one run of each build, 12 new processes wrote once beside one that wrote four times a second, all in the same way:
+
+| Failed writes: of the new processes, of the running one | No wait (bb44531) | Wait before the lock | Wait under a free lock |
+|---|---|---|---|
+| A deferred transaction that has read | 0, 0 | 6, 0 | 0, 18 |
+| One `INSERT` without a busy timeout | 0, 0 | 7, 0 | 1, 18 |
+| One `INSERT` with a busy timeout | 0, 0 | 0, 0 | 0, 0 |
+
+A wait before the first read would delay transactions that only read. Sharing a calibration between processes was not tried.
+
 **Cost.** A process's first write waits up to a second, and sends a listing for each round trip meanwhile. On a store without
 delay, commands in sequence take a second each. Under the reference profile the probe hides most of it: of 20 commands beside
 a writing node, the median took 0.77 to 0.78 s instead of 0.71 to 0.74 s, and the slowest 1.28 s instead of 0.92 s. None

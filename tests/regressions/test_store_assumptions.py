@@ -47,8 +47,9 @@ def test_small_clock_error_includes_later_commit(deployment: Deployment) -> None
     assert result.stdout == "1\n"
 
 
-@pytest.mark.parametrize("begin_sql", ["BEGIN IMMEDIATE", "BEGIN; SELECT * FROM notes"])
-@pytest.mark.parametrize("competitor", ["node", "extension"])
+@pytest.mark.parametrize("begin_sql", ["BEGIN IMMEDIATE", "BEGIN; SELECT * FROM notes"],
+                         ids=["immediate", "deferred"])
+@pytest.mark.parametrize("competitor", ["node", "extension", "committing_extension"])
 def test_calibration_precedes_locks(deployment: Deployment, begin_sql: str,
                                     competitor: str) -> None:
     """Another process uses the database while the writer waits for the store's clock."""
@@ -72,8 +73,9 @@ def test_calibration_precedes_locks(deployment: Deployment, begin_sql: str,
         if node:
             assert node.send_sql("acme", "SELECT * FROM notes").error_code is None
         else:
+            end_sql = "ROLLBACK" if competitor == "extension" else "PRAGMA user_version=1; COMMIT"
             deployment.run_python(
-                'connect("acme", timeout=0).executescript("BEGIN IMMEDIATE; ROLLBACK")')
+                f'connect("acme", timeout=0).executescript("BEGIN IMMEDIATE; {end_sql}")')
     finally:
         may_continue.set()
     assert writer.wait(60) == 0
