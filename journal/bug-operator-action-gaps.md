@@ -11,3 +11,6 @@ Found by models that tested the operator's tools.
 A model testing that record found `admin_action_record_side_effects`: it raised SIGPIPE after a success, and printed a secret that followed a
 store URL after a line break. Its write now ignores SIGPIPE, and only a URL of letters, digits and `/:._-` is printed.
 `test_admin_action_record_raises_sigpipe` and `test_command_logs_no_admin_action` show both.
+
+A second model found `admin_record_prints_malformed_store_url`: a password was printed if the URL lacked `://`. Any argument with
+a colon before an `@` is now redacted, which the same test checks.

@@ -45,7 +45,7 @@ database, so passing would have meant refusing whichever tenant was running. It 
 `test_kills_quarantine_nothing` ended three nodes in 2 of 8 runs beside 40 busy loops on 4 CPUs. The entry node had logged a timeout for
 the second node: its sockets were still open when the entry node gave up. Only a closed connection counts as a kill, since counting
 timeouts would fail reads that meet two paused nodes. The injector now closes its sockets first. If the count still differs after a
-logged timeout, the test is skipped.
+logged timeout, the test reports an expected failure.
 
 A real kill of a large process can be as slow, and its request then reaches further nodes. Probing a node that has timed out before
 the next resend could count it, and was not built.

@@ -15,3 +15,27 @@ with the simulated store over TLS. The workloads have seed 23 and tenants of up 
 
 Cold queries and commits are unchanged up to p99. The slowest wake is 22 ms slower at the median, and warm reads are 9%
 slower. Neither cause was isolated. Each `bug-NAME.md` states the cost of its own fix, most of them from the code.
+
+## Commit e340ee7
+
+The same kind of machine ran the commands of [the benchmarks](../docs/benchmarks.md), with their whole workloads. The first four
+replays ran at the same time on 8 cores each, then the next three measures, and then the herd. No answer was wrong, and no request failed.
+
+| Measure | 68d8f78 | e340ee7 |
+|---|---|---|
+| Cold p99, ms | 227, 219, 225 | 219, 218, 218 |
+| Preloaded p99 | 150, 146, 147 | 144, 140, 145 |
+| p99 without hydration | 252, 244, 247 | 250, 245, 250 |
+| p99 of 2 GB tenants | 301, 301, 294 | 296, 305, 299 |
+| p99 at 130 wakes a second and core | 318, 308, 323 | 316, 302, 313 |
+| Commit p50 | 101, 97, 99 | 96, 99, 95 |
+| Commit p99 | 152, 151, 151 | 151, 151, 151 |
+| Warm reads a second and core | 10,924, 11,666, 10,166 | 9,280, 12,038, 11,804 |
+| Herd p99 | 885, 748, 803 | 911, 789, 753 |
+| Its slowest scan | 3,083, 2,859, 2,777 | 3,199, 2,829, 2,985 |
+
+No measure is worse beyond the spread of the runs. The herd is slower for both commits than in the earlier runs of e655cd2.
+These measures omit the costs for commands, imports and a process's first write.
+
+The first four replays also ran for bb44531: cold p99 217, 227, 219 against 318, 224, 224 for 68d8f78, and 512, 302, 303 against
+547, 305, 303 for 2 GB tenants. The host was busy during the first pair.

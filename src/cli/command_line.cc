@@ -46,7 +46,8 @@ int GetExitCode(StatusCode code) {
 // A mistyped store URL can contain a secret key, as its user or in text that follows it.
 std::string RedactStoreUrl(const std::string& argument) {
   constexpr std::string_view kStoreOptionPrefix = "--store=";
-  if (argument.find("://") == std::string::npos) return argument;
+  const bool has_password = argument.find('@', argument.find(':')) != std::string::npos;
+  if (!has_password && argument.find("://") == std::string::npos) return argument;
   const auto is_path_character = [](unsigned char character) {
     return std::isalnum(character) != 0 ||
            std::string_view("/:._-").find(character) != std::string_view::npos;

@@ -53,7 +53,7 @@ def assert_two_nodes_have_ended(cluster: Cluster) -> None:
 
     poll_until(lambda: count_ended_nodes() >= 2, 60)
     if count_ended_nodes() != 2 and has_copy_timed_out():
-        pytest.skip("a node stalled, so a copy was resent without a kill")
+        pytest.xfail("a timeout is not counted as a kill, so the request ended a further node")
     assert count_ended_nodes() == 2
 
 

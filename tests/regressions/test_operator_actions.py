@@ -52,7 +52,8 @@ def test_command_logs_no_admin_action(deployment: Deployment) -> None:
             ["undelete", "acme"]):
         assert read_log(*arguments) == [("admin action", arguments, 0)]
     assert read_log("revoke", "absent") == [("admin action", ["revoke", "absent"], 3)]
-    for url in ("http://key:secret@store", "s3://bucket/x\nKEY=secret", "s3://bucket/x,KEY=secret"):
+    for url in ("http://key:secret@store", "s3://bucket/x\nKEY=secret", "s3://bucket/x,KEY=secret",
+                "s3:/key:secret@bucket/x"):
         assert "secret" not in str(read_log("delete", "acme", f"--store={url}"))
     for arguments in (["list"], ["configure", "acme"], ["undelete", "acme", "--list"], ["upgrade"],
                       ["gc", "acme", "--dry-run"], ["sql", "acme", "SELECT 1"]):

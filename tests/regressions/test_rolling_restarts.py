@@ -56,6 +56,27 @@ def test_sigterm_fails_deferred_transaction(deployment: Deployment) -> None:
         assert [first_stream.run_each("COMMIT"), second_error_code.result()] == [None, None]
 
 
+def test_write_waits_for_queue_of_draining_owner(deployment: Deployment) -> None:
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+
+    def run_slow_read(index: int) -> None:
+        stream = entry_node.open_stream(name)
+        stream.send_sql("BEGIN", f"SELECT value AS alias_{index} FROM items")
+        time.sleep(0.9)
+        stream.send_sql("COMMIT")
+
+    with ThreadPoolExecutor(9) as executor:
+        executor.map(run_slow_read, range(9))
+        time.sleep(0.3)
+        owner.process.terminate()
+        time.sleep(0.3)
+        start_time = time.monotonic()
+        assert entry_node.send_sql(name, WRITE_SQL).error_code is None
+        assert time.monotonic() - start_time < 6
+
+
 @pytest.mark.load
 def test_sigterm_fails_admin_requests(deployment: Deployment, nodes: list[Node]) -> None:
     path = deployment.create_file("acme.db", "CREATE TABLE notes AS SELECT randomblob(100000)")

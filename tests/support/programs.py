@@ -40,7 +40,8 @@ def check_admin_record(record: dict[str, Any], arguments: Sequence[str | Path],
                        exit_code: int) -> None:
     """Asserts that `record` has no other text than `arguments`, and no URL that can be secret."""
     expected_arguments = [
-        "(redacted URL)" if "://" in text and not re.fullmatch(r"(?a)(--store=)?[\w/:.-]+", text)
+        "(redacted URL)"
+        if re.search("(?s)://|:.*@", text) and not re.fullmatch(r"(?a)(--store=)?[\w/:.-]+", text)
         else text for text in (os.fsencode(item).decode(errors="replace") for item in arguments)]
     assert re.fullmatch(r"[\d:.TZ-]+", record.pop("time"))
     assert record == {"level": "info", "message": "admin action", "arguments": expected_arguments,
