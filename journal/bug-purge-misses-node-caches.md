@@ -18,7 +18,8 @@ An upgrade moves the files of 0.2.0.
 **Failed attempt:** a node deleted its preload files when it stopped, until the store was finalized. That missed a killed node,
 and made each restart preload again.
 
-**Cost:** one byte in the lease. A purge is unconfirmed for a day after a node has left, or a program of an earlier release with its own `node_id`.
+**Cost:** one byte in the lease. A purge is unconfirmed for a day after a node has left, or a program of an earlier release with its own `node_id`
+(`purge_waits_for_old_named_program`, found by a model testing the fix).
 A rollback to 0.2.0 preloads again.
 
 **Tests:** `test_NAME` in `tests/regressions/` for each report, `test_purge_misses_killed_rolled_back_node` and

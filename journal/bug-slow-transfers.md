@@ -10,7 +10,7 @@ Found by models that tested the limits, an application and streams: `limits/slow
 | A reply read at 100 kB/s was cut. | Linux reported the socket as writable only after a third of 4 MiB had drained. | `TCP_NOTSENT_LOWAT` of 128 KiB. |
 | A transaction got `STREAM_EXPIRED` after an upload of 4 s. | Its idle time ran until the whole body was parsed. | While a body progresses, `StreamRenewer` restarts the idle timeout of its baton's stream, or of a WebSocket's streams. |
 | After that fix, an upload of 10 bytes a second kept the writer lock. | Any byte restarted the timeout. | Only each further KiB does. |
-| `slow_reply_expires_transaction`: it expired while its 26 MB reply was read steadily. | Only uploads restarted the timeout. | So does an HTTP response, each time that it fills the socket again, a WebSocket's message, and each `fetch_cursor`. |
+| `slow_reply_expires_transaction`, `slow_websocket_reply_expires_transaction`: it expired while its 26 MB reply was read steadily. | Only uploads restarted the timeout. | So does an HTTP response, each time that it fills the socket again, a WebSocket's message, and each `fetch_cursor`. |
 
 **Cost.** Up to five requests a second to a stream's node during a slow upload, at the new endpoint `/internal/renew-stream/`.
 

@@ -684,6 +684,12 @@ Seed 1, each on 8 cores of one machine, at the same time. None had a violation.
 | Upgrade and rollback, a23bdae | 761,777 | 417,455 | 335 |
 | Upgrade and rollback, 68d8f78 | 936,582 | 527,976 | 335 |
 
+## Runs of e340ee7 and 9e35d30
+
+Seed 1 on e340ee7 ran beside `.ci/run`, with 781,991 operations, 460,267 commits and 317 faults. It had no violation of P1 to P6, and
+failed: two first writes after a SIGTERM [took 6.3 and 8.2 s](bug-write-waits-for-draining-queue.md). Three runs of 9e35d30 have no
+result, because their records were lost before they were read.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and
