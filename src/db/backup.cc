@@ -4,6 +4,7 @@
 #include "db/catalog.h"
 #include "db/cleanup.h"
 #include "db/exclusive_write.h"
+#include "db/manifest_ancestry.h"
 #include "db/manifest_writer.h"
 #include "db/store_id.h"
 #include "db/version_history.h"
@@ -53,38 +54,44 @@ bool IsPlaceholder(const Manifest& copy) {
   return copy.state() == Manifest::CREATING && copy.owner().id() == kBackupOwnerId;
 }
 
-// A source that was rolled back keeps its `origin_id`, and manifests that earlier releases created
-// all have the same one, so this also compares what both manifests record of the past.
+// Returns the entry of `version` in `original`, or in the deleted database that had it.
+Result<FoundVersion> FindSourceVersion(FetchScheduler& source, const Manifest& original,
+                                       uint64_t version) {
+  const FetchContext context = MakeBackupFetchOptions().context;
+  ArchiveReader archive(source, context);
+  for (const DeletedDatabase& deleted : original.deleted_databases()) {
+    if (deleted.version() <= version) continue;
+    ASSIGN_OR_RETURN(
+        const Manifest last_manifest,
+        ReadManifestCopy(source, original.database_name(), deleted.manifest_copy(), context));
+    return FindVersion(archive, last_manifest, std::to_string(version));
+  }
+  return FindVersion(archive, original, std::to_string(version));
+}
+
 Result<bool> CanBeDescendant(FetchScheduler& source, const Manifest& copy,
                              const Manifest& original) {
-  if (!ContinuesOrigin(copy, original) || copy.epoch() > original.epoch()) return false;
-  if (copy.state_version() >= original.state_version()) {
+  if (ResolveOutcome(copy, original).ok()) return true;
+  if (copy.has_source_diverged() || HasDiverged(copy, original)) return false;
+  if (copy.version() >= original.state_version()) {
     return copy.state_version() == original.state_version() &&
            copy.state_id() == original.state_id();
   }
-  const uint64_t history_index = original.epoch() - copy.epoch();
-  if (copy.epoch() > 1 && !copy.history().empty() &&
-      history_index < static_cast<uint64_t>(original.history_size()) &&
-      copy.history(0) != original.history(static_cast<int>(history_index))) {
-    return false;
-  }
   if (copy.state() != Manifest::LIVE) return true;
-  ArchiveReader archive(source, MakeBackupFetchOptions().context);
-  const Result<FoundVersion> found =
-      FindVersion(archive, original, std::to_string(copy.state_version()));
+  const Result<FoundVersion> found = FindSourceVersion(source, original, copy.state_version());
   // A correction only lowers a time.
   if (found.ok()) {
+    const uint64_t last_version = found->retained.last_version();
     return found->retained.version() == copy.state_version() &&
-           found->retained.time() <= copy.state_time();
+           found->retained.time() <= copy.state_time() &&
+           (last_version == 0 || last_version >= copy.version());
   }
   const StatusCode code = found.status().code();
   if (code != StatusCode::kNotFound && code != StatusCode::kNoSuchDatabase &&
       code != StatusCode::kSnapshotExpired && code != StatusCode::kCorrupt) {
     return found.status();
   }
-  // A creation ends the first epoch.
-  return copy.origin_id() != 0 || copy.epoch() > 1 ||
-         ResolveOutcome(copy, original).code() != StatusCode::kFenced;
+  return true;
 }
 
 Status CheckIsReplaceable(FetchScheduler& source, const Manifest& copy, const Manifest& original) {
@@ -109,11 +116,15 @@ std::string SerializeStoredState(Manifest manifest) {
   manifest.clear_sealed_sequence();
   manifest.clear_commit_id();
   manifest.clear_history();
+  manifest.clear_epoch_starts();
+  manifest.clear_first_recorded_epoch();
+  manifest.clear_first_recorded_commit_id();
   manifest.clear_write_time();
   manifest.clear_expired_through_time();
   manifest.clear_request_log();
   manifest.clear_is_backup_unfinished();
   manifest.clear_backup_listing_hash();
+  manifest.clear_has_source_diverged();
   return manifest.SerializeAsString();
 }
 
@@ -212,6 +223,7 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   manifest.mutable_owner()->set_id(kBackupOwnerId);
   manifest.clear_read_takeover_time();
   manifest.clear_reserved_until();
+  manifest.clear_has_source_diverged();
 
   const Status replaceable = CheckIsReplaceable(stores_.source.scheduler, copy, manifest);
   if (replaceable.code() != StatusCode::kAlreadyExists) RETURN_IF_ERROR(replaceable);
@@ -221,7 +233,7 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
 
   const bool is_taken_over = copy.owner().id() != kBackupOwnerId;
   const bool is_current = SerializeStoredState(manifest) == SerializeStoredState(copy) &&
-                          !(stores_.is_forced && is_taken_over);
+                          (is_descendant || !stores_.is_forced);
   // An attempt that lost to another backup can have copied what that one had deleted.
   const bool checks_objects =
       stores_.is_forced || (!is_taken_over && (is_repeated || copy.is_backup_unfinished()));
@@ -233,6 +245,11 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
     RETURN_IF_ERROR(replaceable);
   }
   if (!is_current && !is_descendant) {
+    if (!stores_.is_forced && !is_taken_over && !copy.has_source_diverged()) {
+      Manifest flagged_copy = copy;
+      flagged_copy.set_has_source_diverged(true);
+      RETURN_IF_ERROR(WriteManifestCopy(*previous, flagged_copy, copy.is_backup_unfinished()));
+    }
     if (!stores_.is_forced) return replaceable;
     RETURN_IF_ERROR(stores_.WriteCopy(GetReplacementMarkerKey(database_name), {}));
   }

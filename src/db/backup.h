@@ -8,7 +8,8 @@
 //     source's, so concurrent backups never go back in time.
 //  2. An object is deleted only if it is dead in that manifest, and so in every later one.
 //  3. Unless forced, a backup replaces only what a backup of the same source has written, and only
-//     by a descendant of the same origin.
+//     by a descendant. Evidence against that expires in the source, so `has_source_diverged`
+//     keeps the result.
 //  4. `is_backup_unfinished` is set until the deletions have succeeded, so the next run repeats
 //     them although the source is unchanged. It stays set while both stores lack an object of a
 //     past version, the exception to 1.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "db/manifest_ancestry.h"
 #include "db/manifest_times.h"
 #include "db/manifest_writer.h"
 #include "format/keys.h"
@@ -19,13 +20,6 @@ Status MakeReplacedError(const std::string& database_name) {
   return MakeError(StatusCode::kFenced,
                    "this writer no longer owns database {:?}; the commit was refused",
                    database_name);
-}
-
-void StartEpoch(const Manifest& base, int history_epoch_count, Manifest& next) {
-  next.clear_history();
-  if (base.state() != Manifest::ABSENT) next.add_history(base.commit_id());
-  next.mutable_history()->MergeFrom(base.history());
-  next.mutable_history()->Truncate(std::min(next.history_size(), history_epoch_count));
 }
 
 void ExpireRequestRecords(RequestRecords& records, const ClockReadings& clocks) {
@@ -411,7 +405,9 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   next.clear_reserved_until();
   if (group.request_log.ByteSizeLong() != 0) *next.mutable_request_log() = group.request_log;
   next.set_epoch(epoch_);
-  if (base.epoch() != epoch_) StartEpoch(base, engine_.options.limits.history_epoch_count, next);
+  if (base.epoch() != epoch_) {
+    RecordEpochStart(base, engine_.options.limits.history_epoch_count, next);
+  }
   next.set_sealed_sequence(sequencer_->GetSealedSequence());
   *next.mutable_owner() = group.is_final ? Owner() : owner_;
   const bool delays_takeover = !engine_.lease && group.precedes_commit && !group.is_final;

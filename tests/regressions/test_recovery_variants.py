@@ -553,3 +553,73 @@ def test_backup_accepts_rolled_back_source(deployment: Deployment, uses_node: bo
         assert query_backup(deployment) == "3"
     deployment.run_command("backup", BACKUP_URL, "--force", "--database", "acme")
     assert query_backup(deployment) == "32"
+
+
+def roll_back_copied_change(deployment: Deployment, change: str, uses_node: bool) -> None:
+    """Backs up a "commit", "label" or "delete" of acme, and restores the source's prior objects."""
+    deployment.create_database("acme", CREATE_TABLE)
+    node = deployment.start_node("--drain-time", "0s") if uses_node else None
+    run_sql = node.run_sql if node else deployment.run_sql
+    run_sql("acme", "UPDATE t SET x = 2")
+    earlier_objects = deployment.rig.read_objects("-acme/")
+    if change == "commit":
+        run_sql("acme", "UPDATE t SET x = 3")
+    elif change == "delete":
+        deployment.run_command("delete", "acme")
+    elif node:
+        node.call_admin("POST", "acme/snapshots?label=audit")
+    else:
+        deployment.run_command("snapshot", "acme", "audit")
+    deployment.run_command("backup", BACKUP_URL)
+    if node:
+        node.terminate()
+    for path, body in earlier_objects.items():
+        deployment.rig.send_request("PUT", path, body)
+
+
+@pytest.mark.parametrize("change, uses_node, later_steps", [
+    ("commit", False, "write expire"), ("commit", True, "write expire"),
+    ("commit", True, "write delete"), ("label", False, "write"), ("label", True, "write"),
+    ("label", True, "backup"), ("delete", False, "write"),
+    *(pytest.param(change, False, later_steps, marks=pytest.mark.slow) for change, later_steps in (
+        ("commit", "backup take_over expire"), ("commit", "take_over delete"),
+        ("label", "take_over"), ("delete", "take_over"), ("commit", "take_over expire")))])
+def test_backup_replaces_rolled_back_change(deployment: Deployment, change: str, uses_node: bool,
+                                            later_steps: str) -> None:
+    """A manifest records the last 32 epochs, and each writing command starts one."""
+    roll_back_copied_change(deployment, change, uses_node)
+    update = ["sql", "acme", "UPDATE t SET x = x + 10"]
+    step_commands = {
+        "write": [update] * 3, "take_over": [update] * 34, "delete": [["delete", "acme"]],
+        "backup": [["backup", BACKUP_URL]],
+        "expire": [["compact", "acme"],
+                   ["gc", "acme", "--restore-window", "0s", "--reader-grace-period", "0s"]]}
+    for step in later_steps.split():
+        for arguments in step_commands[step]:
+            deployment.run_command(*arguments, exit_code=int(step == "backup"))
+    assert "rolled back" in deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr
+    if change == "commit":
+        assert query_backup(deployment) == "3"
+    elif change == "label":
+        assert query_backup(deployment, "--at", "audit") == "2"
+    else:
+        assert deployment.run_command("list", "--store", BACKUP_URL).stdout == ""
+    deployment.run_command("backup", BACKUP_URL, "--force", "--database", "acme")
+    if "delete" in later_steps:
+        deployment.run_command("undelete", "acme")
+    deployment.run_sql("acme", "UPDATE t SET x = 4")
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "4"
+
+
+@pytest.mark.slow
+def test_backup_follows_writers_of_both_releases(deployment: Deployment,
+                                                 previous_release: Programs) -> None:
+    """Neither missing nor expired records of ancestors count as a rollback."""
+    previous_release.create_database("acme", CREATE_TABLE)
+    for writers in ([], [deployment], [previous_release], [previous_release, deployment] * 17,
+                    [deployment] * 34):
+        for writer in writers:
+            writer.run_command("sql", "acme", "UPDATE t SET x = x + 1", "--restore-window", "0s")
+        deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "71"
