@@ -265,7 +265,7 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   ASSIGN_OR_RETURN(const bool preserves_versions,
                    keeps_history && !is_current ? objects.CanLoseLoggedVersions() : false);
   if (preserves_versions) {
-    RETURN_IF_ERROR(PreserveLoggedVersions(stores_, copy, manifest));
+    RETURN_IF_ERROR(PreserveLoggedVersions(stores_, objects, copy, manifest));
     RETURN_IF_ERROR(objects.CopyObjects(/*replaces_all_hints=*/false));
   }
   if (is_current && objects.HasUnneededObjects()) {

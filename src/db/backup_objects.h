@@ -49,6 +49,7 @@ class BackupObjects {
   // Returns whether objects of the replaced version stay for its readers, until the next run.
   bool HasDeferredDeletions() const { return has_deferred_deletions_; }
   Status DeleteUnneededObjects() const;
+  bool IsLost(const ObjectName& name) const;
   // Returns kCorrupt if neither store has an object of a past version.
   Status CheckIsComplete() const;
   // Returns the `backup_listing_hash` that holds after DeleteUnneededObjects.
@@ -59,7 +60,6 @@ class BackupObjects {
   // `object` has no identity for a manifest copy.
   Result<Bytes> ReadIntactObject(FetchScheduler& store, const ObjectRef& object) const;
   Status CopyObject(const ObjectRef& object, bool has_copy);
-  bool IsLost(const ObjectName& name) const;
   // Returns `status`, unless the manifest may be published without the object.
   Status RecordLostObject(const ObjectName& name, const Status& status);
 
