@@ -1,8 +1,8 @@
 #include "db/backup.h"
 
+#include "db/backup_exclusion.h"
 #include "db/backup_history.h"
 #include "db/catalog.h"
-#include "db/cleanup.h"
 #include "db/exclusive_write.h"
 #include "db/manifest_ancestry.h"
 #include "db/manifest_writer.h"
@@ -251,7 +251,7 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
       RETURN_IF_ERROR(WriteManifestCopy(*previous, flagged_copy, copy.is_backup_unfinished()));
     }
     if (!stores_.is_forced) return replaceable;
-    RETURN_IF_ERROR(stores_.WriteCopy(GetReplacementMarkerKey(database_name), {}));
+    RETURN_IF_ERROR(WriteReplacementMarker(stores_.destination, copy));
   }
 
   ManifestPointer saved = previous;

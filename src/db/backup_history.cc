@@ -67,7 +67,7 @@ Result<std::optional<Manifest>> MergeCopyPair(ArchiveReader& archive, const Back
       [&](const ArchiveEntry& entry, const Manifest* leaf) {
         if (entry.level() > 0) return Status();
         if (IsBase(entry) && entry.first_version() > earlier.state_version()) is_contiguous = false;
-        if (is_contiguous && leaf->state_version() < later.state_version()) {
+        if (is_contiguous && leaf->state_version() <= later.state_version()) {
           is_contiguous = AppendLoggedVersions(*leaf, merged);
         }
         return Status();

@@ -1,8 +1,8 @@
 #include "db/backup_objects.h"
 
 #include "db/archive_reader.h"
+#include "db/backup_exclusion.h"
 #include "db/backup_history.h"
-#include "db/cleanup.h"
 #include "db/confirmed_read.h"
 #include "db/references.h"
 #include "format/keys.h"
@@ -89,6 +89,8 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
   const auto is_referenced = [&](std::string_view key) {
     return key == GetManifestKey(name) || referenced.contains(std::string(key));
   };
+  if (stores_.is_forced)
+    RETURN_IF_ERROR(WaitForDeletions(stores_.destination, name, is_referenced));
   ASSIGN_OR_RETURN(const ObjectListing copies,
                    ListObjectsByKey(stores_.destination, name, is_referenced));
   ASSIGN_OR_RETURN(const ObjectListing originals,
@@ -142,7 +144,7 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
                (is_complete && (IsSealed(*object_name, manifest_) ||
                                 ((stores_.is_forced || previous_.owner().id() == kBackupOwnerId) &&
                                  !originals.contains(key))))) {
-      unneeded_keys_.push_back(key);
+      unneeded_objects_.push_back(copy);
     }
   }
   return {};
@@ -184,8 +186,11 @@ Result<bool> BackupObjects::CanLoseLoggedVersions() {
 }
 
 Status BackupObjects::DeleteUnneededObjects() const {
-  return RunInParallel(stores_.source.runtime, unneeded_keys_.size(), kConcurrency,
-                       [&](size_t index) { return stores_.DeleteCopy(unneeded_keys_[index]); });
+  ASSIGN_OR_RETURN(
+      const bool is_deleted,
+      DeleteDatabaseObjects(stores_.destination, manifest_, unneeded_objects_, Priority::kLarge));
+  if (is_deleted) return {};
+  return {StatusCode::kPreconditionFailed, "another backup replaces the copy; repeat this one"};
 }
 
 Status BackupObjects::CheckIsComplete() const {
@@ -202,7 +207,7 @@ uint64_t BackupObjects::ComputeListingHash() const {
   const MutexLock lock(mutex_);
   if (!lost_keys_.empty()) return 0;
   ObjectListing objects = stored_objects_;
-  for (const std::string& key : unneeded_keys_) objects.erase(key);
+  for (const ListedObject& object : unneeded_objects_) objects.erase(object.key);
   return HashListing(manifest_.database_name(), objects);
 }
 

@@ -45,7 +45,7 @@ class BackupObjects {
   // Returns whether the versions in the log of `previous` can depend on a lost object in
   // `manifest`: one that was uploaded after `previous`, or one of the leaves that replay them.
   Result<bool> CanLoseLoggedVersions();
-  bool HasUnneededObjects() const { return !unneeded_keys_.empty(); }
+  bool HasUnneededObjects() const { return !unneeded_objects_.empty(); }
   // Returns whether objects of the replaced version stay for its readers, until the next run.
   bool HasDeferredDeletions() const { return has_deferred_deletions_; }
   Status DeleteUnneededObjects() const;
@@ -68,7 +68,7 @@ class BackupObjects {
   const Manifest& manifest_;
   std::atomic<bool> has_copied_objects_ = false;
   std::atomic<bool> has_lost_new_objects_ = false;
-  std::vector<std::string> unneeded_keys_;
+  std::vector<ListedObject> unneeded_objects_;
   bool has_deferred_deletions_ = false;
   mutable Mutex mutex_;
   std::set<std::string> lost_keys_ GUARDED_BY(mutex_);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "db/backup_exclusion.h"
 #include "db/catalog.h"
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
@@ -20,11 +21,9 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kDeleteConcurrency = 16;
 constexpr size_t kDatabaseConcurrency = 32;
 // Past this count, sealed objects are listed a second time instead of being kept in memory.
 constexpr uint64_t kMaxBufferedObjectCount = 2000;
-constexpr Duration kReplacementMarkerLifetime = std::chrono::hours(24);
 
 uint64_t GetModificationTime(const ListedObject& object) {
   return ToWholeMilliseconds(object.last_modified.time_since_epoch());
@@ -64,11 +63,6 @@ class CleanupRun {
            ReadClocks(engine_.scheduler).GetEarliest();
   }
 
-  bool HasMarkerExpired(WallTime write_time) const {
-    return write_time + kReplacementMarkerLifetime <=
-           ToWallTime(ReadClocks(engine_.scheduler).GetEarliest());
-  }
-
   Status RefreshManifest();
   // Sets `objects_`, `object_count_` and `manifest_`.
   Status ReadState();
@@ -78,8 +72,6 @@ class CleanupRun {
   // Returns the version below which no leaf is needed, or zero if all are.
   Result<uint64_t> FindArchiveStart(const Manifest& expired);
   Status PublishExpiry(const PendingUploads& pending, uint64_t archive_start);
-  // Returns whether a forced backup is replacing `manifest_`, or has replaced it.
-  Result<bool> IsReplacedByBackup() const;
   Status DeleteDeadObjects();
   Result<std::vector<ListedObject>> FindOutdatedHints() const;
   Status DeleteObjects(const std::vector<ListedObject>& objects);
@@ -114,7 +106,7 @@ Status CleanupRun::ReadState() {
       const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
       if (object_count_ > kMaxBufferedObjectCount && name && IsSealed(*name, manifest_)) continue;
       is_replaced_by_backup_ |= object.key == GetReplacementMarkerKey(database_.GetName()) &&
-                                !HasMarkerExpired(object.last_modified);
+                                !HasExclusionExpired(engine_.scheduler, object.last_modified);
       objects_.push_back(object);
     }
     return {};
@@ -264,18 +256,6 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive
   return {};
 }
 
-Result<bool> CleanupRun::IsReplacedByBackup() const {
-  const Result<StoreResponse> marker = engine_.scheduler.Execute(
-      {.key = GetReplacementMarkerKey(database_.GetName())}, {.context = context_});
-  if (marker.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(marker);
-  if (marker.ok() && !(marker->last_modified && HasMarkerExpired(*marker->last_modified)))
-    return true;
-  ASSIGN_OR_RETURN(const ManifestPointer latest,
-                   ReadManifest(engine_.scheduler, database_.GetName(), context_.priority));
-  return latest->manifest.owner().id() == kBackupOwnerId &&
-         latest->manifest.commit_id() != manifest_.commit_id();
-}
-
 Status CleanupRun::DeleteDeadObjects() {
   // Bases share objects, and duplicate ids are removed after every `object_count_` visits.
   const uint64_t max_id_count = 2 * object_count_;
@@ -323,14 +303,10 @@ Status CleanupRun::DeleteDeadObjects() {
         dead_objects.push_back(object);
       }
     }
-    return is_replaced_by_backup_ ? Status() : DeleteObjects(dead_objects);
+    return DeleteObjects(dead_objects);
   };
   if (objects_.size() == object_count_) return delete_dead_objects(objects_);
-  return ListDatabaseObjects(engine_.scheduler, database_.GetName(),
-                             [&](const auto& objects) -> Status {
-                               ASSIGN_OR_RETURN(is_replaced_by_backup_, IsReplacedByBackup());
-                               return delete_dead_objects(objects);
-                             });
+  return ListDatabaseObjects(engine_.scheduler, database_.GetName(), delete_dead_objects);
 }
 
 Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
@@ -344,7 +320,8 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
             : is_deleted && object.key == GetBootHintKey(name)) {
       hints.push_back(object);
     }
-    if (object.key == GetReplacementMarkerKey(name) && HasMarkerExpired(object.last_modified)) {
+    if (object.key == GetReplacementMarkerKey(name) &&
+        HasExclusionExpired(engine_.scheduler, object.last_modified)) {
       hints.push_back(object);
     }
   }
@@ -373,30 +350,19 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
 }
 
 Status CleanupRun::DeleteObjects(const std::vector<ListedObject>& objects) {
+  if (!is_dry_run_ && !is_replaced_by_backup_) {
+    ASSIGN_OR_RETURN(const bool is_deleted, DeleteDatabaseObjects(engine_.scheduler, manifest_,
+                                                                  objects, context_.priority));
+    is_replaced_by_backup_ = !is_deleted;
+    if (is_deleted) engine_.counters.deleted_object_count += objects.size();
+  }
+  if (is_replaced_by_backup_) return {};
   for (const ListedObject& object : objects) report_.deleted_bytes += object.size;
   report_.deleted_object_count += objects.size();
-  if (is_dry_run_) return {};
-  return DeleteDatabaseObjects(engine_, database_.GetName(), objects, context_.priority);
+  return {};
 }
 
 }  // namespace
-
-// It sorts after the objects, so a listing that has a copied object reaches it later.
-std::string GetReplacementMarkerKey(std::string_view database_name) {
-  return GetDatabasePrefix(database_name) + "replacement";
-}
-
-Status DeleteDatabaseObjects(EngineContext& engine, const std::string& database_name,
-                             const std::vector<ListedObject>& objects, Priority priority) {
-  return RunInParallel(
-      engine.runtime, objects.size(), kDeleteConcurrency, [&](size_t index) -> Status {
-        RETURN_IF_ERROR(engine.scheduler.Execute(
-            {.method = StoreMethod::kDelete, .key = objects[index].key},
-            {.context = {.priority = priority, .reason = "cleanup"}, .tenant = database_name}));
-        ++engine.counters.deleted_object_count;
-        return {};
-      });
-}
 
 Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
                            const std::function<Status(const std::vector<ListedObject>&)>& visit) {

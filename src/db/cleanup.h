@@ -10,8 +10,7 @@
 //  3. Expiry and sealing are manifest writes, by the owner or after a takeover.
 //  4. An object is also kept while the oldest grace period's copy has not sealed it, because a
 //     version since then may have referenced it.
-//  5. A forced backup copies objects that the manifest which it replaces has sealed. It writes a
-//     marker first, and nothing is deleted while that exists, for at most a day.
+//  5. A forced backup is the exception to 1. See db/backup_exclusion.h.
 
 #include "db/database_handle.h"
 #include "db/lifecycle.h"
@@ -23,16 +22,10 @@ struct CleanupResult {
   std::optional<uint64_t> next_due_time;  // Empty if no garbage remains or is expected.
 };
 
-std::string GetReplacementMarkerKey(std::string_view database_name);
-
 // Passes the objects under the database's prefix to `visit`, one page of the listing at a time.
 // Blocks.
 Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
                            const std::function<Status(const std::vector<ListedObject>&)>& visit);
-
-// Requires that each of `objects` is dead or a hint. Blocks.
-Status DeleteDatabaseObjects(EngineContext& engine, const std::string& database_name,
-                             const std::vector<ListedObject>& objects, Priority priority);
 
 // `live_owner_action` applies if the cleanup has to write the manifest.
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,

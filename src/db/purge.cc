@@ -8,6 +8,7 @@
 
 #include <fmt/ranges.h>
 
+#include "db/backup_exclusion.h"
 #include "db/cleanup.h"
 #include "db/deletion.h"
 #include "db/exclusive_write.h"
@@ -99,7 +100,15 @@ Result<bool> DeletePurgedObjects(EngineContext& engine, const Manifest& tombston
     });
     report.deleted_object_count += page.size();
     for (const ListedObject& object : page) report.deleted_bytes += object.size;
-    return DeleteDatabaseObjects(engine, name, page, Priority::kLarge);
+    const Result<bool> is_deleted =
+        DeleteDatabaseObjects(engine.scheduler, tombstone, page, Priority::kLarge);
+    if (!is_deleted.ok()) return is_deleted.status();
+    if (!*is_deleted) {
+      return MakeError(StatusCode::kBusy,
+                       "a forced backup replaces database {:?}; repeat the purge", name);
+    }
+    engine.counters.deleted_object_count += page.size();
+    return Status();
   }));
   return has_unsealed_object;
 }

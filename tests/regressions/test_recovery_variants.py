@@ -404,17 +404,63 @@ def test_paused_cleanup_damages_forced_backup(deployment: Deployment) -> None:
     deployment.run_command("verify", "acme", "--store", BACKUP_URL)
 
 
-def test_earlier_cleanup_damages_forced_backup(deployment: Deployment) -> None:
-    """The cleanup selects objects that the source still needs before the backup starts."""
+@pytest.mark.parametrize("method, key", [
+    ("PUT", "*deleting/*"), pytest.param("DELETE", "*/objects/*", marks=pytest.mark.slow)])
+@pytest.mark.parametrize("command", [
+    "gc acme --reader-grace-period 0s --restore-window 0s", "delete acme --purge"])
+def test_earlier_cleanup_damages_forced_backup(deployment: Deployment, command: str, method: str,
+                                               key: str) -> None:
+    """`command` selects objects that the source still needs before the backup starts."""
     path = deployment.import_database("acme", CREATE_TABLE)
     deployment.run_command("backup", BACKUP_URL)
     deployment.run_command("import", path, "acme", "--force", "--store", BACKUP_URL)
     time.sleep(1.2)
-    cleanup = pause_command_at(deployment, "DELETE", "*/objects/*", "gc", "acme", "--store",
-                               BACKUP_URL, "--reader-grace-period", "0s", "--restore-window", "0s")
-    deployment.run_command("backup", BACKUP_URL, "--force")
-    resume_command(cleanup)
+    cleanup = pause_command_at(deployment, method, key, *command.split(), "--store", BACKUP_URL)
+    check_forced_backup_survives(deployment, cleanup, can_be_busy=method == "DELETE")
+
+
+def check_forced_backup_survives(deployment: Deployment, paused_command: subprocess.Popen[str],
+                                 can_be_busy: bool) -> None:
+    """The backup may fail only without a change, and must then succeed after `paused_command`."""
+    manifests = deployment.rig.read_objects("/manifest", BACKUP_URL)
+    backup = deployment.try_command("backup", BACKUP_URL, "--force")
+    if backup.returncode != 0:
+        assert can_be_busy and "BUSY" in backup.stderr
+        assert deployment.rig.read_objects("/manifest", BACKUP_URL) == manifests
+    resume_command(paused_command)
+    if backup.returncode != 0:
+        deployment.run_command("backup", BACKUP_URL, "--force")
     deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+    assert query_backup(deployment) == "1"
+    assert not deployment.rig.list_objects("deleting/", BACKUP_URL)
+
+
+@pytest.mark.slow
+def test_earlier_backup_damages_forced_backup(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    earlier_objects = deployment.rig.read_objects("-acme/")
+    deployment.run_command("delete", "acme", "--purge")
+    backup = pause_command_at(deployment, "DELETE", "*/objects/*", "backup", BACKUP_URL)
+    for path, body in earlier_objects.items():
+        deployment.rig.send_request("PUT", path, body)
+    check_forced_backup_survives(deployment, backup, can_be_busy=True)
+
+
+@pytest.mark.slow
+def test_forced_backup_names_key_list_of_killed_cleanup(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    purge = pause_command_at(deployment, "DELETE", "*/objects/*",
+                             "delete", "acme", "--purge", "--store", BACKUP_URL)
+    purge.kill()
+    purge.wait()
+    [path] = deployment.rig.read_objects("deleting/", BACKUP_URL)
+    backup = deployment.run_command("backup", BACKUP_URL, "--force", exit_code=4)
+    assert path[path.index("deleting/"):] in backup.stderr
+    deployment.rig.send_request("DELETE", path)
+    deployment.run_command("backup", BACKUP_URL, "--force")
+    assert query_backup(deployment) == "1"
 
 
 def test_recovery_loses_older_unlabelled_versions(deployment: Deployment) -> None:
@@ -495,9 +541,7 @@ def test_late_update_without_import_record(deployment: Deployment) -> None:
     assert deployment.run_sql("acme", "SELECT x FROM t") == "2"
 
 
-@pytest.mark.parametrize("run_count", [3, pytest.param(66, marks=pytest.mark.slow)])
-def test_backup_drops_version_on_lost_base(deployment: Deployment, run_count: int) -> None:
-    """The padding keeps all leaves on one replay chain. A manifest lists 64 preserved copies."""
+def lose_leaf_in_both_stores(deployment: Deployment) -> None:
     deployment.create_database("acme", f"{CREATE_TABLE}; CREATE TABLE p AS SELECT randomblob(1e5)")
     deployment.run_command("compact", "acme")
     deployment.run_command("backup", BACKUP_URL)
@@ -515,6 +559,41 @@ def test_backup_drops_version_on_lost_base(deployment: Deployment, run_count: in
         else:
             break
     deployment.run_command("backup", BACKUP_URL, "--force", exit_code=1)
+
+
+@pytest.mark.slow
+def test_merged_copies_keep_every_version(deployment: Deployment) -> None:
+    """Two merges cover labels, uploaded commits, and leaves that no run saw as a manifest."""
+    lose_leaf_in_both_stores(deployment)
+    query = "SELECT x, (SELECT hex(substr(body, -8)) FROM blobs) FROM t"
+    deployment.run_sql("acme", "CREATE TABLE blobs AS SELECT x'00' AS body")
+    deployment.run_command("backup", BACKUP_URL, exit_code=1)
+    expected_rows = {}
+    for run_index in range(132):
+        selector = str(deployment.query_json("inspect", "acme")["version"])
+        expected_rows[selector] = deployment.run_sql("acme", query)
+        for _ in range(1 + (run_index % 7 == 0)):
+            deployment.run_sql("acme", "UPDATE t SET x = x + 1")
+            deployment.run_command("compact", "acme")
+        if run_index % 20 == 3:
+            deployment.run_sql("acme", "UPDATE blobs SET body = randomblob(2e5)")
+        if run_index % 9 == 0:
+            deployment.run_command("snapshot", "acme", f"label{run_index}")
+            expected_rows[f"label{run_index}"] = deployment.run_sql("acme", query)
+        if run_index % 3 == 0:
+            deployment.run_sql("acme", "UPDATE t SET x = x + 1; UPDATE t SET x = x + 1")
+        deployment.run_command("backup", BACKUP_URL, exit_code=1)
+    deployment.run_command("gc", "acme", "--store", BACKUP_URL)
+    for selector, expected in expected_rows.items():
+        result = deployment.run_command("sql", "acme", query, "--store", BACKUP_URL,
+                                        "--at", selector)
+        assert result.stdout.strip() == expected
+
+
+@pytest.mark.parametrize("run_count", [3, pytest.param(66, marks=pytest.mark.slow)])
+def test_backup_drops_version_on_lost_base(deployment: Deployment, run_count: int) -> None:
+    """The padding keeps all leaves on one replay chain. A manifest lists 64 preserved copies."""
+    lose_leaf_in_both_stores(deployment)
     versions = {}
     for value in range(3, 3 + run_count):
         versions[value] = deployment.query_json("inspect", "acme")["version"]
@@ -567,7 +646,7 @@ def roll_back_copied_change(deployment: Deployment, change: str, uses_node: bool
     elif change == "delete":
         deployment.run_command("delete", "acme")
     elif node:
-        node.call_admin("POST", "acme/snapshots?label=audit")
+        node.call_admin("PUT", "acme/snapshot?label=audit")
     else:
         deployment.run_command("snapshot", "acme", "audit")
     deployment.run_command("backup", BACKUP_URL)
@@ -617,9 +696,12 @@ def test_backup_follows_writers_of_both_releases(deployment: Deployment,
                                                  previous_release: Programs) -> None:
     """Neither missing nor expired records of ancestors count as a rollback."""
     previous_release.create_database("acme", CREATE_TABLE)
-    for writers in ([], [deployment], [previous_release], [previous_release, deployment] * 17,
-                    [deployment] * 34):
+    for writers in ([], [deployment], [previous_release], [previous_release, deployment] * 17):
         for writer in writers:
-            writer.run_command("sql", "acme", "UPDATE t SET x = x + 1", "--restore-window", "0s")
+            writer.run_command("sql", "acme", "UPDATE t SET x = x + 1")
         deployment.run_command("backup", BACKUP_URL)
+    for _ in range(34):
+        deployment.run_sql("acme", "UPDATE t SET x = x + 1")
+    deployment.run_command("compact", "acme", "--restore-window", "0s")
+    deployment.run_command("backup", BACKUP_URL)
     assert query_backup(deployment) == "71"
