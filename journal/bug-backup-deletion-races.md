@@ -11,12 +11,28 @@
 **Cost:** one manifest read, and a second pass over a replaced database.
 
 A `gc` that read the foreign manifest could still delete after the second pass. Publishing a placeholder before the
-copy would prevent that, but an interrupted run would then leave neither database. A forced run now writes the empty
+copy would prevent that, but an interrupted run would then leave neither database. A forced run now writes the
 object `replacement` before it copies, and deletes it at its end. It sorts after the objects, so a cleanup that lists a copied
 object also finds it, or reads the new manifest. That costs a PUT and a DELETE, two GETs for each page of a cleanup's
 second listing, and a day without cleanup after an interrupted run. `test_paused_cleanup_damages_forced_backup` shows it.
 
-**Open:** a `gc` that selected its objects before the run. They are dead in the destination and alive in the source, and
-a DELETE in flight cannot be withdrawn. A conditional one would not help, since equal bytes have an equal ETag, and other names would change
-every manifest copy. The marker does not stop it: `test_earlier_cleanup_damages_forced_backup` is expected to fail. The next
-run, forced or not, repairs the copy.
+The marker did not stop a `gc` that had selected its objects before the run, nor a purge or an earlier backup. Those objects are dead in the
+destination and alive in the source, and a DELETE in flight cannot be withdrawn.
+
+| Option | Result |
+|---|---|
+| A conditional DELETE | Not built: equal bytes have an equal ETag |
+| Other names for the copies | Not built: it changes every manifest copy, in every later run |
+| A time limit between a check and its DELETEs | Not built: a pause after the check defeats it |
+| The deleting process stores its keys first, and then checks the marker | Chosen: `src/db/backup_exclusion.cc` |
+
+The backup waits only for keys that it needs. The marker now names the replaced manifest, so an abandoned one blocks no later purge.
+Every store does this, since any can become a destination, as in a failback.
+
+**Cost:** a PUT, two GETs and a DELETE for each batch of up to 2,000 deletions, and a listing for each database of a forced run. A killed process leaves
+its list, which fails a forced run that needs those keys for a day, unless it is deleted. Not covered are a process of an earlier release, a pause of
+over a day, and a DELETE that the store applies after its sender has given up.
+
+**Tests:** `test_earlier_cleanup_damages_forced_backup`, `test_earlier_backup_damages_forced_backup` and
+`test_forced_backup_names_key_list_of_killed_cleanup`. The first required the run to succeed beside the paused cleanup. It now also accepts `BUSY` with an
+unchanged manifest, and then requires a repeated run to succeed.

@@ -30,5 +30,10 @@ lost leaves, which `verify` still reports. `test_backup_lists_preserved_versions
 A model testing the operator's tools found `backup_drops_version_on_lost_base`. Only the run that first met a lost object preserved
 a copy, but the source's later leaves replay on the lost one until a new chain starts. Each run now preserves the manifest that it replaces if
 that one's versions have moved to a chain with a lost object. That costs a copy, and a second read of the chain, in each such run.
-A manifest lists at most 64 copies, and then keeps the older ones, so the versions of later runs on the same chain are still lost.
 `test_backup_drops_version_on_lost_base` shows it.
+
+A manifest lists at most 64 copies, so the versions of later runs on the same chain were still lost. A run that finds the list full now merges the copies of each chain: it
+appends the logs of the later ones, and of the leaves between them, to the first. That costs a read of the copies and their leaves in one of 63 runs, and no change of the
+format, readers or cleanup. Letting readers replay from the last preserved copy was rejected, because it expires before the versions that would need it.
+The first implementation skipped a leaf that ended at the later copy's version, and so merged nothing after a compaction. A lost object still separates two copies, so the limit
+remains for about 32 separate losses in both stores within one restore window. The case `[66]` of that test and `test_merged_copies_keep_every_version` show the fix.

@@ -29,8 +29,9 @@ it cannot work without the nodes' token. It was discarded, and that test is expe
 
 A manifest that an earlier release creates again has origin 0, like one that it created first. For these, a backup compares the
 `commit_id` that ended an epoch in both histories, or after more than 32 epochs the time of the copied version. That can cost
-a read of the archive. It has no evidence only if, by then, the new database was also deleted or that version has expired.
+a read of the archive. That left no evidence if, by then, the new database was also deleted or that version had expired. The first
+takeover of such a manifest now keeps the oldest entry of its history permanently, for 14 bytes. If an earlier release also makes the first 32 takeovers, it records nothing.
 
 **Tests:** `test_NAME` in `tests/regressions/` for each report, `test_nodes_adopt_recovery_at_once`,
 `test_owner_notices_plain_creation`, `test_backup_erases_database_recreated_by_old_release`,
-`test_backup_compares_history_of_old_release`. `test_backup_erases_recreated_database_after_many_takeovers` is expected to fail.
+`test_backup_compares_history_of_old_release`, `test_backup_erases_recreated_database_after_many_takeovers`.

@@ -657,12 +657,12 @@ def roll_back_copied_change(deployment: Deployment, change: str, uses_node: bool
 
 
 @pytest.mark.parametrize("change, uses_node, later_steps", [
-    ("commit", False, "write expire"), ("commit", True, "write expire"),
-    ("commit", True, "write delete"), ("label", False, "write"), ("label", True, "write"),
+    ("commit", False, "write+expire"), ("commit", True, "write+expire"),
+    ("commit", True, "write+delete"), ("label", False, "write"), ("label", True, "write"),
     ("label", True, "backup"), ("delete", False, "write"),
     *(pytest.param(change, False, later_steps, marks=pytest.mark.slow) for change, later_steps in (
-        ("commit", "backup take_over expire"), ("commit", "take_over delete"),
-        ("label", "take_over"), ("delete", "take_over"), ("commit", "take_over expire")))])
+        ("commit", "backup+take_over+expire"), ("commit", "take_over+delete"),
+        ("label", "take_over"), ("delete", "take_over"), ("commit", "take_over+expire")))])
 def test_backup_replaces_rolled_back_change(deployment: Deployment, change: str, uses_node: bool,
                                             later_steps: str) -> None:
     """A manifest records the last 32 epochs, and each writing command starts one."""
@@ -673,7 +673,7 @@ def test_backup_replaces_rolled_back_change(deployment: Deployment, change: str,
         "backup": [["backup", BACKUP_URL]],
         "expire": [["compact", "acme"],
                    ["gc", "acme", "--restore-window", "0s", "--reader-grace-period", "0s"]]}
-    for step in later_steps.split():
+    for step in later_steps.split("+"):
         for arguments in step_commands[step]:
             deployment.run_command(*arguments, exit_code=int(step == "backup"))
     assert "rolled back" in deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr
