@@ -201,6 +201,9 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
 
   void ApplyToBucket(const std::shared_ptr<Call>& call) {
     call->result = bucket_->ApplyRequest(call->request, runtime.GetWallTime());
+    // In real time, a writer's requests would depend on the fraction of the second, which decides
+    // whether it calibrates its clock.
+    if (call->result.ok() && &runtime == &GetSystemRuntime()) call->result->store_time.reset();
   }
 
   void ReplyToCall(const std::shared_ptr<Call>& call) {
