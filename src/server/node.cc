@@ -349,6 +349,7 @@ Status Node::Shutdown() {
   discovery_.AnnounceLeave();
   // A request adds its stream before it ends, and starts before it takes its stream.
   WaitUntil(start_time + std::max(options_.drain_time, options_.drain_timeout), [&] {
+    runner_.SetReroutesWaiters(!membership_->GetActiveMembers().empty());
     delayed_releases = runner_.DelayReleases();
     if (GetSystemRuntime().GetTime() < start_time + options_.drain_time) return false;
     const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };

@@ -10,7 +10,7 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
-from support.processes import ServerProcess, repeat_for
+from support.processes import ServerProcess, repeat_for, wait_until
 from support.programs import Programs
 from support.sockets import encode_request, start_request
 from support.streams import make_sequence_request
@@ -75,6 +75,63 @@ def test_write_waits_for_queue_of_draining_owner(deployment: Deployment) -> None
         start_time = time.monotonic()
         assert entry_node.send_sql(name, WRITE_SQL).error_code is None
         assert time.monotonic() - start_time < 6
+
+
+def measure_write_during_drain(deployment: Deployment, *first_statements: str) -> float:
+    """Returns the seconds of a write that follows 10 queued transactions, which must all commit."""
+    owner, entry_node, _ = deployment.start_nodes(3, "--transaction-lease-time", "3s")
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+
+    def run_transaction(_: int) -> str | None:
+        stream = entry_node.open_stream(name)
+        error_code = stream.run_each(*first_statements, "BEGIN", "SELECT * FROM items")
+        time.sleep(0.8)
+        return error_code or stream.run_each(WRITE_SQL, "COMMIT")
+
+    with ThreadPoolExecutor(10) as executor:
+        error_codes = executor.map(run_transaction, range(10))
+        time.sleep(0.5)
+        owner.process.terminate()
+        wait_until(lambda: not owner.is_healthy())
+        start_time = time.monotonic()
+        entry_node.run_sql(name, WRITE_SQL)
+        write_seconds = time.monotonic() - start_time
+        assert list(error_codes) == [None] * 10
+    assert entry_node.run_sql(name, "SELECT count(*) FROM items") == [(11,)]
+    return write_seconds
+
+
+@pytest.mark.slow
+def test_queued_transactions_move_to_successor(deployment: Deployment) -> None:
+    assert measure_write_during_drain(deployment) < 6
+
+
+@pytest.mark.slow
+def test_write_waits_for_queued_streams_with_settings(deployment: Deployment) -> None:
+    assert measure_write_during_drain(deployment, "PRAGMA recursive_triggers = ON") < 6
+
+
+@pytest.mark.slow
+def test_first_read_follows_write_that_waited_for_release(deployment: Deployment) -> None:
+    """The write waits for longer than its lease in the successor's transaction queue."""
+    owner, entry_node = deployment.start_nodes(2, "--transaction-lease-time", "2s")
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+    deployment.rig.set_profile("reference")
+    first_stream = entry_node.open_stream(name)
+    first_stream.run_sql("BEGIN IMMEDIATE")
+    with ThreadPoolExecutor() as executor:
+        deferred_error_code = executor.submit(entry_node.open_stream(name).run_each, "BEGIN",
+                                              "SELECT * FROM items", WRITE_SQL, "COMMIT")
+        time.sleep(0.3)
+        owner.process.terminate()
+        wait_until(lambda: not owner.is_healthy())
+        write_reply = executor.submit(entry_node.send_sql, name, WRITE_SQL)
+        for _ in repeat_for(2.5, 0.1):
+            first_stream.run_sql(WRITE_SQL)
+        first_stream.run_sql("COMMIT")
+    assert [write_reply.result().error_code, deferred_error_code.result()] == [None, None]
 
 
 @pytest.mark.load

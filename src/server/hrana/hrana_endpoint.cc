@@ -89,6 +89,7 @@ class RoutedQuery {
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
                  .history = std::move(history)} {
     query.is_forwarded = is_forwarded_;
+    query.can_leave_queue = true;
     query.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
     query.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
     query.is_owner_draining = [this] { return node_.router.IsOwnerDraining(query_.database_name); };

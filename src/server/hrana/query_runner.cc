@@ -185,20 +185,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   std::optional<StreamRegistry::LockWaiter> lock_waiter;
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
   UpdateLease(stream);
-  if (query.allows_writes &&
-      transactions_.BeginRequest(query.database_name, query.pipeline,
-                                 !stream.session->IsAutocommit(), query.is_client_disconnected,
-                                 stream.lease,
-                                 [&] { std::ignore = WaitForDrainingOwner(query); }) &&
-      !stream.session->HoldsWriterLock()) {
-    transactions_.RenewWriterLease(*stream.lease, transactions_.GetMaxWaitTime());
-    const TimePoint deadline = GetSystemRuntime().GetTime() + transactions_.GetMaxWaitTime();
-    // Without it, the transaction only risks SQLITE_BUSY.
-    std::ignore = WaitForCurrentWriter(query.database_name);
-    // The next waiter has the lock now, and need not commit.
-    query.upgrade_lock_timeout = std::max<Duration>(deadline - GetSystemRuntime().GetTime(), {});
-    transactions_.RenewWriterLease(*stream.lease);
-  }
+  if (query.allows_writes) RETURN_IF_ERROR(WaitInTransactionQueue(query, stream));
   // After an exception, even the destruction of a statement can commit.
   const bool has_earlier_commit = query.may_have_committed;
   query.may_have_committed |= query.allows_writes && query.allows_commit;
@@ -246,6 +233,30 @@ void QueryRunner::RecordUsage(const Query& query, const PipelineOutcome& outcome
   RowCounts counts;
   for (const StatementOutcome& statement : outcome.statements) counts += statement.usage;
   usage_meter_.RecordRows(query.database_name, counts);
+}
+
+Status QueryRunner::WaitInTransactionQueue(Query& query, Stream& stream) {
+  bool is_rerouted = false;
+  const auto is_cancelled = [&] {
+    is_rerouted = reroutes_waiters_ && query.can_leave_queue && !query.pipeline.baton;
+    return is_rerouted || query.is_client_disconnected();
+  };
+  const bool is_expected_write = transactions_.BeginRequest(
+      query.database_name, query.pipeline, !stream.session->IsAutocommit(), is_cancelled,
+      stream.lease, [&] { std::ignore = WaitForDrainingOwner(query); });
+  if (is_rerouted) {
+    query.can_leave_queue = false;  // It returns to this node if no peer accepts it.
+    return {StatusCode::kFenced, "the node is draining"};
+  }
+  if (!is_expected_write || stream.session->HoldsWriterLock()) return {};
+  transactions_.RenewWriterLease(*stream.lease, transactions_.GetMaxWaitTime());
+  const TimePoint deadline = GetSystemRuntime().GetTime() + transactions_.GetMaxWaitTime();
+  // Without it, the transaction only risks SQLITE_BUSY.
+  std::ignore = WaitForCurrentWriter(query.database_name);
+  // The next waiter has the lock now, and need not commit.
+  query.upgrade_lock_timeout = std::max<Duration>(deadline - GetSystemRuntime().GetTime(), {});
+  transactions_.RenewWriterLease(*stream.lease);
+  return {};
 }
 
 Status QueryRunner::WaitForCurrentWriter(const std::string& database_name) {
@@ -331,9 +342,12 @@ Status QueryRunner::WaitForDrainingOwner(const Query& query) {
     result.SetValue(ownership.Acquire(request).status());
   });
   // This is a wait in the queue, so it has the same limit.
-  if (result.WaitUntil(engine_.GetRuntime().GetTime() + transactions_.GetMaxWaitTime()))
-    return result.WaitForValue();
-  return {StatusCode::kBusy, "the draining owner has not released the database"};
+  if (!result.WaitUntil(engine_.GetRuntime().GetTime() + transactions_.GetMaxWaitTime())) {
+    return {StatusCode::kBusy, "the draining owner has not released the database"};
+  }
+  // The queued writers have spent their lease time on the same wait.
+  transactions_.RenewSharedLeases(query.database_name);
+  return result.WaitForValue();
 }
 
 bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {

@@ -43,6 +43,7 @@ struct Query {
   bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
   bool may_have_committed = false;   // Set by RunQuery, also if it throws.
   bool is_forwarded = false;
+  bool can_leave_queue = false;      // See QueryRunner::SetReroutesWaiters.
   bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
   Duration upgrade_lock_timeout{0};  // Set by RunQuery. See RequestOptions.
   TimePoint start_time;
@@ -85,6 +86,9 @@ class QueryRunner {
   void SetMemoryPressure(bool has_pressure);
   // For a shutdown. Stops the queries that started before `time`.
   void StopQueriesBefore(TimePoint time) { min_start_time_ = time; }
+  // For a drain. While true, a query without a baton that waits in the TransactionQueue returns
+  // kFenced, so that it does not delay the release of its database.
+  void SetReroutesWaiters(bool reroutes_waiters) { reroutes_waiters_ = reroutes_waiters; }
   void CloseExpiredStreams();
   // Returns whether the database has a running request, or a stream that cannot move.
   bool IsDatabaseInUse(const std::string& database_name) const;
@@ -103,6 +107,8 @@ class QueryRunner {
   // `copy` is null for a query without an identity.
   Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
   Result<Stream> OpenStream(Query& query);
+  // Calls TransactionQueue::BeginRequest. Returns kFenced if another node should queue `query`.
+  Status WaitInTransactionQueue(Query& query, Stream& stream);
   // Waits until a draining owner, whose transactions this node cannot queue, has finished them.
   Status WaitForDrainingOwner(const Query& query);
   // Waits for a write transaction that has outlasted its lease in the TransactionQueue.
@@ -143,6 +149,7 @@ class QueryRunner {
   UsageMeter usage_meter_{engine_.GetScheduler(), node_id_};
   std::atomic<uint64_t> handled_lease_loss_count_ = 0;
   std::atomic<bool> has_memory_pressure_ = false;
+  std::atomic<bool> reroutes_waiters_ = false;
   std::atomic<TimePoint> min_start_time_ = TimePoint::min();
 };
 

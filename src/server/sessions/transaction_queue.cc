@@ -140,6 +140,16 @@ void TransactionQueue::RenewWriterLease(Lease& lease, Duration extra_time) {
   }
 }
 
+void TransactionQueue::RenewSharedLeases(const std::string& database_name) {
+  const MutexLock lock(mutex_);
+  const auto queue = queues_.find(database_name);
+  if (queue == queues_.end()) return;
+  for (Lease* const lease : queue->second.leases) {
+    if (!lease->expiry_time || lease->IsExclusive()) break;
+    lease->expiry_time = runtime_.GetTime() + lease_time_;
+  }
+}
+
 void TransactionQueue::ReplaceWriterLease(LeasePointer& lease, std::string_view query) {
   if (lease->IsExclusive()) return;
   if (query.empty()) return lease.reset();

@@ -37,6 +37,8 @@ class TransactionQueue {
                     bool is_in_transaction, const std::function<bool()>& is_cancelled,
                     LeasePointer& lease, const Task& before_first_query = nullptr);
   void RenewWriterLease(Lease& lease, Duration extra_time = {});
+  // Restarts the lease time of the database's granted leases, unless one is exclusive.
+  void RenewSharedLeases(const std::string& database_name);
   // Call it after a request that leaves a deferred transaction open, which has not written. A
   // shared `lease` is then that of an earlier write. If `query` has taken the transaction's
   // snapshot, the lease becomes exclusive unless another stream shares it. If `query` is empty, it
