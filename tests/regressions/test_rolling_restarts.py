@@ -121,12 +121,11 @@ def test_first_read_follows_write_that_waited_for_release(deployment: Deployment
     deployment.rig.set_profile("reference")
     first_stream = entry_node.open_stream(name)
     first_stream.run_sql("BEGIN IMMEDIATE")
+    owner.process.terminate()
+    time.sleep(0.3)
     with ThreadPoolExecutor() as executor:
         deferred_error_code = executor.submit(entry_node.open_stream(name).run_each, "BEGIN",
                                               "SELECT * FROM items", WRITE_SQL, "COMMIT")
-        time.sleep(0.3)
-        owner.process.terminate()
-        wait_until(lambda: not owner.is_healthy())
         write_reply = executor.submit(entry_node.send_sql, name, WRITE_SQL)
         for _ in repeat_for(2.5, 0.1):
             first_stream.run_sql(WRITE_SQL)
