@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "cli/command_line.h"
-#include "cli/leased_engine.h"
+#include "db/leased_engine.h"
 
 namespace coldpage {
 

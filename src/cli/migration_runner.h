@@ -1,9 +1,9 @@
 #pragma once
 
 #include "cli/bulk_job.h"
-#include "cli/leased_engine.h"
 #include "cli/row_printer.h"
 #include "cli/script.h"
+#include "db/leased_engine.h"
 #include "vfs/migration_log.h"
 
 namespace coldpage {

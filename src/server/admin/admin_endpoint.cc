@@ -250,9 +250,15 @@ Result<Engine*> AdminEndpoint::GetImportEngine() {
     options.loads_fleet_state = false;
     options.cache.disk_directory.clear();
     options.cache.hydrates = false;
-    ASSIGN_OR_RETURN(unleased_engine_, Engine::Create(std::move(options)));
+    ASSIGN_OR_RETURN(unleased_engine_, Engine::Create(options));
+    leased_engine_ = std::make_unique<LeasedEngine>(*unleased_engine_, std::move(options));
   }
   return unleased_engine_.get();
+}
+
+Result<Engine*> AdminEndpoint::GetLeasedEngine() {
+  const MutexLock lock(mutex_);
+  return leased_engine_->GetEngine();
 }
 
 Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
@@ -277,14 +283,15 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
     reply["warnings"].push_back(text);
   };
   Status status = ImportDatabase(*engine, directory.GetFilePath(), database_name, import_options);
-  // Any write replaces an owner without a lease. The node's lease can still be valid.
+  // Any write replaces an owner without a lease.
   if (engine != &engine_ && options.should_overwrite && status.code() == StatusCode::kFenced) {
     ASSIGN_OR_RETURN(const auto stored,
                      ReadManifest(engine->GetScheduler(), database_name, Priority::kLarge));
     // An operator's delete or import leaves no owner, and is not undone.
     if (stored->manifest.owner().node_id().empty()) return status;
     reply.clear();
-    status = ImportDatabase(engine_, directory.GetFilePath(), database_name, import_options);
+    ASSIGN_OR_RETURN(Engine* const retry_engine, GetLeasedEngine());
+    status = ImportDatabase(*retry_engine, directory.GetFilePath(), database_name, import_options);
   }
   RETURN_IF_ERROR(status);
   return MakeJsonResponse(reply);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/router.h"
+#include "db/leased_engine.h"
 #include "db/lifecycle.h"
 #include "server/admin/temporary_directory.h"
 #include "server/admission/admission_controller.h"
@@ -33,6 +34,8 @@ class AdminEndpoint {
 
  private:
   Result<Engine*> GetImportEngine();
+  // Requires that GetImportEngine has returned the unleased engine.
+  Result<Engine*> GetLeasedEngine();
   Result<HttpResponse> RouteRequest(HttpExchange& exchange);
   // `route` is the method and the path, with "NAME" for the database's name.
   Result<HttpResponse> RunOnOwner(HttpExchange& exchange, const std::string& name,
@@ -53,6 +56,7 @@ class AdminEndpoint {
   std::atomic<bool> uses_lease_ = true;
   Mutex mutex_;
   std::unique_ptr<Engine> unleased_engine_ GUARDED_BY(mutex_);
+  std::unique_ptr<LeasedEngine> leased_engine_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

@@ -1,4 +1,4 @@
-#include "cli/leased_engine.h"
+#include "db/leased_engine.h"
 
 #include "db/lease_store.h"
 

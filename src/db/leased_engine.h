@@ -5,7 +5,8 @@
 
 namespace coldpage {
 
-// A second engine of a command, which holds a lease and is created by its first use. Thread-safe.
+// A second engine beside an unleased one. It holds a command's lease, and is created by its first
+// use. Thread-safe.
 //
 // A node takes a database back from an unleased writer at once, so a long transaction on an active
 // database would be fenced on every attempt. It waits for the open transaction of a lease holder.
