@@ -129,3 +129,39 @@ def test_native_exec_ignores_foreign_keys_off(deployment: Deployment) -> None:
         if (execute("PRAGMA foreign_keys = OFF") == "ok") execute("REPLACE INTO users VALUES (1)");
         """, f"{node.url}/db/acme/")
     assert node.run_sql("acme", "SELECT user FROM notes") == [(1,)]
+
+
+CASCADE_SCHEMA_SQL = """
+    CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES (1);
+    CREATE TABLE notes(user REFERENCES users ON DELETE CASCADE); INSERT INTO notes VALUES (1)"""
+
+
+@pytest.mark.parametrize("setting, expected_code", [("on", "UNSUPPORTED"), ("off", "ok")])
+def test_native_refuses_only_unused_foreign_keys_off(deployment: Deployment, setting: str,
+                                                     expected_code: str) -> None:
+    nodes = deployment.start_nodes(2, "--foreign-keys", setting)
+    name = nodes[0].find_placed_name()
+    nodes[0].create_database(name, CASCADE_SCHEMA_SQL)
+    output = deployment.run_javascript(PRELUDE + """
+        const [off, replace] = ["PRAGMA foreign_keys=OFF;", "REPLACE INTO users VALUES (1);"];
+        console.log(JSON.stringify([
+          getCode(() => database.prepare(off).run()),
+          ...["pragma main.FOREIGN_KEYS(0)", "PRAGMA foreign_keys='no'; SELECT 1", replace + off,
+              off + replace, off + "BEGIN; COMMIT", off + "PRAGMA foreign_keys=ON",
+              "PRAGMA foreign_keys='on'", "PRAGMA foreign_keys=+1", "PRAGMA foreign_keys",
+              "BEGIN", off, replace, replace, "COMMIT"].map(execute)]));
+        """, f"{nodes[1].url}/db/{name}/")
+    assert json.loads(output) == [expected_code] * 4 + ["ok"] * 11
+    assert nodes[0].run_sql(name, "SELECT user FROM notes") == [(1,)]
+
+
+def test_native_pragma_ends_after_one_write(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", CASCADE_SCHEMA_SQL)
+    deployment.run_javascript(PRELUDE + """
+        getCode(() => {
+          database.pragma("foreign_keys = OFF");
+          database.exec("INSERT INTO users VALUES (2)");
+          database.exec("REPLACE INTO users VALUES (1)");
+        });""", f"{node.url}/db/acme/")
+    assert node.run_sql("acme", "SELECT user FROM notes") == [(1,)]

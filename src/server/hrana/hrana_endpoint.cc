@@ -120,7 +120,8 @@ class RoutedQuery {
     query_.pipeline.client_detects_rollback =
         !exchange_.GetPath().ends_with("/v2/pipeline") && !IsNativeCursor();
     if (auto refusal =
-            RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name)) {
+            RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name,
+                                node_.runner.EnforcesForeignKeys())) {
       return *std::move(refusal);
     }
     if (auto reply = AcceptRollbackWithoutStream(exchange_.GetHead(), query_.pipeline)) {

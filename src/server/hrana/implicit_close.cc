@@ -3,6 +3,7 @@
 #include "server/hrana/pipeline_encoder.h"
 #include "server/sessions/baton.h"
 #include "sql/tokenizer.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -38,10 +39,40 @@ bool LeavesTransactionOpen(const Pipeline& pipeline, bool has_begun) {
   return has_begun || !savepoint_names.empty();
 }
 
+// Returns the value that `sql` assigns to PRAGMA foreign_keys, if any.
+std::optional<bool> ParseForeignKeysAssignment(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  if (!tokenizer.SkipToken("PRAGMA")) return std::nullopt;
+  SqlToken name = tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
+  if (ConvertToLowerCase(name.GetUnquotedText()) != "foreign_keys" ||
+      !tokenizer.ReadToken().MatchesAny({"=", "==", "("})) {
+    return std::nullopt;
+  }
+  tokenizer.SkipToken("+");
+  return ParsePragmaBoolean(tokenizer.ReadToken().GetUnquotedText());
+}
+
+// Returns whether no write, BEGIN or ON follows a PRAGMA foreign_keys=OFF of `pipeline`.
+bool HasUnusedForeignKeysOff(const Pipeline& pipeline) {
+  bool is_unused = false;
+  for (const BoundStatement& source : pipeline.statements) {
+    for (std::string_view sql = source.sql;;) {
+      const auto [text, kind] = ConsumeStatement(sql);
+      if (kind == StatementKind::kNone) break;
+      if (const std::optional<bool> value = ParseForeignKeysAssignment(text)) is_unused = !*value;
+      // The dump of an empty database has only BEGIN and COMMIT after the pragma.
+      is_unused &= kind != StatementKind::kWrite && kind != StatementKind::kBegin;
+    }
+  }
+  return is_unused;
+}
+
 }  // namespace
 
 std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipeline& pipeline,
-                                                std::string_view database_name) {
+                                                std::string_view database_name,
+                                                bool enforces_foreign_keys) {
   const size_t request_count = pipeline.requests.size();
   if (request_count != 3 || pipeline.requests[1].type != RequestType::kGetAutocommit ||
       !ClosesStream(pipeline) || !IsNativeLibsqlClient(head)) {
@@ -49,15 +80,24 @@ std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipe
   }
   const std::string baton = pipeline.baton.value_or("");
   const std::optional<PortableStreamState> state = DecodeStatelessBaton(baton, database_name);
-  if (!LeavesTransactionOpen(
+  std::string_view consequence;
+  if (LeavesTransactionOpen(
           pipeline, state ? state->has_empty_transaction : GetTransactionFingerprint(baton) != 0)) {
+    consequence =
+        "roll back its transaction; prepare each statement after BEGIN, and send BEGIN before "
+        "SAVEPOINT";
+  } else if (enforces_foreign_keys && HasUnusedForeignKeysOff(pipeline)) {
+    consequence =
+        "undo PRAGMA foreign_keys=OFF; send the pragma after BEGIN, or in one exec() with the "
+        "statements that need it";
+  } else {
     return std::nullopt;
   }
   const StreamRequest refused{
-      .error = ToApiError({StatusCode::kUnsupported,
-                           "the statement did not run, because the client would close the stream "
-                           "and so roll back its transaction; prepare each statement after BEGIN, "
-                           "and send BEGIN before SAVEPOINT"})};
+      .error = ToApiError(MakeError(
+          StatusCode::kUnsupported,
+          "the statement did not run, because the client would close the stream and so {}",
+          consequence))};
   return EncodePipelineResponse({.requests = std::vector(request_count, refused)},
                                 {.autocommit_states = std::vector<bool>(request_count),
                                  .executed_request_count = request_count},

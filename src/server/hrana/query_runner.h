@@ -95,6 +95,7 @@ class QueryRunner {
   // While the result exists, a release waits for the transactions that are now queued or running.
   std::vector<RunningRequest> DelayReleases();
   Duration GetQueryTimeout() const { return options_.query_timeout; }
+  bool EnforcesForeignKeys() const { return options_.session.enforces_foreign_keys; }
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
   ReplyCache& GetReplies() { return replies_; }
