@@ -104,6 +104,8 @@ class WriteTransaction {
   // Queues `changes` and releases the writer lock. After an error, the commit never appears.
   // `context` is that of the committing request, which need not have begun the transaction.
   virtual Result<QueuedCommit> QueueCommit(PageChanges& changes, const FetchContext& context) = 0;
+  // Returns whether the commit can appear although a function of it has thrown an exception.
+  virtual bool MayHaveQueuedCommit() const = 0;
   // Calls QueueCommit and PendingCommit::WaitUntilSaved.
   virtual Result<DatabaseVersion> Commit(PageChanges& changes) = 0;
 };

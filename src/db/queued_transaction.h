@@ -23,6 +23,7 @@ class QueuedTransaction final : public WriteTransaction {
   bool DependsOnBaseOf(const WriteTransaction& earlier) const override;
   void ReleaseLock() override { access_.writer_lock.Release(); }
   Result<QueuedCommit> QueueCommit(PageChanges& changes, const FetchContext& context) override;
+  bool MayHaveQueuedCommit() const override { return commit_time_.has_value(); }
   Result<DatabaseVersion> Commit(PageChanges& changes) override;
 
  private:

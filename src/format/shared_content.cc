@@ -24,9 +24,10 @@ void CopyDimensions(const Content& source, Content& destination) {
   destination.set_commit_number(source.commit_number());
 }
 
-SharedContent::SharedContent(Content content) { AddPart(std::move(content)); }
+SharedContent::SharedContent(Content content) : SharedContent() { AddPart(std::move(content)); }
 
-SharedContent::SharedContent(const SharedContent& base, Content commit) : parts_(base.parts_) {
+SharedContent::SharedContent(const SharedContent& base, Content commit) : SharedContent() {
+  parts_ = base.parts_;
   BorrowElements(base.content_.log(), *content_.mutable_log());
   BorrowElements(base.content_.objects(), *content_.mutable_objects());
   AddPart(std::move(commit));

@@ -24,6 +24,9 @@ class SharedContent {
   const Content& GetContent() const { return content_; }
 
  private:
+  // The other constructors delegate to this one, so that their exceptions run the destructor.
+  SharedContent() = default;
+
   void AddPart(Content part);
 
   std::vector<std::shared_ptr<Content>> parts_;

@@ -33,6 +33,23 @@ TEST_F(RefusedCommitTest, AutoVacuumPagesSurviveWritesAfterRefusal) {
   EXPECT_EQ(QueryCold("SELECT sum(length(body)) FROM t"), "100100");
 }
 
+TEST_F(RefusedCommitTest, ExceptionAfterEnqueueIsNoRefusal) {
+  ImportSql(kCreateSql);
+  const auto should_throw = std::make_shared<bool>(false);
+  // CommitQueue::Enqueue calls this after it has added the commit.
+  Engine& engine = CreateEngine({.expects_later_commit = [should_throw] {
+    if (std::exchange(*should_throw, false)) throw std::bad_alloc();
+    return false;
+  }});
+  const SqliteHandle connection = Open(engine);
+  RunSql(connection.get(), MakeInsertSql(1));
+  *should_throw = true;
+  EXPECT_EQ(TrySql(connection.get(), MakeInsertSql(1)), SQLITE_IOERR_FSYNC);
+  EXPECT_EQ(GetLastError().code(), StatusCode::kCommitUnknown);
+  ASSERT_OK(CompactDatabase(engine, kName));
+  EXPECT_EQ(QueryCold("SELECT count(*) FROM t"), "2");
+}
+
 TEST_F(RefusedCommitTest, MemoryDatabaseIsRolledBackToo) {
   ImportSql(kCreateSql);
   const SqliteHandle connection = Open(":memory:");

@@ -278,7 +278,7 @@ Status Session::Commit(PageChanges& changes) {
   return {};
 }
 
-Result<DatabaseVersion> Session::PublishChanges(PageChanges& changes) {
+Result<DatabaseVersion> Session::PublishChanges(PageChanges& changes) try {
   ASSIGN_OR_RETURN(QueuedCommit commit, writer_->QueueCommit(changes, context_));
   // A commit that the queue refuses at once is no prerequisite of later ones, so it must fail here.
   if (std::exchange(defers_next_commit_, false) && !commit.pending->IsResolved()) {
@@ -296,6 +296,10 @@ Result<DatabaseVersion> Session::PublishChanges(PageChanges& changes) {
   commit.version.version = saved.number;
   commit.version.time = saved.time;
   return std::move(commit.version);
+} catch (const std::exception& exception) {
+  if (!writer_->MayHaveQueuedCommit()) throw;
+  // The message of std::bad_alloc is short enough to need no allocation.
+  return Status(StatusCode::kCommitUnknown, exception.what());
 }
 
 Status Session::CheckDeferredCommits(const WriteTransaction& writer) {
