@@ -35,10 +35,16 @@ Models testing the clients and these fixes found more.
 | `native_rollback_hides_commit_error` | `transaction()` threw the error of its `ROLLBACK` instead of `COMMIT_OUTCOME_UNKNOWN` | The failed `COMMIT` had closed the stream | A lone `ROLLBACK` of this client succeeds without a stream, unlike in SQLite |
 | `native_reset_after_cursor_rollback` | If such a stream expired after a rollback in `get()`, later writes committed by themselves | Its baton showed no transaction | The baton has a marker |
 | `native_stays_expired_outside_transaction` | The marker stayed after the client had learned of the rollback | Only transaction control cleared the state | So does `get_autocommit` |
-| `native_exec_ignores_foreign_keys_off` | `exec("PRAGMA foreign_keys=OFF")` has no effect, and a later `REPLACE` cascades | The client closes the stream in the same request | Open |
+| `native_exec_ignores_foreign_keys_off` | `exec("PRAGMA foreign_keys=OFF")` has no effect, and a later `REPLACE` cascades | The client closes the stream in the same request | The call gets `UNSUPPORTED`, unless a write, `BEGIN` or `ON` follows the pragma in it |
 
 The pragma cannot be made to last: the client drops its baton after a successful `close`, throws after a failed one, and its next
-request has nothing that identifies the connection. A refusal would fail every migration that sends the pragma as its own
-statement before a rebuild, and those work because `DROP TABLE` keeps child rows.
+request has nothing that identifies the connection. Its `base_url` outlasts the close and could carry the setting, but a node does
+not know the URL that its clients use, so that was not tried. **Cost:** the refusal fails a migration that sends the pragma as its own
+call before a rebuild, which worked because `DROP TABLE` keeps child rows.
 
-**Tests.** Each has the name of its report, except that the second covers the third. The last is an expected failure. Also `test_native_connection_survives_end_of_idle_stream`.
+**Open:** after `pragma()`, or a script that uses the setting and leaves it off, it still ends at the next close. A program that
+needs it for just that call, as every dump does, sends the same requests as one that relies on it later.
+`test_native_pragma_ends_after_one_write` is an expected failure.
+
+**Tests.** Each has the name of its report, except that the second covers the third. Also
+`test_native_connection_survives_end_of_idle_stream` and `test_native_refuses_only_unused_foreign_keys_off`.

@@ -29,8 +29,11 @@ revoke the lease of a node that refuses connections. **Cost:** that engine has i
 work before the node exits. **Tests:** `tests/regressions/test_late_signup.py`.
 
 A model testing that found `draining_import_fenced`: writes on a peer replaced the engine without a lease, so a forced upload got
-`FENCED`. It is now repeated under the node's lease. The test has that name. **Open:** if that lease has ended, the reply is a 503
-(`late_forced_upload_refused`, the test's case `ended`). A lease of its own, as a command takes, was not tried.
+`FENCED`. A first fix repeated it under the node's lease, which gave a 503 if that had ended (`late_forced_upload_refused`, the
+case `ended` of `test_draining_import_fenced`). It is now repeated under a command's lease. **Cost:** a third engine, with its own memory limits.
+
+A model suspected an unknown outcome for an undelete through a draining node. It did not repeat in 960 undeletes around a SIGTERM
+on 1 to 3 nodes, half of them of reused names: 840 succeeded, and 120 found the port closed.
 
 `forwarded_creation_times_out`, found by a model that checked recorded histories: the node that received a forwarded creation sent no
 heartbeats, so one that took over 2 s got `COMMIT_OUTCOME_UNKNOWN`. It now runs as any forwarded operation. The test has that name.

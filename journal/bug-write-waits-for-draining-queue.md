@@ -1,12 +1,24 @@
-# A write waits for the whole queue of a draining owner (open)
+# A write waited for the whole queue of a draining owner
 
 **Found by:** the fault test, on e340ee7: two first writes after a SIGTERM took 6.3 and 8.2 s, against a limit of 6 s.
 
-**Cause:** a draining owner serves every deferred transaction that is already queued, so that SIGTERM
+**Cause:** a draining owner served every deferred transaction that was already queued, so that SIGTERM
 [fails none](bug-sigterm-fails-requests.md). Each can take a second. New writes go to the successor and wait for the release, whereas
 on the owner a write waits for one such transaction at most. 68d8f78 releases earlier, and passes the test.
 
-**Not tried:** routing the transactions that have not yet read to the successor. Their streams can move, but a request with a baton
-cannot be restarted after it has reached the queue.
+**Fix:** once the node has announced its drain, and while it has an active peer, a waiting request leaves the queue and is routed again.
+It has run nothing, and a portable stream has lost its baton in `DetachStream` by then. A request leaves only once, since it returns
+if no peer accepts it.
 
-**Test:** `test_write_waits_for_queue_of_draining_owner`, an expected failure.
+The model that fixed this found a second fault, which the move would have made common. A write that waited for the release outlasted
+its lease in the successor's queue, so the next transaction read before that write's commit, and got `SQLITE_BUSY`. A transaction that
+has waited for the release now renews the writers' leases.
+
+**Cost:** a moved transaction loses its position in the queue, and its wait of at most 10 s starts again.
+
+**Open:** a stream with a setting or temporary object cannot move, so the release still waits for all of those
+(`test_write_waits_for_queued_streams_with_settings`, an expected failure). A limit on that wait was not tried: it would replace the
+delay by `SQLITE_BUSY`, on both nodes.
+
+**Tests:** `test_write_waits_for_queue_of_draining_owner`, `test_queued_transactions_move_to_successor` and
+`test_first_read_follows_write_that_waited_for_release`.
