@@ -146,7 +146,7 @@ def test_native_refuses_only_unused_foreign_keys_off(deployment: Deployment, set
         const [off, replace] = ["PRAGMA foreign_keys=OFF;", "REPLACE INTO users VALUES (1);"];
         console.log(JSON.stringify([
           getCode(() => database.prepare(off).run()),
-          ...["pragma FOREIGN_KEYS(0)", "PRAGMA foreign_keys='no'; SELECT 1", replace + off,
+          ...["pragma main.foreign_keys(0)", "PRAGMA foreign_keys='no'; SELECT 1", replace + off,
               off + replace, off + "BEGIN; COMMIT", off + "PRAGMA foreign_keys=ON",
               "PRAGMA foreign_keys='on'", "PRAGMA foreign_keys=+1", "PRAGMA foreign_keys",
               "BEGIN", off, replace, replace, "COMMIT"].map(execute)]));
