@@ -104,6 +104,13 @@ handler stopped only the pragma, the host counted as one without replaced functi
 **Fix.** The list is read from the constants in `EXPLAIN PRAGMA function_list`, which calls no progress handler. The CPU time of a commit did not
 measurably change. Test: `test_progress_handler_counts_function_list`.
 
+A model testing the extension found two more regressions of that list:
+
+| Symptom and cause | Fix and cost | Test |
+|---|---|---|
+| With a `SQLITE_LIMIT_VDBE_OP` of 1,000, each saved `INSERT` returned `SQLITE_NOMEM`, because the pragma's program exceeded it. | The limit is lifted for that prepare. A real lack of memory there refuses the commit. | `test_opcode_limit_fails_saved_commit` |
+| Lookups in an attached database took 80 times the CPU time. It has no page cache, so each one read the root page, and the list. | A transaction lists the functions once for each index. As with a page cache, a later replacement is noticed at its commit. Outside a transaction, each lookup still takes about 0.4 ms. | `test_attached_lookups_repeat_function_list` |
+
 **Remaining.** An authorizer that denies the pragma has that second effect. SQLite has no other list of functions, and no call that returns the authorizer for
 restoring it. Recording no version instead was rejected: every such host would scan its computed indexes after each commit.
 `test_authorizer_hides_replaced_function` is an expected failure.

@@ -41,6 +41,13 @@ which fails for one with the application's collation (`test_recomputation_skips_
 600 random tables were imported or first written, exported, and compared with stock SQLite 3.54.1 by `integrity_check` and by value.
 The only difference was a `UNIQUE` index that stock `REINDEX` also rejects. Without the fix, 9 more of a sample of 120 were corrupt.
 
+A model testing the extension found that this tolerance omitted JSONB, and derived values such as `length(json_array(tags))`.
+Import and a node's first write rewrote such values of their own SQLite, and `CREATE INDEX` was refused. JSONB is now compared
+as its text. A value is also accepted if the expression gives it with the subtype on some of its columns. That costs up to 16 more
+evaluations for a row that differs. A derived value still counts as stale if a column with the subtype is named by an unquoted
+keyword, or the expression reads over four columns of which several, but not all, had it. Tests:
+`test_stored_value_of_json_subtype_is_kept`, `test_stored_json_of_other_version_is_recomputed`.
+
 ## Entries that a transaction has copied (open)
 
 After `INSERT ... SELECT *` from a file of another SQLite version, a host's transaction misses rows of a computed index. Its commit

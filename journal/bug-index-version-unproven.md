@@ -19,6 +19,13 @@ node scan the index again, and take the database over to record the result.
 
 **Tests.** `test_index_version_kept_after_fork`, `test_index_entries_copied_unchecked`.
 
+A model testing the extension found that `BEGIN IMMEDIATE` locks every database, also the empty `temp` that `ALTER TABLE` or
+`PRAGMA quick_check` opens. So each commit cleared the version and the page cache: the next insert scanned its table, and a stepwise
+backup never ended. A local database that has no index when a row change first writes a page now does not count. That costs one
+query of its `sqlite_schema`. A query at the commit would miss a dropped table. A transaction that locks another Coldpage database or
+one with an index, or begins with a schema change, still clears the version. Tests: `test_unindexed_database_keeps_index_version`,
+`test_entries_of_dropped_temporary_table_are_checked`.
+
 ## A new index on an old `STORED` column
 
 Found by a model testing the extension. Report: `index_on_old_stored_column`.

@@ -111,16 +111,85 @@ void RegisterNonAsciiComparison(sqlite3* connection) {
 bool ReadsJsonSubtype(std::string_view expression) {
   SqlTokenizer tokenizer(expression);
   while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.MatchesAny({"json_array", "json_object", "json_quote", "json_insert", "json_replace",
-                          "json_set"})) {
+    if (token.MatchesAny({"json_array", "json_array_insert", "json_object", "json_quote",
+                          "json_insert", "json_replace", "json_set", "jsonb_array",
+                          "jsonb_array_insert", "jsonb_object", "jsonb_insert", "jsonb_replace",
+                          "jsonb_set"})) {
       return true;
     }
   }
   return false;
 }
 
+bool CallsJsonbFunction(std::string_view expression) {
+  SqlTokenizer tokenizer(expression);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (ConvertToLowerCase(token.text).starts_with("jsonb") && tokenizer.PeekToken().Matches("(")) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns an expression for the text of `value` without its quotes and backslashes.
+std::string FormatUnquotedJson(std::string_view value) {
+  return fmt::format(R"(replace(replace({}, '"', ''), '\', '') COLLATE BINARY)", value);
+}
+
+// Returns the tokens of `expression` that certainly name a column.
+std::vector<SqlToken> ListColumnTokens(std::string_view expression,
+                                       const std::set<std::string>& lower_case_names) {
+  std::vector<SqlToken> tokens;
+  SqlTokenizer tokenizer(expression);
+  bool is_in_type = false;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    is_in_type = token.Matches("AS") || (is_in_type && !token.Matches(")"));
+    if (token.Matches("COLLATE")) tokenizer.ReadToken();
+    if (!is_in_type && token.IsName() && !token.IsLiteral() &&
+        !tokenizer.PeekToken().Matches("(") &&
+        sqlite3_keyword_check(token.text.data(), static_cast<int>(token.text.size())) == 0 &&
+        lower_case_names.contains(ConvertToLowerCase(token.GetUnquotedText()))) {
+      tokens.push_back(token);
+    }
+  }
+  return tokens;
+}
+
+// Returns copies of `expression` in which sets of columns have the JSON subtype: each set of a few
+// columns, or else single ones and all of them.
+std::vector<std::string> ListSubtypeVariants(std::string_view expression,
+                                             const std::set<std::string>& lower_case_names) {
+  constexpr size_t kMaxCombinedColumnCount = 4;
+  constexpr size_t kMaxVariantCount = 16;
+  const std::vector<SqlToken> tokens = ListColumnTokens(expression, lower_case_names);
+  std::map<std::string, size_t> column_indexes;
+  for (const SqlToken& token : tokens) {
+    column_indexes.emplace(ConvertToLowerCase(token.GetUnquotedText()), column_indexes.size());
+  }
+  const size_t column_count = column_indexes.size();
+  const bool has_all_sets = column_count <= kMaxCombinedColumnCount;
+  std::vector<std::string> variants(has_all_sets ? (size_t{1} << column_count) - 1
+                                                 : std::min(column_count + 1, kMaxVariantCount));
+  for (size_t index = 0; index < variants.size(); ++index) {
+    const char* position = expression.begin();
+    for (const SqlToken& token : tokens) {
+      const size_t column_index = column_indexes[ConvertToLowerCase(token.GetUnquotedText())];
+      const bool has_subtype = has_all_sets ? ((index + 1) >> column_index & 1) != 0
+                                            : index == 0 || index == column_index + 1;
+      if (!has_subtype) continue;
+      variants[index].append(std::exchange(position, token.text.end()), token.text.begin());
+      variants[index] += fmt::format(
+          "(CASE WHEN typeof({0}) = 'text' AND json_valid({0}) THEN json({0}) ELSE {0} END)",
+          token.text);
+    }
+    variants[index].append(position, expression.end());
+  }
+  return variants;
+}
+
 // Returns the condition that this SQLite cannot have computed the value of the STORED `column`.
-std::string FormatStaleValueCondition(const DeclaredColumn& column) {
+std::string FormatStaleValueCondition(const DeclaredColumn& column,
+                                      const std::set<std::string>& lower_case_names) {
   // The unary plus makes the comparison apply the column's affinity to the expression.
   std::string condition = "{0} COLLATE BINARY IS NOT +({1})";
   // A REAL column rounds an integer above 2^53, but a comparison does not.
@@ -130,10 +199,23 @@ std::string FormatStaleValueCondition(const DeclaredColumn& column) {
   }
   // An inserted value keeps its JSON subtype until the row is saved.
   if (ReadsJsonSubtype(column.expression)) {
-    condition += R"( AND (typeof({0}) != 'text' OR replace(replace({0}, '"', ''), '\', ''))"
-                 R"( COLLATE BINARY IS NOT replace(replace(({1}), '"', ''), '\', '')))";
+    condition += " AND (typeof({0}) != 'text' OR " + FormatUnquotedJson("{0}") + " IS NOT " +
+                 FormatUnquotedJson("({1})") + ")";
+    // Flag 8 accepts only well-formed JSONB. A SQLite without JSONB has no such flags.
+    if (CallsJsonbFunction(column.expression)) {
+      condition += " AND CASE WHEN json_valid({0}, 8) AND json_valid(({1}), 8) THEN " +
+                   FormatUnquotedJson("json({0})") + " IS NOT " + FormatUnquotedJson("json({1})") +
+                   " ELSE 1 END";
+    }
   }
-  return fmt::format(fmt::runtime(condition), QuoteIdentifier(column.name), column.expression);
+  const std::string name = QuoteIdentifier(column.name);
+  condition = fmt::format(fmt::runtime(condition), name, column.expression);
+  if (!ReadsJsonSubtype(column.expression)) return condition;
+  // A value that is derived from such JSON, such as its length, differs in more than quotes.
+  for (const std::string& variant : ListSubtypeVariants(column.expression, lower_case_names)) {
+    condition += fmt::format(" AND {} COLLATE BINARY IS NOT +({})", name, variant);
+  }
+  return condition;
 }
 
 struct StoredColumnConditions {
@@ -149,6 +231,9 @@ struct StoredColumnConditions {
 StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
                                                     const std::set<std::string>& column_names) {
   std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table_sql);
+  std::set<std::string> lower_case_names;
+  for (const DeclaredColumn& column : columns)
+    lower_case_names.insert(ConvertToLowerCase(column.name));
   std::erase_if(columns, [](const DeclaredColumn& column) { return !column.is_stored; });
   std::vector<std::string> names;
   names.reserve(columns.size());
@@ -156,7 +241,7 @@ StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
   const std::vector<ExpressionTraits> traits = ClassifyExpressions(table_sql, names);
   StoredColumnConditions conditions;
   for (size_t index = 0; index < names.size(); ++index) {
-    const std::string term = " OR " + FormatStaleValueCondition(columns[index]);
+    const std::string term = " OR " + FormatStaleValueCondition(columns[index], lower_case_names);
     if (column_names.contains(columns[index].name)) conditions.is_stale += term;
     conditions.has_any_difference += term;
     if (!traits[index].calls_text_function ||

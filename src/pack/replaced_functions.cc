@@ -1,5 +1,6 @@
 #include "pack/replaced_functions.h"
 
+#include <climits>
 #include <set>
 
 #include "sql/tokenizer.h"
@@ -17,7 +18,12 @@ std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) 
   enum { kNameRegister = 1, kIsBuiltInRegister = 2, kArgumentCountRegister = 5 };
   if (connection == nullptr) return {};
   sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(connection, "EXPLAIN PRAGMA function_list", -1, &statement, nullptr);
+  // Exceeding this limit counts as out of memory, which also fails the host's running statement.
+  const int opcode_limit = sqlite3_limit(connection, SQLITE_LIMIT_VDBE_OP, INT_MAX);
+  const int result_code =
+      sqlite3_prepare_v2(connection, "EXPLAIN PRAGMA function_list", -1, &statement, nullptr);
+  sqlite3_limit(connection, SQLITE_LIMIT_VDBE_OP, opcode_limit);
+  if (result_code == SQLITE_NOMEM) throw std::bad_alloc();
   const StatementHandle handle(statement);
   const auto get_text = [&](int column) {
     const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, column));

@@ -9,6 +9,7 @@
 #include "sql/analysis.h"
 #include "sql/statement_target.h"
 #include "sql/tokenizer.h"
+#include "vfs/host_connection.h"
 #include "vfs/index_overlay.h"
 #include "vfs/last_error.h"
 #include "vfs/running_statement.h"
@@ -51,11 +52,13 @@ SqlToken GetRunningKeyword(sqlite3* connection) {
 
 // INSERT ... SELECT * copies index entries without computing them. VACUUM attaches a database too,
 // but that has only this one's entries.
-bool MayHaveCopiedEntries(sqlite3* connection, bool trusts_temporary_tables) {
+bool MayHaveCopiedEntries(sqlite3* connection, bool trusts_temporary_tables,
+                          const std::set<std::string>& unindexed_schemas) {
   constexpr int kTemporarySchemaIndex = 1;
   int transaction_count = 0;
   for (int index = 0; const char* name = sqlite3_db_name(connection, index); ++index) {
     if (index == kTemporarySchemaIndex && trusts_temporary_tables) continue;
+    if (unindexed_schemas.contains(name)) continue;
     if (sqlite3_txn_state(connection, name) != SQLITE_TXN_NONE) ++transaction_count;
   }
   return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
@@ -274,8 +277,13 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   if (indexes_.empty()) return {};
   const auto page_number = static_cast<PageNumber>(offset / session.GetPageSize() + 1);
   if (!indexes_.contains(page_number)) return {};
-  RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
-  if (IsVerified()) return {};
+  if (!verified_root_pages_.contains(page_number)) {
+    RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
+  }
+  if (IsVerified()) {
+    verified_root_pages_.insert(page_number);
+    return {};
+  }
   has_opened_index_ = true;
   // These use no entry. Inside a transaction, a rollback would leave the old root page cached.
   if (sqlite3_get_autocommit(connection) != 0 &&
@@ -289,6 +297,33 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   const bool has_correct_keys =
       !index->has_other_keys || (active_overlay_ && !index->needs_application);
   return has_repairs_ && has_correct_keys ? Status() : MakeMismatchError(*index);
+}
+
+// BEGIN IMMEDIATE locks every database. One without an index can get copied entries only from a
+// third one, which is then locked too. At the commit, it could have dropped the index.
+void IndexGuard::PreparePageChange(sqlite3* connection) {
+  if (unindexed_schemas_) return;
+  std::set<std::string>& names = unindexed_schemas_.emplace();
+  // Under these statements, a nested query neither loads this database's schema nor commits.
+  if (indexes_.empty() || GetHost(connection) == nullptr ||
+      sqlite3_stmt_readonly(FindRunningStatement(connection)) != 0 ||
+      !GetRunningKeyword(connection)
+           .MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"})) {
+    return;
+  }
+  for (int index = 0; const char* name = sqlite3_db_name(connection, index); ++index) {
+    // A failed store read of the query would roll back in the middle of the page change.
+    if (sqlite3_txn_state(connection, name) == SQLITE_TXN_NONE ||
+        FindSchemaFile(connection, name) != nullptr) {
+      continue;
+    }
+    const std::string sql =
+        FormatSql("SELECT 1 FROM \"%w\".sqlite_schema WHERE type = 'index'", name);
+    sqlite3_stmt* statement = nullptr;
+    sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+    const StatementHandle handle(statement);
+    if (statement != nullptr && sqlite3_step(statement) == SQLITE_DONE) names.insert(name);
+  }
 }
 
 // CREATE INDEX copies the values of a STORED column, which nothing checks while it has no index.
@@ -367,7 +402,8 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
       RETURN_IF_ERROR(CheckNewStoredColumnIndexes(changes, connection, std::move(indexes)));
       ASSIGN_OR_RETURN(version_number, ComputeIndexVersion(changes, GetHost(connection)));
     }
-    if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_)) {
+    if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_,
+                             unindexed_schemas_.value_or(std::set<std::string>()))) {
       version_number = 0;
       has_unchecked_page_ = true;
     }
@@ -396,6 +432,7 @@ Status IndexGuard::CreateOverlay(Session& session, const std::shared_ptr<Tempora
 }
 
 bool IndexGuard::SelectOverlay(const DatabaseVersion& version) {
+  verified_root_pages_.clear();
   if (overlay_state_id_ != version.state_id) DiscardOverlay();
   return std::exchange(active_overlay_, overlay_) != overlay_;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "pack/index_check.h"
 #include "util/sqlite_api.h"
@@ -33,6 +34,9 @@ class IndexGuard {
 
   // Called before `connection` reads the page at `offset`.
   Status CheckRead(Session& session, sqlite3* connection, uint64_t offset);
+  // Called before `connection` changes a page, and when its write transaction ends.
+  void PreparePageChange(sqlite3* connection);
+  void EndWrite() { unindexed_schemas_.reset(); }
   // Stores the index version in `changes`, or refuses the commit. Requires WriteBuffer::Finish.
   Status UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes);
   // Returns whether SQLite must discard its page cache, which has an unchecked root page or those
@@ -102,6 +106,10 @@ class IndexGuard {
   std::optional<uint32_t> schema_cookie_;
   IndexesByRootPage indexes_;
 
+  // The connection's other databases that were locked and had no index at the first page change.
+  std::optional<std::set<std::string>> unindexed_schemas_;
+  // Those that the transaction has read. Without a page cache, each statement reads them again.
+  std::set<PageNumber> verified_root_pages_;
   bool has_opened_index_ = false;  // An unverified one. SQLite can still have its root page.
   bool has_unchecked_page_ = false;
 };

@@ -247,3 +247,34 @@ connection = connect("acme")
 connection.create_function("lower", 1, arguments.append, deterministic=True)
 connection.execute("INSERT INTO other VALUES (1)")
 print(arguments)""").stdout == "[]\n"
+
+
+@pytest.mark.parametrize("has_bundled_sqlite", [False, True])
+def test_opcode_limit_fails_saved_commit(deployment: Deployment, has_bundled_sqlite: bool) -> None:
+    if has_bundled_sqlite:
+        deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    deployment.create_database("acme", "CREATE TABLE t(a); CREATE INDEX i ON t(round(a))")
+    deployment.run_python(HOST_PROLOGUE + """
+connection = register_functions(connect("acme"))
+connection.setlimit(sqlite3.SQLITE_LIMIT_VDBE_OP, 1000)
+connection.execute("INSERT INTO t VALUES (2.5)")
+assert connection.getlimit(sqlite3.SQLITE_LIMIT_VDBE_OP) == 1000""")
+    assert deployment.run_sql("acme", "SELECT a FROM t WHERE round(a) = 3") == "2.5"
+
+
+def test_attached_lookups_repeat_function_list(deployment: Deployment) -> None:
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    deployment.create_database(
+        "acme", "CREATE TABLE t AS SELECT 2.5 AS a; CREATE INDEX i ON t(round(a))")
+    assert deployment.run_python(HOST_PROLOGUE + """
+connection = sqlite3.connect(":memory:", uri=True, isolation_level=None)
+connection.execute("ATTACH 'file:acme?vfs=coldpage' AS acme")
+names = []
+connection.set_authorizer(lambda action, name, *_: names.append(name) or sqlite3.SQLITE_OK)
+query = "SELECT a FROM t WHERE round(a) = 2;"
+connection.executescript(f"BEGIN; {query * 100} COMMIT")
+try:
+    register_functions(connection).execute(query)
+except sqlite3.Error as error:
+    print(error.sqlite_errorname, names.count("function_list") < 10)
+""").stdout == "SQLITE_IOERR_READ True\n"

@@ -382,3 +382,63 @@ def test_compressed_fts4_is_no_damage(deployment: Deployment) -> None:
         source.executescript("CREATE VIRTUAL TABLE f USING fts4(a, compress=pack, uncompress=pack);"
                              "INSERT INTO f VALUES ('red')")""")
     assert "damaged" not in deployment.run_command("import", path, "acme").stderr
+
+
+@pytest.mark.parametrize("expression", [
+    "jsonb_set(metadata, '$.tags', tags)", "jsonb_object('tags', tags)", "jsonb(json_array(tags))",
+    "json(jsonb_array(tags))", "json_array_insert('[]', '$[0]', tags)",
+    "length(json_array(metadata, tags, [end]))", "json_set(metadata, '$.a', tags) ->> '$.a[0]'",
+    "CASE WHEN text THEN CAST(length(json_array(tags, metadata, size, rank)) AS text) END",
+    "jsonb_array(metadata, tags, [end], text, size)"])
+@pytest.mark.parametrize("writer", ["import", "command"])
+def test_stored_value_of_json_subtype_is_kept(deployment: Deployment, writer: str,
+                                              expression: str) -> None:
+    script = f"""
+        CREATE TABLE t(metadata, tags, end, text, size, rank, key AS ({expression}) STORED);
+        INSERT INTO t VALUES ('{{}}', json_array('a', 'b'), json_array('c'), 1, 2, 3);
+        CREATE TABLE expected AS SELECT key FROM t; CREATE INDEX i ON t(key)"""
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    if writer == "import":
+        path = deployment.work_directory / "acme.db"
+        deployment.run_python(f"sqlite3.connect('{path}').executescript({script!r})")
+        deployment.run_command("import", path, "acme")
+    else:
+        deployment.create_database("acme", script)
+    # A transaction that reads a temporary table clears the index version.
+    deployment.run_python("""connect("acme").executescript(
+        "CREATE TEMP TABLE staged AS SELECT 1; CREATE TABLE events AS SELECT * FROM staged")""")
+    assert deployment.run_sql("acme", """DELETE FROM events;
+        SELECT count(*) FROM t NATURAL JOIN expected""") == "1"
+
+
+@pytest.mark.parametrize("setup_sql", [
+    "PRAGMA quick_check", "ALTER TABLE events RENAME id TO event_id", "CREATE TEMP TABLE staged(a)",
+    "ATTACH ':memory:' AS scratch"])
+@run_in_host_process
+def test_unindexed_database_keeps_index_version(deployment: Deployment, setup_sql: str) -> None:
+    """A commit that clears the version also discards the page cache, which restarts a backup."""
+    connection = open_database("acme")
+    connection.executescript(f"{SCRIPT}; CREATE TABLE events(id); {setup_sql}")
+    remaining_counts = []
+
+    def insert_row(status: int, remaining_count: int, page_count: int) -> None:
+        assert remaining_count not in remaining_counts
+        remaining_counts.append(remaining_count)
+        connection.executescript("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL); COMMIT")
+
+    connection.backup(sqlite3.connect(":memory:"), pages=1, progress=insert_row)
+
+
+@pytest.mark.parametrize("begins_early", [False, True])
+def test_entries_of_dropped_temporary_table_are_checked(deployment: Deployment,
+                                                        begins_early: bool) -> None:
+    path = deployment.create_file("source.db", f"PRAGMA journal_mode=WAL; {SCRIPT}")
+    deployment.create_database("acme", f"{SCHEMA} CREATE TABLE events(id)")
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    begin_sql = "BEGIN IMMEDIATE; INSERT INTO events VALUES (1);"
+    copy_sql = SCHEMA.replace("TABLE", "TEMP TABLE") + "INSERT INTO temp.t SELECT * FROM source.t;"
+    script = f"""PRAGMA quick_check; {begin_sql} COMMIT; ATTACH '{path}' AS source;
+        {begin_sql + copy_sql if begins_early else copy_sql + 'DETACH source;' + begin_sql}
+        INSERT INTO main.t SELECT * FROM temp.t; DROP TABLE temp.t; COMMIT"""
+    deployment.run_python(f"connect('acme').executescript({script!r})")
+    assert deployment.run_sql("acme", QUERY) == "2.675"
