@@ -21,8 +21,13 @@ has read and cannot wait, asks the holder to stop.
 
 **Cost:** A write can take twice its busy timeout.
 
+**Discarded rewrites.** With uploads of 3 s, a flush took 6 s, although it needs one round of uploads. It waited for the process's
+previous rewrite, which another process's commit had discarded, but which ran to its end. The extension now cancels the uploads of
+such a rewrite within 0.2 s of seeing the takeover. Nodes and commands do not, because a cancelled upload could be stored after a
+purge's last listing.
+
 **Not fixed:** A rewrite that outlasts the wait is discarded by the next process's commit, and the log can grow to its
-limit. With uploads of 3 s, a flush took 6 s. A wait of up to 60 s kept the manifest at 163 kB instead of 733 kB, but stalled
+limit. A wait of up to 60 s kept the manifest at 163 kB instead of 733 kB, but stalled
 all writers for 6 to 8 s. So the application's timeout decides.
 
 No fix exists within the protocol. A rewrite needs one epoch from its first upload to its publication, because cleanup can
@@ -32,4 +37,5 @@ twice its busy timeout. A longer rewrite therefore needs either failed writes, o
 
 **Tests:** `test_failed_flush_blocks_writers`, `test_overdue_flush_runs_compaction`,
 `test_rewrite_fails_writer_with_short_timeout` and `test_rewrite_within_busy_timeout_finishes`.
-`test_slow_rewrite_starves` is expected to fail.
+`test_discarded_flush_delays_next_flush` and `test_slow_rewrite_starves` show the cancellation.
+`test_rewrite_beyond_busy_timeout_starves` is expected to fail.

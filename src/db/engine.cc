@@ -108,9 +108,12 @@ Status Engine::Start() {
   if (context_.options.lease) {
     RETURN_IF_ERROR(context_.probe.WaitForResult());
     // Spares the first write this wait. After a failure, that write calibrates.
-    context_.tasks.Spawn([this] {
+    const auto calibrate_clock = [this] {
       std::ignore = CatchExceptions([&] { return context_.clock_calibrator.CalibrateIfNeeded(); });
-    });
+    };
+    // The extension's open starts a takeover. All calibrations end at the same change of the
+    // store's time, so a takeover that waited for one would fence another process's first commit.
+    context_.IsExtension() ? calibrate_clock() : context_.tasks.Spawn(calibrate_clock);
     RETURN_IF_ERROR(context_.lease->Start(context_.tasks, [this](const std::string& name) {
       context_.tasks.Spawn([this, name] { ReleaseOnRequest(name); });
     }));

@@ -44,6 +44,7 @@ struct EngineContext {
   }
 
   bool IsNode() const { return options.lease && !options.lease->url.empty(); }
+  bool IsExtension() const { return !IsNode() && !options.is_short_lived; }
 
   // Returns whether this process holds a lease and is responsible for the database.
   bool IsPlacementNode(const std::string& database_name) const {

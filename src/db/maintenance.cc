@@ -287,6 +287,9 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
       queue.StartUploads(context, [this, is_small_flush, source] {
         is_small_flush ? ScheduleExpiry(source->manifest) : ScheduleCleanup();
       });
+  // A discarded rewrite must not delay that of the extension's next epoch. Nodes and commands await
+  // their uploads, since a cancelled one could be stored after a purge's last listing.
+  if (engine_.IsExtension()) uploads->SetFenceCheck([&queue] { return !queue.IsOpen(); });
   Content rewritten;
   ArchiveUploads archived;
   RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {

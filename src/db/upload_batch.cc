@@ -2,6 +2,7 @@
 
 #include "db/manifest_store.h"
 #include "format/keys.h"
+#include "util/future.h"
 
 namespace coldpage {
 namespace {
@@ -79,15 +80,28 @@ Status UploadBatch::CopyObject(const std::string& source_key, const ObjectName& 
   return SendRequest({.method = StoreMethod::kCopy, .source_key = source_key}, name);
 }
 
+Status UploadBatch::CheckFence() const {
+  if (!is_fenced_ || !is_fenced_()) return {};
+  return {StatusCode::kFenced, "another writer took the database over"};
+}
+
 Status UploadBatch::SendRequest(StoreRequest request, const ObjectName& name) {
   if (before_upload_) before_upload_();
+  RETURN_IF_ERROR(CheckFence());
   request.key = GetObjectKey(database_name_, name);
   const Duration timeout =
       kBaseUploadTimeout + std::chrono::seconds(request.body.size() / kMinUploadBytesPerSecond);
-  return engine_.scheduler
-      .Execute(std::move(request),
-               {.context = context_, .tenant = database_name_, .timeout = timeout})
-      .status();
+  const Future<Status> outcome(engine_.runtime);
+  const FetchId fetch_id = engine_.scheduler.Submit(
+      std::move(request), {.context = context_, .tenant = database_name_, .timeout = timeout},
+      [outcome](const Result<StoreResponse>& response) { outcome.SetValue(response.status()); });
+  while (is_fenced_ && !outcome.WaitUntil(engine_.runtime.GetTime() + kCancellationCheckInterval)) {
+    if (Status status = CheckFence(); !status.ok()) {
+      engine_.scheduler.Cancel(fetch_id);
+      return status;
+    }
+  }
+  return outcome.WaitForValue();
 }
 
 bool UploadBatch::HasUploads() const {

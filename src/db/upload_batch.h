@@ -10,6 +10,7 @@
 #include <set>
 
 #include "db/engine_context.h"
+#include "util/cancellation.h"
 
 namespace coldpage {
 
@@ -41,6 +42,10 @@ class UploadBatch final : public ObjectUploader {
               std::shared_ptr<UploadSequencer> sequencer, FetchContext context, Task before_upload);
   ~UploadBatch() override { Close(); }
 
+  // Once `is_fenced` returns true, running and later uploads end with kFenced, though the store may
+  // still apply the former. Call it before the first upload.
+  void SetFenceCheck(CancellationCheck is_fenced) { is_fenced_ = std::move(is_fenced); }
+
   Result<ObjectName> UploadObject(Bytes body) override;
   Result<ObjectName> UploadManifestCopy(Manifest manifest, bool keeps_labels = false);
   Result<ArchiveUploads> UploadArchiveNodes(const Manifest& source);
@@ -52,6 +57,7 @@ class UploadBatch final : public ObjectUploader {
 
  private:
   ObjectName AllocateName();
+  Status CheckFence() const;
   Status SendRequest(StoreRequest request, const ObjectName& name);
 
   EngineContext& engine_;
@@ -59,6 +65,7 @@ class UploadBatch final : public ObjectUploader {
   const std::shared_ptr<UploadSequencer> sequencer_;
   const FetchContext context_;
   const Task before_upload_;
+  CancellationCheck is_fenced_;
   uint64_t first_sequence_ GUARDED_BY(sequencer_->mutex_) = 0;
 };
 

@@ -1,6 +1,7 @@
 """A process that uses the extension must neither fail other writers nor crash at its exit."""
 
 import multiprocessing
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -9,7 +10,9 @@ import pytest
 
 from support.deployment import Deployment
 from support.host_process import open_database, run_in_host_process, try_statements
+from support.http_mock import MockRequest, MockResponse, forward_request
 from support.node_limits import make_series
+from support.processes import wait_until
 
 WRITER_PROGRAM = """
     connection = connect("acme")  # The default busy timeout is 5 s.
@@ -82,10 +85,50 @@ def test_exit_during_first_open(deployment: Deployment, module_name: str) -> Non
 
 @pytest.mark.load
 def test_slow_rewrite_starves(deployment: Deployment) -> None:
-    """Each flush outlasts the busy timeout."""
+    """A discarded flush and the next one together outlast the busy timeout."""
     deployment.restart_rig("--delay-ms", "10", "20")
     deployment.import_database("acme", "CREATE TABLE events(body)")
     deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=3000)
+    check_writers_succeed(deployment, 3)
+    assert deployment.query_json("inspect", "acme")["manifest_bytes"] // 1024 <= 512
+
+
+def test_discarded_flush_delays_next_flush(deployment: Deployment) -> None:
+    """The uploads of the first flush never end."""
+    deployment.import_database("acme", "CREATE TABLE events(body)")
+    stalled_targets: set[str] = set()
+    is_discarded, is_finished = threading.Event(), threading.Event()
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if request.method == "PUT" and "/objects/" in request.target and not is_discarded.is_set():
+            stalled_targets.add(request.target)
+        if request.target in stalled_targets:
+            is_finished.wait(600)
+            return MockResponse(503)
+        return forward_request(request, deployment.rig.url)
+
+    try:
+        writer = deployment.start_python(f"""
+            os.environ["AWS_ENDPOINT_URL"] = "{deployment.start_mock(run_gateway).url}"
+            connection = connect("acme")
+            while True:
+                connection.executescript("INSERT INTO events VALUES (randomblob(20000));" * 3)
+                input("ready\\n")""")
+        wait_until(lambda: bool(stalled_targets))
+        deployment.run_sql("acme", "DELETE FROM events")
+        is_discarded.set()
+        print(file=writer.stdin, flush=True)
+        assert writer.stdout.readline() == "ready\n"
+        wait_until(lambda: deployment.query_json("inspect", "acme")["manifest_bytes"] < 50_000)
+    finally:
+        is_finished.set()
+
+
+@pytest.mark.load
+def test_rewrite_beyond_busy_timeout_starves(deployment: Deployment) -> None:
+    deployment.restart_rig("--delay-ms", "10", "20")
+    deployment.import_database("acme", "CREATE TABLE events(body)")
+    deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=6000)
     check_writers_succeed(deployment, 3)
     assert deployment.query_json("inspect", "acme")["manifest_bytes"] // 1024 <= 512
 
