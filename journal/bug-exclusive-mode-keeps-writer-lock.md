@@ -10,6 +10,9 @@ The pragma reaches only the main database's VFS. In exclusive mode and without a
 - A wrong page count in the header would make every `BEGIN IMMEDIATE` open a journal, but would also turn each empty
   transaction into a commit.
 - The rollback hook and the authorizer belong to the application, and cannot be chained.
+- A virtual table gets `xRollback`, but only a nested `INSERT`, `UPDATE` or `DELETE` enlists it. That would reset `changes()` in
+  every `BEGIN IMMEDIATE`, which is a wrong answer.
+- A journal that the VFS opens itself gets no call either, since SQLite skips one that it has not written.
 - Releasing an idle lock after a timeout would let others replace an ordinary, slow `BEGIN IMMEDIATE` transaction.
 
 **Failed attempt (68ffcc0).** A thread polled `sqlite3_txn_state` under the connection's mutex, and released the writer lock

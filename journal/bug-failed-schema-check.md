@@ -47,6 +47,9 @@ that name shows it.
 A model running random scripts on these fixes found that `main` still became unusable if the attached database was deleted,
 undeleted, read only by a pragma, and deleted again. That pragma ended the use of the last version before SQLite had loaded
 the schema from it. The defect came with the placeholder, and 7a544fb extended it to a prepare beside a cursor. The last version
-now serves until that load (`test_attachment_deleted_twice_keeps_main_usable`). If SQLite itself discards all schemas, as in the
-rollback of a schema change, an unreadable attached database fails every prepare until `DETACH`, as in 68d8f78
-(`test_deleted_attachment_blocks_main_after_schema_rollback`, expected to fail). No fix was tried.
+now serves until that load (`test_attachment_deleted_twice_keeps_main_usable`).
+
+If SQLite itself discarded all schemas, as in the rollback of a schema change, an unreadable attached database failed every prepare
+until `DETACH`, as in 68d8f78. Only a reported error had selected the last version. Now a schema load whose lock fails uses it too,
+unless that load has to report the error. Tests: `test_deleted_attachment_blocks_main_after_schema_rollback` and
+`test_schema_reset_hides_no_error_of_deleted_attachment`.

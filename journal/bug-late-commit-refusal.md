@@ -56,6 +56,8 @@ has set one. That costs up to as much memory. Test: `test_refused_commit_of_two_
 
 **Not fixed:** a refusal after that lock, which `BEGIN EXCLUSIVE` and a cache spill take early. Two files without a common
 commit cannot be atomic, and refusing all such transactions would refuse every `BEGIN IMMEDIATE` beside a WAL file.
+Once that lock is held, `vdbeCommit` calls only virtual tables and the application's commit hook before the first file. Enlisting
+a virtual table [would reset `changes()`](bug-exclusive-mode-keeps-writer-lock.md), so that was not built.
 
 **Tests.** `test_returning_reports_tenant_limit`, `test_python_hides_refused_commit`,
 `test_refused_commit_saves_earlier_wal_file`. Its case `exclusive`, `test_shell_import_hides_refused_commit[autocommit]` and

@@ -40,7 +40,7 @@ Neither was kept.
 wait ran inside the commit, so new processes waited in turn under the machine's writer lock, and a node's read could replace
 the commit's base. `CalibrateClock` now runs before any lock, and reads the manifest again (`test_calibration_precedes_locks`).
 
-**Stale first write (open).** A model testing that change found `first_write_stale_after_calibration`: a transaction that has selected its
+**Stale first write (narrowed).** A model testing that change found `first_write_stale_after_calibration`: a transaction that has selected its
 version is stale if another process commits during the wait. `test_calibration_precedes_locks[committing_extension-deferred]` is an
 expected failure. An attempt calibrated under the machine's lock if that was free. It moved the failures to the other process, and was not
 kept. In one run of each build, 12 new processes wrote once beside one that wrote four times a second, all in the same way:
@@ -51,7 +51,18 @@ kept. In one run of each build, 12 new processes wrote once beside one that wrot
 | One `INSERT` without a busy timeout | 0, 0 | 7, 0 | 1, 18 |
 | One `INSERT` with a busy timeout | 0, 0 | 0, 0 | 0, 0 |
 
-A wait before the first read would delay transactions that only read. Sharing a calibration between processes was not tried.
+A wait before the first read would delay transactions that only read. So a machine's extension processes now share their
+calibration in the object of the writer lock. One is adopted if it is at most 10 minutes old, and agrees with the process's own
+replies and clocks. A statement that has not read, and has no busy timeout, restarts after the wait. In the first two
+workloads above, 11 and 11 of 12 consecutive new processes failed before, and one in all after (one run each). Tests:
+`test_first_write_uses_shared_calibration`, `test_calibration_is_not_shared_with_other_clock` and `test_calibration_needs_no_busy_timeout`.
+The expected failure remains: a transaction that has read, without such a calibration. It must either wait, which makes it stale, or
+hold the lock, or commit with an unchecked time. Its clock is 1.5 s behind, so it also fails with 68d8f78.
+
+**Late takeover.** The model that fixed this saw `test_child_inherits_lease` fail. With `lease=on`, the takeover of an open waited
+for the calibration. All calibrations end at the same change of `Date`, so it fenced another process's first commit in 7 of 64 runs
+(68d8f78: 0). The extension now calibrates before it takes its lease, which delays that first open by up to a second. No run of
+64 failed. Test: `test_calibration_delays_no_takeover_of_open`.
 
 **Cost.** A process's first write waits up to a second, and sends a listing for each round trip meanwhile. On a store without
 delay, commands in sequence take a second each. Under the reference profile the probe hides most of it: of 20 commands beside

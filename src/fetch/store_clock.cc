@@ -17,16 +17,27 @@ constexpr Duration kMaxRoundTrip = std::chrono::seconds(1);
 
 }  // namespace
 
-StoreClock::Reading StoreClock::ReadClocks() const {
+StoreClock::Reading StoreClock::AdvanceReading(const Reading& reply) const {
   Reading now{.wall_time = runtime_.GetWallTime(), .monotonic_time = runtime_.GetTime()};
-  if (!last_reply_) return now;
-  const Duration wall_age = now.wall_time - last_reply_->wall_time;
-  const Duration monotonic_age = now.monotonic_time - last_reply_->monotonic_time;
+  const Duration wall_age = now.wall_time - reply.wall_time;
+  const Duration monotonic_age = now.monotonic_time - reply.monotonic_time;
   const Duration age = std::max(Duration::zero(), std::min(wall_age, monotonic_age));
-  now.earliest = last_reply_->earliest + age - age / kDriftDivisor;
-  now.latest = last_reply_->latest + age + age / kDriftDivisor;
+  now.earliest = reply.earliest + age - age / kDriftDivisor;
+  now.latest = reply.latest + age + age / kDriftDivisor;
   now.is_stale = age > kMaxReplyAge || std::chrono::abs(wall_age - monotonic_age) > kClockTolerance;
   return now;
+}
+
+StoreClock::Reading StoreClock::ReadClocks() const {
+  if (last_reply_) return AdvanceReading(*last_reply_);
+  return {.wall_time = runtime_.GetWallTime(), .monotonic_time = runtime_.GetTime()};
+}
+
+bool StoreClock::Reading::NarrowBounds(const Reading& other) {
+  if (other.is_stale || other.earliest > latest || other.latest < earliest) return false;
+  earliest = std::max(earliest, other.earliest);
+  latest = std::min(latest, other.latest);
+  return true;
 }
 
 WallTime StoreClock::Reading::ChooseTime() const {
@@ -43,12 +54,9 @@ void StoreClock::RecordReply(const StoreTime& store_time, TimePoint send_time) {
   reply.earliest = store_time.time;
   reply.latest = store_time.time + store_time.resolution + (known.monotonic_time - send_time);
   // Disjoint bounds mean that the store's clock was set.
-  if (known.is_stale || known.earliest > reply.latest || known.latest < reply.earliest) {
+  if (!reply.NarrowBounds(known)) {
     calibrated_width_ = Duration::zero();
     is_local_clock_confirmed_ = false;
-  } else {
-    reply.earliest = std::max(reply.earliest, known.earliest);
-    reply.latest = std::min(reply.latest, known.latest);
   }
   last_reply_ = reply;
   resolution_ = store_time.resolution;
@@ -85,6 +93,25 @@ void StoreClock::FinishCalibration() {
   const MutexLock lock(mutex_);
   const Reading now = ReadClocks();
   calibrated_width_ = now.latest - now.earliest + kMaxWidening;
+}
+
+std::optional<StoreClock::Calibration> StoreClock::GetCalibration() const {
+  if (NeedsCalibration()) return std::nullopt;
+  const MutexLock lock(mutex_);
+  if (!last_reply_) return std::nullopt;
+  return Calibration{*last_reply_, calibrated_width_, is_local_clock_confirmed_};
+}
+
+void StoreClock::AdoptCalibration(const Calibration& calibration) {
+  const MutexLock lock(mutex_);
+  Reading now = ReadClocks();
+  if (now.is_stale || calibration.last_reply.monotonic_time > now.monotonic_time ||
+      !now.NarrowBounds(AdvanceReading(calibration.last_reply))) {
+    return;
+  }
+  last_reply_ = now;
+  calibrated_width_ = std::max(calibrated_width_, calibration.width);
+  is_local_clock_confirmed_ |= calibration.is_local_clock_confirmed;
 }
 
 }  // namespace coldpage

@@ -21,6 +21,26 @@ class StoreClock {
   // GetTime is at most this far above the lower bound, however slow the replies are.
   static constexpr Duration kMaxError = std::chrono::seconds(4);
 
+  // The local clocks and the bounds of the store's clock at one moment.
+  struct Reading {
+    WallTime ChooseTime() const;
+    // Intersects the bounds with those of `other`. Returns false if those are stale or disjoint.
+    bool NarrowBounds(const Reading& other);
+
+    WallTime wall_time;
+    TimePoint monotonic_time;
+    WallTime earliest;
+    WallTime latest;
+    bool is_stale = true;  // The last reply is too old, or the local clocks disagree on its age.
+  };
+
+  // Valid in every process that has the same store and local clocks.
+  struct Calibration {
+    Reading last_reply;
+    Duration width{0};
+    bool is_local_clock_confirmed = false;
+  };
+
   explicit StoreClock(Runtime& runtime) : runtime_(runtime) {}
 
   // Records a reply that arrives now, to a request that was sent at `send_time`.
@@ -38,18 +58,13 @@ class StoreClock {
   // Uses the local clock in spite of the replies, until either of the two is set.
   void ConfirmLocalClock();
 
+  // Returns nullopt before the first reply, and while NeedsCalibration is true.
+  std::optional<Calibration> GetCalibration() const;
+  // Does nothing if `calibration` is stale, or contradicts the replies or the local clocks.
+  void AdoptCalibration(const Calibration& calibration);
+
  private:
-  // The local clocks and the bounds of the store's clock at one moment.
-  struct Reading {
-    WallTime ChooseTime() const;
-
-    WallTime wall_time;
-    TimePoint monotonic_time;
-    WallTime earliest;
-    WallTime latest;
-    bool is_stale = true;  // The last reply is too old, or the local clocks disagree on its age.
-  };
-
+  Reading AdvanceReading(const Reading& reply) const;
   Reading ReadClocks() const REQUIRES(mutex_);
 
   Runtime& runtime_;

@@ -67,6 +67,30 @@ TEST_F(StoreClockTest, FastMonotonicClockDoesNotAdvanceTheTime) {
   EXPECT_FALSE(clock_.NeedsCalibration());
 }
 
+TEST_F(StoreClockTest, AdoptsOnlyARecentAndConsistentCalibration) {
+  RecordReplies(1);
+  EXPECT_FALSE(clock_.GetCalibration());
+  RecordReplies(20);
+  clock_.FinishCalibration();
+  const auto calibration = clock_.GetCalibration().value_or(StoreClock::Calibration());
+  const auto is_adopted = [&](Duration local_skew, seconds store_step) {
+    SkewedRuntime runtime(store_runtime_);
+    runtime.SetSkew(local_skew);
+    StoreClock clock(runtime);
+    clock.RecordReply({std::chrono::floor<seconds>(store_runtime_.GetWallTime()) + store_step},
+                      runtime.GetTime());
+    clock.AdoptCalibration(calibration);
+    return !clock.NeedsCalibration();
+  };
+  EXPECT_TRUE(is_adopted({}, {}));
+  EXPECT_FALSE(is_adopted(milliseconds(-150), {}));
+  EXPECT_FALSE(is_adopted({}, seconds(1)));
+  store_runtime_.SleepFor(std::chrono::minutes(9));
+  EXPECT_TRUE(is_adopted({}, {}));
+  store_runtime_.SleepFor(std::chrono::minutes(2));
+  EXPECT_FALSE(is_adopted({}, {}));
+}
+
 TEST(StoreTimeTest, IntervalOfAmazonS3IncludesThePreviousSecond) {
   const auto parse_time = [](const std::string& server) {
     return ParseStoreTime(

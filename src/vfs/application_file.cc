@@ -38,6 +38,10 @@ bool IsLockTransient(const HostConnection& host) {
   return statements.empty() || (statements.size() == 1 && sqlite3_data_count(statements[0]) > 0);
 }
 
+bool IsUnreadable(int lock_result_code) {
+  return lock_result_code == SQLITE_CANTOPEN || lock_result_code == SQLITE_IOERR_RDLOCK;
+}
+
 template <typename... Functions>
 bool IsCalledFromAny(Functions*... functions) {
   return (IsCalledFrom(reinterpret_cast<const void*>(functions)) || ...);
@@ -148,10 +152,14 @@ Status ApplicationFile::ValidateKeptTransaction(uint64_t read_offset) {
 // An unloaded schema fails statements on the other databases too. So once the error is reported,
 // an attached database loads its schema from the version that it last read.
 bool ApplicationFile::CanDeferLockError(int result_code) const {
-  return (result_code == SQLITE_CANTOPEN || result_code == SQLITE_IOERR_RDLOCK) && !IsLocked() &&
-         IsLockTransient(GetHost()) && !GetHost().IsLoadingSchema() &&
-         GetHost().ResetLockingMode() == SQLITE_OK &&
+  return IsUnreadable(result_code) && !IsLocked() && IsLockTransient(GetHost()) &&
+         !GetHost().IsLoadingSchema() && GetHost().ResetLockingMode() == SQLITE_OK &&
          (!IsAttached() || HasReadableFallbackVersion());
+}
+
+bool ApplicationFile::CanLoadFallbackSchema() const {
+  return !has_unreported_lock_error_ && IsLockTransient(GetHost()) && GetHost().IsLoadingSchema() &&
+         HasReadableFallbackVersion();
 }
 
 bool ApplicationFile::HasReadableFallbackVersion() const {
@@ -328,13 +336,18 @@ int ApplicationFile::Lock(int level) {
     reads_opening_version_ = CanReadOpeningVersion();
     if (!reads_opening_version_) opening_version_.reset();
     has_opening_schema_ = opening_version_ && !is_loading_header_;
-    reads_opening_version_ |= needs_fallback_schema_ && !has_unreported_lock_error_ &&
-                              IsLockTransient(GetHost()) && GetHost().IsLoadingSchema() &&
-                              HasReadableFallbackVersion();
+    reads_opening_version_ |= needs_fallback_schema_ && CanLoadFallbackSchema();
     const auto& version = opening_version_ ? opening_version_ : fallback_version_;
     if (reads_opening_version_ && version) GetSession().BeginRequestAt(*version);
   }
+  has_waited_for_clock_ = false;
   int result_code = DatabaseFile::Lock(level);
+  // SQLite also discards schemas on its own, as in the rollback of a schema change.
+  if (begins_transaction && IsUnreadable(result_code) && !IsLocked() && CanLoadFallbackSchema()) {
+    needs_fallback_schema_ = reads_opening_version_ = true;
+    GetSession().BeginRequestAt(*fallback_version_);
+    result_code = DatabaseFile::Lock(level);
+  }
   if (result_code == SQLITE_OK && begins_transaction) {
     is_attached_ = IsAttached();
     // A pragma can read the current version, and leave the schema unloaded.
@@ -349,6 +362,8 @@ int ApplicationFile::Lock(int level) {
     commit_precheck_.BeginWrite();
   }
   if (result_code != SQLITE_OK) machine_lock_.Release();
+  // sqlite3_step unlocks the file, and runs the statement again.
+  if (ShouldRestartStatement(result_code)) return SQLITE_SCHEMA;
   // A backup with one page per step would otherwise restart forever.
   if (!std::exchange(has_unreported_lock_error_, false) && CanDeferLockError(result_code)) {
     deferred_lock_error_ = result_code;
@@ -404,8 +419,25 @@ int ApplicationFile::Control(int opcode, void* argument) {
   return DatabaseFile::Control(opcode, argument);
 }
 
-Status ApplicationFile::BeginWrite(Duration lock_timeout) {
+Status ApplicationFile::CalibrateClock() {
+  StoreClock& clock = GetSession().GetEngine().GetScheduler().GetClock();
+  if (clock.NeedsCalibration()) LoadSharedCalibration(source_.store_location, clock);
+  has_waited_for_clock_ = clock.NeedsCalibration();
   RETURN_IF_ERROR(GetSession().GetDatabase().CalibrateClock());
+  SaveSharedCalibration(source_.store_location, clock);
+  return {};
+}
+
+// A version that became stale during the calibration can be replaced if nothing has read it. With a
+// busy timeout, SQLite does that itself.
+bool ApplicationFile::ShouldRestartStatement(int result_code) const {
+  return has_waited_for_clock_ && result_code == SQLITE_BUSY_SNAPSHOT &&
+         !GetHost().HasTransaction() && FindRunningStatement(GetHost().GetHandle()) != nullptr &&
+         GetHost().GetBusyTimeout() == Duration();
+}
+
+Status ApplicationFile::BeginWrite(Duration lock_timeout) {
+  RETURN_IF_ERROR(CalibrateClock());
   RETURN_IF_ERROR(machine_lock_.Acquire(lock_timeout));
   RETURN_IF_ERROR(DatabaseFile::BeginWrite(lock_timeout));
   RecordWriteBase();
@@ -413,7 +445,7 @@ Status ApplicationFile::BeginWrite(Duration lock_timeout) {
 }
 
 Status ApplicationFile::UpgradeToWrite() {
-  RETURN_IF_ERROR(GetSession().GetDatabase().CalibrateClock());
+  RETURN_IF_ERROR(CalibrateClock());
   // SQLite calls no busy handler for a transaction that has read, so that one ends an optional
   // hold.
   RETURN_IF_ERROR(machine_lock_.Acquire(Duration(GetHost().HasTransaction() ? 1 : 0)));

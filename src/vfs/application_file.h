@@ -58,9 +58,12 @@ class ApplicationFile final : public DatabaseFile {
   int PrecheckCommit();
   void RecordIgnorableCommitError(int result_code);
   bool HasReadableFallbackVersion() const;
+  bool CanLoadFallbackSchema() const;
   bool CanDeferLockError(int result_code) const;
   int ReadAfterDeferredLockError(uint64_t offset, std::span<char> output);
   int ReportDeferredLockError();
+  Status CalibrateClock();
+  bool ShouldRestartStatement(int result_code) const;
   Status BeginWrite(Duration lock_timeout) override;
   Status UpgradeToWrite() override;
   Status SaveChanges(PageChanges& changes) override;
@@ -96,6 +99,7 @@ class ApplicationFile final : public DatabaseFile {
   bool needs_fallback_schema_ = false;  // See CanDeferLockError.
   bool has_unloaded_schema_ = false;    // From a deferred lock error until that version is read.
   bool has_failed_precheck_ = false;    // In the current write transaction.
+  bool has_waited_for_clock_ = false;   // In the current call of Lock.
   CommitPrecheck commit_precheck_{GetHost(), GetSession()};
 };
 

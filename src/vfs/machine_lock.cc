@@ -7,6 +7,7 @@
 #include <set>
 
 #include "util/checksum.h"
+#include "util/checksummed_payload.h"
 
 namespace coldpage {
 namespace {
@@ -20,6 +21,11 @@ constexpr off_t kReleaseRequestOffset = kTicketCount + 3;
 // After this time, the holder that ignores a release request counts as paused.
 constexpr Duration kReleaseRequestTimeout = std::chrono::milliseconds(500);
 constexpr off_t kCommitTimeCount = 16384;
+// These slots follow the commit times. Other builds read them, so a new layout needs a new seed.
+constexpr uint64_t kCalibrationSlotCount = 1024;
+constexpr uint64_t kCalibrationSeed = 1;
+constexpr size_t kCalibrationSlotSize = sizeof(uint64_t) + sizeof(StoreClock::Calibration);
+static_assert(kCalibrationSlotSize == 64 && std::is_trivially_copyable_v<StoreClock::Calibration>);
 constexpr Duration kLockPollInterval = std::chrono::milliseconds(2);
 // After this time without a holder, the earlier waiters count as paused.
 constexpr Duration kPausedWaiterTimeout = std::chrono::milliseconds(100);
@@ -63,6 +69,11 @@ void CloseLockDescriptor(FileDescriptor& file) {
   const std::lock_guard lock(GetLockDescriptors().mutex);
   GetLockDescriptors().files.erase(&file);
   file = FileDescriptor();
+}
+
+off_t GetCalibrationOffset(uint64_t store_hash) {
+  return static_cast<off_t>(kCommitTimeCount * sizeof(TimePoint) +
+                            store_hash % kCalibrationSlotCount * kCalibrationSlotSize);
 }
 
 }  // namespace
@@ -139,6 +150,28 @@ bool MachineLock::HasCommitSince(TimePoint time) const {
   return pread(OpenLockObject().get(), &commit_time, sizeof(commit_time), commit_time_offset_) ==
              sizeof(commit_time) &&
          commit_time >= time;
+}
+
+void SaveSharedCalibration(std::string_view store_location, const StoreClock& clock) {
+  const std::optional<StoreClock::Calibration> calibration = clock.GetCalibration();
+  if (!calibration) return;
+  const uint64_t store_hash = ComputeChecksum(store_location, kCalibrationSeed);
+  const std::string slot = PrependChecksum(
+      {reinterpret_cast<const char*>(&*calibration), sizeof(*calibration)}, store_hash);
+  std::ignore =
+      pwrite(OpenLockObject().get(), slot.data(), slot.size(), GetCalibrationOffset(store_hash));
+}
+
+void LoadSharedCalibration(std::string_view store_location, StoreClock& clock) {
+  const uint64_t store_hash = ComputeChecksum(store_location, kCalibrationSeed);
+  std::string slot(kCalibrationSlotSize, '\0');
+  // The checksum rejects a failed read, a torn write and the slot of another store.
+  std::ignore =
+      pread(OpenLockObject().get(), slot.data(), slot.size(), GetCalibrationOffset(store_hash));
+  if (!OpenChecksummedPayload(slot, store_hash).ok()) return;
+  StoreClock::Calibration calibration;
+  slot.copy(reinterpret_cast<char*>(&calibration), sizeof(calibration), sizeof(uint64_t));
+  clock.AdoptCalibration(calibration);
 }
 
 }  // namespace coldpage

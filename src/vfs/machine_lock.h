@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "fetch/store_clock.h"
 #include "util/file_descriptor.h"
 #include "util/runtime.h"
 
@@ -42,5 +43,10 @@ class MachineLock {
   const off_t commit_time_offset_;
   FileDescriptor file_;  // Open while the lock is held.
 };
+
+// The same shared memory object has a hash table of each store's last clock calibration, so that a
+// new process need not wait for its own while the others commit. Neither function takes a lock.
+void SaveSharedCalibration(std::string_view store_location, const StoreClock& clock);
+void LoadSharedCalibration(std::string_view store_location, StoreClock& clock);
 
 }  // namespace coldpage

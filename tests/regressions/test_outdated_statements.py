@@ -153,6 +153,26 @@ def test_deleted_attachment_blocks_main_after_schema_rollback(run_host: HostRunn
         assert try_sql("SELECT * FROM main.entries") == [(7,)]""")
 
 
+@pytest.mark.parametrize("main_uri", ["file::memory:", "file:other?vfs=coldpage"])
+@pytest.mark.parametrize("reset_sql", ["BEGIN; CREATE TABLE main.added(id); ROLLBACK",
+                                       "BEGIN; DROP TABLE notes; ROLLBACK", "VACUUM"])
+def test_schema_reset_hides_no_error_of_deleted_attachment(run_host: HostRunner, main_uri: str,
+                                                           reset_sql: str) -> None:
+    run_host(f"""
+        connection = sqlite3.connect("{main_uri}", uri=True, isolation_level=None)
+        connection.executescript("CREATE TABLE entries AS SELECT 7; {ATTACH_SQL}")
+        queries = ["SELECT * FROM entries", "SELECT * FROM notes", "SELECT * FROM tenant.added"]
+        assert list(map(try_sql, queries)) == [[(7,)], [(1,), (2,)], "SQLITE_ERROR"]
+        connection.executescript("{reset_sql}")
+        run_command("sql", "acme", "CREATE TABLE added AS SELECT 8; DELETE FROM notes")
+        run_command("delete", "acme")
+        for _ in range(2):
+            results = list(map(try_sql, queries))
+            assert results == [[(7,)], "SQLITE_CANTOPEN", "SQLITE_CANTOPEN"], results
+        run_command("undelete", "acme")
+        assert list(map(try_sql, queries)) == [[(7,)], [], [(8,)]]""")
+
+
 def test_serialize_includes_uncommitted_changes(run_host: HostRunner) -> None:
     run_host("""
         connection, copy = connect("acme"), sqlite3.connect(":memory:")

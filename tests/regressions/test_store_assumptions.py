@@ -82,6 +82,100 @@ def test_calibration_precedes_locks(deployment: Deployment, begin_sql: str,
     assert deployment.run_sql("acme", "SELECT count(*) FROM notes") == "2"
 
 
+def test_first_write_uses_shared_calibration(deployment: Deployment) -> None:
+    """A running process commits whenever a new one requests the store's clock."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    competitor, competitor_lock = None, threading.Lock()
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if competitor and "probes%2F" in request.target:
+            with competitor_lock:
+                print(file=competitor.stdin, flush=True)
+                competitor.stdout.readline()
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    competitor = deployment.start_python("""
+        connection = connect("acme")
+        while True:
+            connection.execute("UPDATE notes SET body = body + 1")
+            input("ready\\n")""")
+    for _ in range(3):
+        deployment.run_python("""
+            connect("acme").executescript(
+                "BEGIN; SELECT * FROM notes; INSERT INTO notes VALUES (2); COMMIT")""")
+    assert deployment.run_sql("acme", "SELECT count(*) FROM notes") == "4"
+
+
+def test_calibration_is_not_shared_with_other_clock(deployment: Deployment) -> None:
+    """In the last 0.1 s of a second, Date does not contradict a clock that is 1 s behind."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    deployment.run_python('connect("acme").execute("UPDATE notes SET body = 2")')
+    selected_time = deployment.run_process([
+        *deployment.make_clock_prefix(-1), *deployment.make_python_command("""
+            import datetime, time
+            time.sleep(1.9 - time.time() % 1)
+            now = datetime.datetime.fromtimestamp(time.time() + 1, datetime.timezone.utc)
+            print(now.isoformat(timespec="milliseconds"), end="")
+            connect("acme").execute("DELETE FROM notes")""")]).stdout
+    result = deployment.run_command("sql", "acme", "SELECT body FROM notes", "--at", selected_time)
+    assert result.stdout == "2\n"
+
+
+@pytest.mark.parametrize("template", ["{}", "BEGIN; {}; COMMIT", "BEGIN IMMEDIATE; {}; COMMIT",
+                                      "VACUUM; {}"])
+def test_calibration_needs_no_busy_timeout(deployment: Deployment, template: str) -> None:
+    """Another process commits while a transaction that has not read waits for the store's clock."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    is_calibrating, may_continue = threading.Event(), threading.Event()
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if "probes%2F" in request.target:
+            is_calibrating.set()
+            may_continue.wait(60)
+        return forward_request(request, deployment.rig.url)
+
+    node = deployment.start_node()
+    assert node.send_sql("acme", "UPDATE notes SET body = 2").error_code is None
+    script = template.format("INSERT INTO notes SELECT body + 1 FROM notes")
+    writer = deployment.start_process([
+        *deployment.make_clock_prefix(-1.5),
+        f"AWS_ENDPOINT_URL={deployment.start_mock(run_gateway).url}",
+        *deployment.make_python_command(f'connect("acme", timeout=0).executescript("{script}")')])
+    try:
+        assert is_calibrating.wait(60)
+        assert node.send_sql("acme", "UPDATE notes SET body = 3").error_code is None
+    finally:
+        may_continue.set()
+    assert writer.wait(60) == 0
+    assert deployment.run_sql("acme", "SELECT sum(body) FROM notes") == "7"
+
+
+def test_calibration_delays_no_takeover_of_open(deployment: Deployment) -> None:
+    """A takeover that waited for the store's clock would fence a transaction of that moment."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    is_open, may_continue = threading.Event(), threading.Event()
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if "probes%2F" in request.target and is_open.wait(0.3):
+            may_continue.wait(60)
+        return forward_request(request, deployment.rig.url)
+
+    epoch = deployment.query_json("inspect", "acme")["epoch"]
+    deployment.start_python(f"""
+        os.environ["AWS_ENDPOINT_URL"] = "{deployment.start_mock(run_gateway).url}"
+        import time
+        time.sleep(1 - time.time() % 1)  # Only a reply late in a second confirms the clock.
+        connection = sqlite3.connect("file:acme?vfs=coldpage&lease=on", uri=True)
+        connection.execute("SELECT * FROM notes").fetchall()
+        input("ready\\n")""")
+    is_open.set()
+    try:
+        wait_until(lambda: deployment.query_json("inspect", "acme")["epoch"] > epoch)
+    finally:
+        may_continue.set()
+
+
 def test_clock_error_within_round_trip_includes_later_commit(deployment: Deployment) -> None:
     """The node's commit needs no start of a process, which would take longer than the error."""
     deployment.create_database("acme", NOTES_SCHEMA)
