@@ -31,3 +31,9 @@ change was undone. Doubling the carriage return would be right for the shell and
 
 **Tests:** `test_shell_loads_carriage_return_in_dumped_name`, an expected failure. `test_dump_escape_changes_names` fails
 with the attempt.
+
+## Escapes that changed names
+
+A model testing the operator's tools found `dump_keeps_column_names`. A single-quoted name with CRLF in a constraint, `UPDATE OF` or a column list became an expression, which did
+not load. These lists are now recognized. A view's column without an alias got the escaped expression as its name, so such a view now gets a column list, for one more
+statement. The test of that name shows both.

@@ -54,3 +54,16 @@ A contentless table cannot be converted: the reals `0.3` and `0.1 + 0.2` leave t
 A model that tested the fix found `recomputed_text_breaks_full_text`: a search missed a row whose `STORED` text
 column import had recomputed. That text is the same with both digit counts, so its full-text table was not checked.
 [The recomputation now rebuilds it](bug-index-check-omissions.md). `test_full_text_index_matches_content` shows it.
+
+## Rebuilds of correct indexes
+
+A model testing the operator's tools found these, each with the test `test_NAME`:
+
+| Report | Cause | Fix |
+|---|---|---|
+| `import_keeps_formatted_tokens`: an index of `printf('%.2f', amount)` was replaced | Any `round` in the content table made all numbers compare as equal | The rounding must reach an indexed column that no trigger formats, and the tokens must differ in more than padding zeros |
+| `import_keeps_partial_full_text_index`: omitted rows were added | FTS5 accepts `cont=t` for `content=t` | Abbreviations count |
+| `upload_accepts_large_full_text_value`: status 500 | The scan read unindexed columns, and a lack of memory counted as an I/O error | It omits them, and warns at the memory limit |
+
+The first fix is lexical. Beside a content view that rounds, or an indexed rounded column, an index that differs from the content in
+other digits is still rebuilt. Telling those apart would need the older SQLite's rounding for each row.

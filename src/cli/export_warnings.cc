@@ -3,6 +3,8 @@
 #include "btree/computed_index.h"
 #include "btree/sqlite_coding.h"
 #include "cli/terminal.h"
+#include "pack/full_text_import.h"
+#include "pack/index_import.h"
 #include "pack/sqlite_file.h"
 #include "vfs/fts5_guard.h"
 
@@ -22,6 +24,15 @@ Result<std::vector<std::string>> ListExportWarnings(const std::string& path) {
         "index {:?} can depend on the version of SQLite; unless the application has {}.{}.{}, it "
         "must first run REINDEX",
         indexes.front().name, version / 1'000'000, version / 1000 % 1000, version % 1000));
+  }
+  ASSIGN_OR_RETURN(const auto tables,
+                   ListFullTextTablesWithReals(*pages, GetMaxIndexCpuTime(*pages)));
+  for (const SchemaEntry& table : tables) {
+    warnings.push_back(
+        fmt::format("SQLite before 3.52 can index other tokens for the real numbers of full-text "
+                    "table {:?}; such an application must first index its rows again, as with the "
+                    "table's 'rebuild' command",
+                    table.name));
   }
   ASSIGN_OR_RETURN(const auto table_names, Fts5Guard().ListIncompatibleTables(*pages));
   for (const std::string& name : table_names) {

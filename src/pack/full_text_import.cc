@@ -16,14 +16,22 @@ namespace {
 
 constexpr int kRealDigitsVersion = 3'052'000;  // The first version with SetRealDigitCount.
 
-bool IsOption(std::span<const SqlToken> tokens, std::string_view name) {
-  return tokens.size() == 3 && tokens[0].Matches(name) && tokens[1].Matches("=");
+// FTS5 takes an abbreviation for the first option that starts with it, and `content` precedes
+// `content_rowid`.
+bool IsOption(const VirtualTableDefinition& table, std::span<const SqlToken> tokens,
+              std::string_view name) {
+  if (tokens.size() != 3 || !tokens[1].Matches("=")) return false;
+  const auto abbreviates = [&](std::string_view option) {
+    return tokens[0].Matches(option.substr(0, tokens[0].text.size()));
+  };
+  return table.IsFts5() ? abbreviates(name) && (name == "content" || !abbreviates("content"))
+                        : tokens[0].Matches(name);
 }
 
 // Returns nullopt if `table` stores its own content, and "" if it is contentless.
 std::optional<std::string> FindContentOption(const VirtualTableDefinition& table) {
   for (const std::vector<SqlToken>& tokens : table.arguments) {
-    if (IsOption(tokens, "content")) return std::string(tokens[2].GetUnquotedText());
+    if (IsOption(table, tokens, "content")) return std::string(tokens[2].GetUnquotedText());
   }
   return std::nullopt;
 }
@@ -35,7 +43,7 @@ bool IsColumnIndexed(const VirtualTableDefinition& table, std::string_view colum
   return std::ranges::none_of(table.arguments, [&](const std::vector<SqlToken>& tokens) {
     return table.IsFts5()
                ? tokens.size() == 2 && tokens[1].Matches("UNINDEXED") && names_column(tokens[0])
-               : IsOption(tokens, "notindexed") && names_column(tokens[2]);
+               : IsOption(table, tokens, "notindexed") && names_column(tokens[2]);
   });
 }
 
@@ -62,14 +70,82 @@ std::vector<const SchemaEntry*> ListContentSources(const SchemaEntry& table,
   return sources;
 }
 
-// Returns whether the SQL of a view or table behind the external content of `table` rounds numbers.
+std::set<std::string> ListLowerCaseTokens(std::string_view sql) {
+  std::set<std::string> tokens;
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    tokens.insert(ConvertToLowerCase(token.GetUnquotedText()));
+  }
+  return tokens;
+}
+
+bool CallsRoundingFunction(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"round", "printf", "format"}) && tokenizer.PeekToken().Matches("(")) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns whether a statement of `trigger` names `table` and rounds a number.
+bool FormatsIndexedText(const SchemaEntry& trigger, const SchemaEntry& table) {
+  const char* statement_start = trigger.sql.data();
+  SqlTokenizer tokenizer(trigger.sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (!token.Matches(";")) continue;
+    const std::string_view statement(std::exchange(statement_start, token.text.data()),
+                                     token.text.data());
+    if (CallsRoundingFunction(statement) &&
+        ListLowerCaseTokens(statement).contains(ConvertToLowerCase(table.name))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool IsColumnDefinition(std::span<const SqlToken> tokens) {
+  return tokens.size() == 1 || !(tokens[1].Matches("=") || tokens[0].Matches("tokenize"));
+}
+
+// Returns whether a view or a generated column can round the numbers in a column that `table`
+// indexes. A trigger must repeat the rounding of a view, but one that formats a generated column
+// indexes other text.
 bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> schema) {
+  const VirtualTableDefinition definition(table);
+  std::vector<std::string> names;
+  for (const std::vector<SqlToken>& tokens : definition.arguments) {
+    if (IsColumnDefinition(tokens) && IsColumnIndexed(definition, tokens[0].GetUnquotedText())) {
+      names.push_back(ConvertToLowerCase(tokens[0].GetUnquotedText()));
+    }
+  }
+  const bool indexes_all_columns = names.empty();  // FTS4 then takes those of its content.
+  const auto add_names = [&](std::string_view sql) {
+    std::ranges::copy(ListLowerCaseTokens(sql), std::back_inserter(names));
+  };
+  std::multimap<std::string, std::string_view> expressions;
   for (const SchemaEntry* source : ListContentSources(table, schema)) {
-    SqlTokenizer tokenizer(source->sql);
-    while (const SqlToken token = tokenizer.ReadToken()) {
-      if (token.MatchesAny({"round", "printf", "format"}) && tokenizer.PeekToken().Matches("(")) {
-        return true;
-      }
+    if (source->type == "view") {
+      if (CallsRoundingFunction(source->sql)) return true;
+      add_names(source->sql);
+      continue;
+    }
+    for (const DeclaredColumn& column : ParseDeclaredColumns(source->sql)) {
+      expressions.emplace(ConvertToLowerCase(column.name), column.expression);
+      if (indexes_all_columns) names.push_back(ConvertToLowerCase(column.name));
+    }
+  }
+  while (!names.empty()) {
+    const auto expression = expressions.extract(names.back());
+    if (expression.empty()) {
+      names.pop_back();
+    } else if (CallsRoundingFunction(expression.mapped())) {
+      return std::ranges::none_of(schema, [&](const SchemaEntry& entry) {
+        return entry.type == "trigger" && FormatsIndexedText(entry, table);
+      });
+    } else {
+      add_names(expression.mapped());
     }
   }
   return false;
@@ -81,7 +157,9 @@ Status MakeFullTextError(sqlite3* connection, const SchemaEntry& table) {
   const bool is_unsupported = code == SQLITE_ERROR || code == SQLITE_INTERRUPT ||
                               code == SQLITE_CORRUPT || code == SQLITE_CONSTRAINT ||
                               code == SQLITE_MISMATCH || code == SQLITE_TOOBIG;
-  return MakeError(is_unsupported ? StatusCode::kUnsupported : StatusCode::kIoError,
+  const StatusCode other_code =
+      code == SQLITE_NOMEM ? StatusCode::kLimitExceeded : StatusCode::kIoError;
+  return MakeError(is_unsupported ? StatusCode::kUnsupported : other_code,
                    "cannot check full-text table {:?}: {:?}", table.name,
                    std::string_view(sqlite3_errmsg(connection)));
 }
@@ -114,10 +192,16 @@ Result<uint64_t> HashIndexedText(sqlite3* connection, const SchemaEntry& table,
   return hash;
 }
 
-// Hashes the multiset of indexed tokens. It omits the last digits of long numbers, which versions
-// of SQLite round differently even with the same digit count. With `is_rounded`, all numbers are
-// equal.
-Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table, bool is_rounded) {
+struct TokenHashes {
+  // Omits the last digits of long numbers, which versions of SQLite round differently even with the
+  // same digit count.
+  uint64_t with_digits = 0;
+  uint64_t without_padding = 0;  // Also omits leading and trailing zeros.
+  uint64_t without_digits = 0;   // All numbers are equal.
+};
+
+// Hashes the multiset of indexed tokens.
+Result<TokenHashes> HashTokens(sqlite3* connection, const SchemaEntry& table) {
   constexpr size_t kComparedDigitCount = 8;
   const bool is_fts5 = VirtualTableDefinition(table).IsFts5();
   // The savepoint makes FTS4 write its pending tokens.
@@ -135,17 +219,21 @@ Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table, bool 
                              : "SELECT term, occurrences FROM temp.tokens",
                      -1, &statement, nullptr);
   const StatementHandle handle(statement);
-  uint64_t hash = 0;
+  TokenHashes hashes;
   while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
     const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, 0));
     std::string_view token = text == nullptr ? "" : text;
-    if (token.find_first_not_of("0123456789") >= kComparedDigitCount) {
-      token = is_rounded ? "0" : token.substr(0, kComparedDigitCount);
-    }
-    hash += ComputeChecksum(token) * static_cast<uint64_t>(sqlite3_column_int64(statement, 1));
+    const auto count = static_cast<uint64_t>(sqlite3_column_int64(statement, 1));
+    const bool is_number = token.find_first_not_of("0123456789") >= kComparedDigitCount;
+    if (is_number) token = token.substr(0, kComparedDigitCount);
+    hashes.with_digits += ComputeChecksum(token) * count;
+    while (is_number && token.starts_with('0')) token.remove_prefix(1);
+    while (is_number && token.ends_with('0')) token.remove_suffix(1);
+    hashes.without_padding += ComputeChecksum(token) * count;
+    hashes.without_digits += ComputeChecksum(is_number ? "0" : token) * count;
   }
   if (sqlite3_errcode(connection) != SQLITE_DONE) return MakeFullTextError(connection, table);
-  return hash;
+  return hashes;
 }
 
 // Returns false if the command reports that the index differs from its content.
@@ -174,11 +262,14 @@ Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table, bo
   if (is_current) return false;
   // An application can index only some rows of external content, or other text.
   if (FindContentOption(VirtualTableDefinition(table))) {
-    ASSIGN_OR_RETURN(const uint64_t stored_hash, HashTokens(connection, table, is_rounded));
+    ASSIGN_OR_RETURN(const TokenHashes stored, HashTokens(connection, table));
     RETURN_IF_ERROR(RebuildFullTextIndex(connection, table, kOldRealDigitCount));
-    ASSIGN_OR_RETURN(const uint64_t complete_hash, HashTokens(connection, table, is_rounded));
+    ASSIGN_OR_RETURN(const TokenHashes complete, HashTokens(connection, table));
+    const bool differs_by_rounding = is_rounded &&
+                                     stored.without_digits == complete.without_digits &&
+                                     stored.without_padding != complete.without_padding;
     // fts4aux lists only the tokens of language 0.
-    if (stored_hash != complete_hash ||
+    if ((stored.with_digits != complete.with_digits && !differs_by_rounding) ||
         ConvertToLowerCase(table.sql).find("languageid=") != std::string::npos) {
       return MakeError(StatusCode::kUnsupported,
                        "full-text table {:?} differs from its content table", table.name);
@@ -200,8 +291,8 @@ Result<ContentHashes> HashContent(sqlite3* connection, const SchemaEntry& table,
   std::vector<std::string> columns;
   std::string rowid_name = "rowid";
   for (const std::vector<SqlToken>& tokens : definition.arguments) {
-    if (IsOption(tokens, "content_rowid")) rowid_name = tokens[2].GetUnquotedText();
-    if (tokens.size() > 1 && (tokens[1].Matches("=") || tokens[0].Matches("tokenize"))) continue;
+    if (IsOption(definition, tokens, "content_rowid")) rowid_name = tokens[2].GetUnquotedText();
+    if (!IsColumnDefinition(tokens)) continue;
     columns.push_back(QuoteIdentifier(tokens[0].GetUnquotedText()));
   }
   if (columns.empty()) columns.emplace_back("*");  // FTS4 then takes those of its content.
@@ -226,11 +317,7 @@ Result<uint64_t> HashCopiedColumns(sqlite3* connection, const SchemaEntry& index
         ConvertToLowerCase(trigger.table_name) != ConvertToLowerCase(table.name)) {
       continue;
     }
-    std::set<std::string> names;
-    SqlTokenizer tokenizer(trigger.sql);
-    while (const SqlToken token = tokenizer.ReadToken()) {
-      names.insert(ConvertToLowerCase(token.GetUnquotedText()));
-    }
+    std::set<std::string> names = ListLowerCaseTokens(trigger.sql);
     if (names.contains(ConvertToLowerCase(index.name))) copied_names.merge(names);
   }
   std::vector<std::string> columns;
@@ -245,6 +332,29 @@ Result<uint64_t> HashCopiedColumns(sqlite3* connection, const SchemaEntry& index
   return HashIndexedText(connection, index, query, kRealDigitCount);
 }
 
+// Returns whether an import keeps the index after `status`, with a warning.
+bool IsCheckImpossible(const Status& status) {
+  return status.code() == StatusCode::kUnsupported || status.code() == StatusCode::kLimitExceeded;
+}
+
+// Omits the unindexed columns, whose values can be large.
+std::string FormatIndexedColumnQuery(sqlite3* connection, const SchemaEntry& table) {
+  const std::string from_clause = " FROM " + QuoteIdentifier(table.name);
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, ("SELECT *" + from_clause).c_str(), -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  const VirtualTableDefinition definition(table);
+  std::vector<std::string> columns;
+  for (int column = 0; column < sqlite3_column_count(statement); ++column) {
+    const char* name = sqlite3_column_name(statement, column);
+    if (name != nullptr && IsColumnIndexed(definition, name)) {
+      columns.push_back(QuoteIdentifier(name));
+    }
+  }
+  if (columns.empty()) columns.emplace_back("*");
+  return fmt::format("SELECT {}{}", fmt::join(columns, ", "), from_clause);
+}
+
 std::string DescribeUncheckedIndex(std::string_view cause) {
   return fmt::format(
       "{}; SQLite before 3.52 indexes other tokens for real numbers, so if it has any, index its "
@@ -252,16 +362,13 @@ std::string DescribeUncheckedIndex(std::string_view cause) {
       cause);
 }
 
-}  // namespace
-
-bool HasExternalContent(const SchemaEntry& entry) {
-  return IsVirtualTable(entry) && FindContentOption(VirtualTableDefinition(entry)).has_value();
-}
-
-Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
-                            std::vector<std::string>& warnings) {
-  if (pages->GetPageCount() == 0 || sqlite3_libversion_number() < kRealDigitsVersion) return {};
-  std::vector<SchemaEntry> schema;
+// Returns the full-text tables whose tokens can depend on the version of SQLite, and sets `schema`.
+Result<std::vector<SchemaEntry>> ListAffectedTables(PageSource& pages, Duration max_cpu_time,
+                                                    std::vector<SchemaEntry>& schema,
+                                                    std::vector<std::string>& warnings) {
+  if (pages.GetPageCount() == 0 || sqlite3_libversion_number() < kRealDigitsVersion) {
+    return std::vector<SchemaEntry>();
+  }
   const auto list_tables = [&](PageSource& source) -> Result<std::vector<SchemaEntry>> {
     ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(source));
     ASSIGN_OR_RETURN(schema, ReadSchema(source, header));
@@ -275,12 +382,12 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(source));
     std::vector<SchemaEntry> affected_tables;
     for (const SchemaEntry& entry : tables) {
-      const std::string query = "SELECT * FROM " + QuoteIdentifier(entry.name);
+      const std::string query = FormatIndexedColumnQuery(connection.get(), entry);
       const auto old_hash = HashIndexedText(connection.get(), entry, query, kOldRealDigitCount);
       const auto hash = old_hash.ok()
                             ? HashIndexedText(connection.get(), entry, query, kRealDigitCount)
                             : old_hash;
-      if (hash.status().code() == StatusCode::kUnsupported) {
+      if (IsCheckImpossible(hash.status())) {
         warnings.push_back(DescribeUncheckedIndex(hash.status().message()));
       } else if (!hash.ok() || *old_hash != *hash || HasRoundedContent(entry, schema)) {
         affected_tables.push_back(entry);
@@ -289,8 +396,28 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     return affected_tables;
   };
   Result<std::vector<SchemaEntry>> tables = std::vector<SchemaEntry>();
-  RETURN_IF_ERROR(RunWithSqliteCpuLimit(
-      max_cpu_time, [&] { tables = ReadUnlessMalformed(*pages, list_tables); }));
+  RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_cpu_time,
+                                        [&] { tables = ReadUnlessMalformed(pages, list_tables); }));
+  return tables;
+}
+
+}  // namespace
+
+Result<std::vector<SchemaEntry>> ListFullTextTablesWithReals(PageSource& pages,
+                                                             Duration max_cpu_time) {
+  std::vector<SchemaEntry> schema;
+  std::vector<std::string> warnings;
+  return ListAffectedTables(pages, max_cpu_time, schema, warnings);
+}
+
+bool HasExternalContent(const SchemaEntry& entry) {
+  return IsVirtualTable(entry) && FindContentOption(VirtualTableDefinition(entry)).has_value();
+}
+
+Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
+                            std::vector<std::string>& warnings) {
+  std::vector<SchemaEntry> schema;
+  const auto tables = ListAffectedTables(*pages, max_cpu_time, schema, warnings);
   RETURN_IF_ERROR(tables);
   for (const SchemaEntry& table : *tables) {
     Result<bool> is_rebuilt = false;
@@ -302,7 +429,7 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
       if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time /= 2;
       return is_rebuilt.status();
     });
-    if (is_rebuilt.status().code() == StatusCode::kUnsupported) {
+    if (IsCheckImpossible(is_rebuilt.status())) {
       warnings.push_back(DescribeUncheckedIndex(is_rebuilt.status().message()));
       continue;
     }

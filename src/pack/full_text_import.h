@@ -15,6 +15,10 @@ namespace coldpage {
 // Returns whether `entry` is a virtual table with the option `content`, even an empty one.
 bool HasExternalContent(const SchemaEntry& entry);
 
+// Returns the tables that RebuildFullTextReals would check. Scans their content twice. Blocks.
+Result<std::vector<SchemaEntry>> ListFullTextTablesWithReals(PageSource& pages,
+                                                             Duration max_cpu_time);
+
 // Older versions of SQLite index a real number of a full-text table with 15 digits, so this one
 // would delete other tokens. Replaces `pages` by a copy in TMPDIR in which such indexes are
 // rebuilt, and adds a message to `warnings` for each. An index that is incomplete or cannot be

@@ -38,12 +38,6 @@ class IndexVersionSource final : public PageSource {
   const uint32_t version_number_;
 };
 
-Duration GetMaxIndexCpuTime(const PageSource& pages) {
-  const auto size_mib =
-      static_cast<int64_t>(uint64_t{pages.GetPageCount()} * pages.GetPageSize() / kMiB);
-  return kMaxSchemaCpuTime + size_mib * kMaxIndexCpuTimePerMiB;
-}
-
 Status RunWithIndexCpuLimit(const PageSource& pages, const std::function<Status()>& run) {
   Status status;
   RETURN_IF_ERROR(RunWithSqliteCpuLimit(GetMaxIndexCpuTime(pages), [&] { status = run(); }));
@@ -139,6 +133,12 @@ std::string DescribeMismatchedOrdinaryIndex(const IndexMismatch& index) {
 }
 
 }  // namespace
+
+Duration GetMaxIndexCpuTime(const PageSource& pages) {
+  const auto size_mib =
+      static_cast<int64_t>(uint64_t{pages.GetPageCount()} * pages.GetPageSize() / kMiB);
+  return kMaxSchemaCpuTime + size_mib * kMaxIndexCpuTimePerMiB;
+}
 
 std::optional<std::string> FindFileDamage(PageSource& pages) {
   constexpr size_t kMaxMessageLength = 200;

@@ -6,8 +6,12 @@
 #include <vector>
 
 #include "btree/page_source.h"
+#include "util/runtime.h"
 
 namespace coldpage {
+
+// The CPU limit of one check or rebuild of the indexes in `pages`.
+Duration GetMaxIndexCpuTime(const PageSource& pages);
 
 // Returns the pages to store for the file `pages`: its computed indexes agree with this process's
 // SQLite, and page 1 says so. Indexes are rebuilt in a copy of the file in TMPDIR, and each adds a

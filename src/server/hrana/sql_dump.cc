@@ -60,6 +60,41 @@ bool PrecedesExpression(const SqlToken& earlier_token, const SqlToken& token, in
                            "ALL"});
 }
 
+// Returns whether the parenthesis after `previous` and before `tokenizer` encloses column names.
+bool StartsNameList(const SqlToken& earlier, const SqlToken& previous, SqlTokenizer tokenizer) {
+  if (previous.MatchesAny({"KEY", "UNIQUE", "USING", "SET"}) ||
+      earlier.MatchesAny({"INTO", "REFERENCES"})) {
+    return true;
+  }
+  // The columns of a common table expression.
+  while (tokenizer.PeekToken().IsName() || tokenizer.PeekToken().Matches(",")) {
+    tokenizer.ReadToken();
+  }
+  return tokenizer.SkipToken(")") && tokenizer.SkipToken("AS") &&
+         tokenizer.PeekToken().MatchesAny({"(", "NOT", "MATERIALIZED"});
+}
+
+// The text of a column's expression is its default name, and EscapeForShell can change that text.
+// Returns the definition `sql` of such a view with a column list, and any other one unchanged.
+std::string AddViewColumnList(sqlite3* connection, const std::string& view_name, std::string sql) {
+  const std::string query = "SELECT * FROM " + QuoteIdentifier(view_name);
+  std::string_view query_text = query;
+  const StatementHandle statement = PrepareFirstStatement(connection, query_text).statement;
+  std::string names;
+  for (int column = 0; column < sqlite3_column_count(statement.get()); ++column) {
+    const char* name = sqlite3_column_name(statement.get(), column);
+    if (name == nullptr) return sql;
+    names += (column == 0 ? "(" : ",") + QuoteIdentifier(name);
+  }
+  SqlTokenizer tokenizer(sql);
+  SqlToken token = tokenizer.ReadToken();
+  while (token && !token.MatchesAny({"(", "AS"})) token = tokenizer.ReadToken();
+  if (token.Matches("AS") && names.find("\r\n") != std::string::npos) {
+    sql.insert(token.text.data() - sql.data(), names + ") ");
+  }
+  return sql;
+}
+
 bool IsRestOfLineBlank(const SqlTokenizer& tokenizer) {
   const std::string_view separator(tokenizer.GetRemainingText().begin(),
                                    tokenizer.PeekToken().text.begin());
@@ -73,6 +108,7 @@ std::string EscapeForShell(std::string_view sql) {
   SqlTokenizer tokenizer(sql);
   const char* previous_end = sql.data();
   bool is_in_raise = false;  // Older versions of SQLite accept only a literal there.
+  bool is_in_name_list = false;
   int depth = 0;
   bool is_in_body = false;  // Of a view or trigger, or in the condition of a trigger or index.
   for (SqlToken earlier, previous, token = tokenizer.ReadToken(); token;
@@ -87,7 +123,10 @@ std::string EscapeForShell(std::string_view sql) {
       escaped += "/**/";
     }
     is_in_raise = token.Matches("RAISE") || (is_in_raise && !token.Matches(")"));
-    if (token.kind == SqlTokenKind::kString && !is_in_raise &&
+    is_in_name_list = (token.Matches("(") && StartsNameList(earlier, previous, tokenizer)) ||
+                      (token.Matches("OF") && previous.Matches("UPDATE")) ||
+                      (is_in_name_list && !token.MatchesAny({")", "ON"}));
+    if (token.kind == SqlTokenKind::kString && !is_in_raise && !is_in_name_list &&
         PrecedesExpression(earlier, previous, depth, is_in_body) &&
         token.text.find("\r\n") != std::string_view::npos) {
       std::string marker = "\\r0;";
@@ -165,7 +204,12 @@ class SqlDump {
     for (const std::vector<std::string>& object : objects) {
       const std::string& name = object[1];
       const std::string& sql = object[2];
-      if (object[0] != "table") {
+      if (object[0] == "view" && sql.find("\r\n") != std::string::npos) {
+        RETURN_IF_ERROR(RunStatement("SELECT 1", [&](sqlite3_stmt* row) {
+          WriteDefinition(AddViewColumnList(sqlite3_db_handle(row), name, sql));
+          return Status();
+        }));
+      } else if (object[0] != "table") {
         WriteDefinition(sql);
       } else if (object[3] == "0") {
         WriteVirtualTable(name, sql);

@@ -1,0 +1,65 @@
+"""Imports that change correct full-text indexes or STORED values. Needs Python's SQLite 3.40."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from support.deployment import Deployment
+
+
+@pytest.mark.parametrize("gross", ["round(amount * 1.19, 2)", "amount * 2"],
+                         ids=["trigger", "control"])
+@pytest.mark.parametrize("column, text_format, expected_text",
+                         [("amount", "%.2f", "12.50"), ("number", "%06d", "000042")])
+def test_import_keeps_formatted_tokens(deployment: Deployment, gross: str, column: str,
+                                       text_format: str, expected_text: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE invoices(title, number INTEGER, amount REAL, gross AS ({gross}));
+        CREATE VIRTUAL TABLE f USING fts5(title, {column}, content=invoices);
+        CREATE TRIGGER inserts AFTER INSERT ON invoices BEGIN
+          INSERT INTO f(rowid, title, {column})
+          VALUES (new.rowid, new.title, printf('{text_format}', new.{column})); END;
+        CREATE TRIGGER deletes AFTER DELETE ON invoices BEGIN
+          INSERT INTO f(f, rowid, title, {column})
+          VALUES ('delete', old.rowid, old.title, printf('{text_format}', old.{column})); END;
+        INSERT INTO invoices VALUES ('rent', 42, 12.5), ('fee', 43, 100)""")
+    assert deployment.run_sql("acme", f"""SELECT title FROM f('"{expected_text}"')""") == "rent"
+    assert deployment.run_sql(
+        "acme", "DELETE FROM invoices WHERE rowid = 1; SELECT * FROM f('5 OR 42')") == ""
+
+
+@pytest.mark.parametrize("amount", ["1 / 7.0", "0.5"], ids=["trigger", "control"])
+def test_exported_import_works_in_original_sqlite(deployment: Deployment, amount: str) -> None:
+    deployment.import_database("acme", f"""CREATE VIRTUAL TABLE f USING fts5(title, amount);
+        INSERT INTO f VALUES ('rent', {amount}), ('fee', 3)""")
+    path = deployment.work_directory / "export.db"
+    warnings = deployment.run_command("export", "acme", path).stderr
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("REINDEX")  # The documented preparation of an export.
+        if "rebuild" in warnings:
+            connection.execute("INSERT INTO f(f) VALUES ('rebuild')")
+        connection.execute("DELETE FROM f WHERE rowid = 1")
+        assert connection.execute("SELECT rowid FROM f('14* OR 5')").fetchall() == []
+
+
+@pytest.mark.parametrize("option", ["cont", "content"], ids=["trigger", "control"])
+def test_import_keeps_partial_full_text_index(deployment: Deployment, option: str) -> None:
+    deployment.import_database("acme", f"""CREATE TABLE t(title, amount REAL);
+        CREATE VIRTUAL TABLE f USING fts5(title, amount, {option}=t);
+        INSERT INTO t VALUES ('public', 0.1 + 0.2), ('secret', 2);
+        INSERT INTO f(rowid, title, amount) SELECT rowid, * FROM t WHERE rowid = 1""")
+    assert deployment.run_sql("acme", "SELECT count(*) FROM f('secret')") == "0"
+
+
+@pytest.mark.parametrize("script", [
+    """CREATE TRIGGER copy AFTER INSERT ON t BEGIN
+         INSERT INTO f(rowid, total) VALUES (new.rowid, printf('%.2f', new.total)); END;
+       INSERT INTO t VALUES (12.5), (2.675)""",
+    """INSERT INTO t VALUES (12.5);
+       INSERT INTO f(rowid, total) SELECT rowid, printf('%.2f', total) FROM t"""],
+    ids=["trigger", "application"])
+def test_import_keeps_formatted_rounded_column(deployment: Deployment, script: str) -> None:
+    deployment.import_database("acme", f"""CREATE TABLE t(net, total AS (round(net, 2)));
+        CREATE VIRTUAL TABLE f USING fts5(total, content=t); {script}""")
+    assert deployment.run_sql("acme", """SELECT rowid FROM f('"12.50"')""") == "1"
