@@ -120,16 +120,22 @@ class PipelineRun {
   }
 
   void RunRequests() {
+    bool has_reported_rollback = false;
     for (const StreamRequest& request : pipeline_.requests) {
       for (size_t step = 0; step < request.statement_count; ++step) {
         const size_t index = request.first_statement_index + step;
         outcome_.statements[index].was_autocommit = session_.IsAutocommit();
         if (IsConditionTrue(request, index)) RunStatement(request, index);
+        const auto& error = outcome_.statements[index].error;
+        has_reported_rollback |= error && error->code == "TRANSACTION_CLOSED";
       }
-      if (request.type == RequestType::kGetAutocommit && pipeline_.client_detects_rollback) {
-        session_.ClearUndetectedRollback();
-      }
-      outcome_.autocommit_states.push_back(session_.IsAutocommit());
+      // An application checks the autocommit state only after an error. A client that learned it
+      // earlier would close the stream, and the rest of its transaction would commit.
+      const bool reports_autocommit =
+          request.type == RequestType::kGetAutocommit && pipeline_.client_detects_rollback;
+      if (reports_autocommit && has_reported_rollback) session_.ClearUndetectedRollback();
+      outcome_.autocommit_states.push_back(
+          session_.IsAutocommit() && !(reports_autocommit && session_.HasUndetectedRollback()));
       ++outcome_.executed_request_count;
       outcome_.is_stream_closed = request.type == RequestType::kClose;
       if (outcome_.is_stream_closed) return;

@@ -105,7 +105,7 @@ class SqlSession {
   }
 
   bool HasUndetectedRollback() const { return has_undetected_rollback_; }
-  // Call it when the client is told the autocommit state.
+  // Call it when the client receives TRANSACTION_CLOSED together with the autocommit state.
   void ClearUndetectedRollback() { has_undetected_rollback_ = false; }
   bool HasSessionState() const { return sandbox_.HasSessionState(); }
   // Returns whether the stream has no state other than GetPortableState.

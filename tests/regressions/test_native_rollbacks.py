@@ -1,0 +1,39 @@
+"""Calls of the native libsql package after a rollback that the application could not detect."""
+
+import pytest
+
+from support.deployment import Deployment
+from support.javascript import needs_npm_packages
+
+pytestmark = needs_npm_packages
+
+
+@pytest.mark.parametrize("write_call", [
+    "database.prepare(sql).get()", "database.prepare(sql).run()", "database.exec(sql)"],
+    ids=["get", "run", "exec"])
+@pytest.mark.parametrize("read_call", [
+    "database.exec('PRAGMA defer_foreign_keys = ON')", "database.prepare('SELECT 1').run()"],
+    ids=["exec", "run"])
+def test_native_rollback_forgotten(deployment: Deployment, read_call: str, write_call: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE items(id CHECK (id > 0))")
+    output = deployment.run_javascript("""
+        import Database from "libsql";
+        const database = new Database(process.argv[2]);
+        const runChecked = (run) => {
+          try { run(); } catch (error) { if (!database.inTransaction) throw error; }
+        };
+        try {
+          database.transaction(() => {
+            database.exec("INSERT INTO items VALUES (1)");
+            runChecked(() => database.prepare("INSERT OR ROLLBACK INTO items VALUES (0)").get());
+            for (let index = 0; index < 3; ++index) runChecked(() => READ_CALL);
+            const sql = "INSERT INTO items VALUES (2)";
+            for (let index = 0; index < 3; ++index) runChecked(() => WRITE_CALL);
+          })();
+        } catch { console.log("failed"); }
+        database.exec("INSERT INTO items VALUES (3)");
+        """.replace("READ_CALL", read_call).replace("WRITE_CALL", write_call),
+                                       f"{node.url}/db/acme/")
+    assert output == "failed"
+    assert node.run_sql("acme", "SELECT id FROM items") == [(3,)]
