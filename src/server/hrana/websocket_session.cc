@@ -51,6 +51,7 @@ class WebSocketSession final : public WebSocketHandler {
         version_(version) {}
 
   void HandleMessage(std::string text) override {
+    next_renewal_time_.reset();
     ConfirmHello();  // A request checks its token itself, so it does not wait for the manifest.
     const Result<WebSocketMessage> message = ParseWebSocketMessage(text);
     if (!message.ok()) return socket_.Close(CloseCode::kProtocolError, message.status().message());
@@ -65,17 +66,22 @@ class WebSocketSession final : public WebSocketHandler {
   void HandlePartialMessage(size_t byte_count) override {
     partial_message_bytes_ += byte_count;
     const TimePoint now = GetSystemRuntime().GetTime();
-    if (now < next_renewal_time_ || partial_message_bytes_ < kStreamRenewalBytes) return;
+    // A message that arrives within one interval delays no other stream.
+    if (!next_renewal_time_) next_renewal_time_ = now + kStreamRenewalInterval;
+    if (now < *next_renewal_time_ || partial_message_bytes_ < kStreamRenewalBytes) return;
     partial_message_bytes_ = 0;
     next_renewal_time_ = now + kStreamRenewalInterval;
-    RenewStreams();
-  }
-
-  void HandleSendProgress() override { RenewStreams(); }
-
-  void RenewStreams() {
     for (const auto& [stream_id, stream] : streams_) {
       if (stream->is_held) service_.handle_partial_body(stream->baton);
+    }
+  }
+
+  // Renews only the streams whose request or reply can be waiting behind the backlog.
+  void HandleSendProgress(TimePoint queue_time, bool is_reading) override {
+    for (const auto& [stream_id, stream] : streams_) {
+      const bool is_idle =
+          is_reading && stream->requests.empty() && stream->last_reply_time < queue_time;
+      if (stream->is_held && !is_idle) service_.handle_partial_body(stream->baton);
     }
   }
 
@@ -148,6 +154,7 @@ class WebSocketSession final : public WebSocketHandler {
     std::string baton;
     bool is_held = false;  // A node holds state for `baton`.
     bool is_expired = false;
+    TimePoint last_reply_time;  // Just after the last reply was queued.
     std::optional<int32_t> cursor_id;
     std::list<QueuedRequest> requests;  // The first one is running, unless the stream is paused.
   };
@@ -378,6 +385,7 @@ class WebSocketSession final : public WebSocketHandler {
 
   void RemoveFirstRequest(SocketStream& stream) {
     stream.requests.pop_front();
+    stream.last_reply_time = GetSystemRuntime().GetTime();
     --pending_count_;
   }
 
@@ -509,8 +517,8 @@ class WebSocketSession final : public WebSocketHandler {
   std::list<StreamPointer> paused_streams_;  // They wait until the client has read more replies.
   std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
   std::map<int32_t, SqlText> sql_texts_;
-  TimePoint next_renewal_time_;
-  size_t partial_message_bytes_ = 0;  // Since the last renewal.
+  std::optional<TimePoint> next_renewal_time_;  // Set while a message is incomplete.
+  size_t partial_message_bytes_ = 0;            // Since the last renewal.
   uint64_t sql_bytes_ = 0;
   size_t pending_count_ = 0;   // Queued and running requests.
   uint64_t queued_bytes_ = 0;  // Of the requests that have not started.

@@ -44,8 +44,9 @@ class WebSocketHandler {
   virtual void HandleMessage(std::string message) = 0;
   // Called whenever `byte_count` more bytes of an incomplete message have arrived.
   virtual void HandlePartialMessage(size_t byte_count) = 0;
-  // Called periodically while the client is receiving a large message.
-  virtual void HandleSendProgress() = 0;
+  // Called periodically while the client is receiving a backlog of messages, of which the oldest
+  // was queued at `queue_time`. Unless `is_reading`, its requests can be unread in the socket.
+  virtual void HandleSendProgress(TimePoint queue_time, bool is_reading) = 0;
   virtual void HandleMessageSent() = 0;
   // The handler is destroyed after this call and the completion of its last task.
   virtual void HandleDisconnect() = 0;

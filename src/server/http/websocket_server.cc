@@ -165,9 +165,10 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
     }
     if (!is_open_) return;
     // Each piece that the socket accepts starts another write.
-    if (is_writing_ && socket.GetWriteStartTime() !=
-                           std::exchange(last_write_start_time_, socket.GetWriteStartTime())) {
-      handler_->HandleSendProgress();
+    if (is_writing_ && now - output_.front().queue_time > kSocketScanInterval &&
+        socket.GetWriteStartTime() !=
+            std::exchange(last_write_start_time_, socket.GetWriteStartTime())) {
+      handler_->HandleSendProgress(output_.front().queue_time, is_reading_);
     }
     if (IsReadyToDrain(now)) {
       HandleEvent([] {});
@@ -190,6 +191,7 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
 
     std::string text;
     std::shared_ptr<void> memory_owner;
+    TimePoint queue_time = GetSystemRuntime().GetTime();
   };
 
   // The completion handler of every operation. One type keeps Beast's instantiations few.
