@@ -36,3 +36,9 @@ inserts of a temporary trigger get no allowance.
 
 **Open:** with such a trigger, they still fill the free pages. A trigger can insert the same rows as a statement, so no comparison of
 pages separates them. **Test:** `test_repeated_deletes_fill_free_pages`, whose case `trigger` is an expected failure.
+
+## A delete whose foreign key updates child rows
+
+A model testing the clients found `size_limit_refuses_set_null_delete`: with `ON DELETE SET NULL`, the trigger is on the child table, which
+grows. `SET DEFAULT` can grow it without any trigger. The allowance now also applies if a changed table has such a key to one that has shrunk.
+**Cost:** the open case above includes those tables. **Test:** `test_size_limit_refuses_set_null_delete`.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "btree/virtual_table_definition.h"
+#include "sql/tokenizer.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -99,7 +100,24 @@ Result<PayloadIncreases> MeasurePayloadIncreases(PageSource& base, PageChanges& 
   return increases;
 }
 
-// Returns whether a table that has lost payload bytes has a trigger.
+// Returns whether `table_sql` has a foreign key with ON DELETE SET NULL or SET DEFAULT, whose
+// parent is in `parent_names`.
+bool IsUpdatedByParentDelete(std::string_view table_sql,
+                             const std::set<std::string>& parent_names) {
+  SqlTokenizer tokenizer(table_sql);
+  bool is_parent_selected = false;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches("REFERENCES")) {
+      is_parent_selected =
+          parent_names.contains(ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText()));
+    }
+    if (is_parent_selected && token.Matches("DELETE") && tokenizer.SkipToken("SET")) return true;
+  }
+  return false;
+}
+
+// Returns whether a table that has lost payload bytes has a trigger, or a foreign key action that
+// updates its child rows.
 Result<bool> HasTriggerOnShrunkTable(PageSource& base, const PayloadIncreases& increases) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(base));
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(base, header));
@@ -113,6 +131,10 @@ Result<bool> HasTriggerOnShrunkTable(PageSource& base, const PayloadIncreases& i
     }
   }
   return std::ranges::any_of(schema, [&](const SchemaEntry& entry) {
+    if (entry.type == "table") {
+      return increases.contains(entry.root_page) &&
+             IsUpdatedByParentDelete(entry.sql, shrunk_table_names);
+    }
     return entry.type == "trigger" &&
            shrunk_table_names.contains(ConvertToLowerCase(entry.table_name));
   });

@@ -3,6 +3,7 @@
 import pytest
 
 from support.deployment import Deployment
+from support.node_limits import make_series
 
 
 def test_delete_trigger_can_fill_free_pages(deployment: Deployment) -> None:
@@ -48,3 +49,24 @@ def test_repeated_deletes_fill_free_pages(deployment: Deployment, trigger_sql: s
                       "INSERT INTO files VALUES (zeroblob(150000))", "COMMIT")
     assert node.run_sql("acme", "SELECT sum(length(body)) BETWEEN 1 AND 1 << 20 FROM files") == [
         (1,)]
+
+
+@pytest.mark.parametrize("action, trigger_sql", [
+    ("SET NULL", """CREATE TRIGGER set_time AFTER UPDATE OF user ON notes BEGIN
+                      UPDATE notes SET time = date() WHERE id = new.id; END;"""),
+    ("SET DEFAULT", "")], ids=["child_trigger", "longer_default"])
+def test_size_limit_refuses_set_null_delete(deployment: Deployment, action: str,
+                                            trigger_sql: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE users(id INTEGER PRIMARY KEY); CREATE TABLE jobs AS SELECT zeroblob(1000);
+        CREATE TABLE notes(id INTEGER PRIMARY KEY,
+                           user DEFAULT {2**62} REFERENCES "Users" ON DELETE {action}, time);
+        INSERT INTO users {make_series(2000)} SELECT n FROM series UNION ALL SELECT {2**62};
+        INSERT INTO notes {make_series(5000)} SELECT n, n / 3 + 1, NULL FROM series;
+        {trigger_sql} CREATE TABLE padding AS SELECT zeroblob(2000000); DROP TABLE padding""")
+    node.call_admin("POST", "acme/settings?max_bytes=32768")
+    node.run_sql("acme", "DELETE FROM users WHERE id <= 1500")
+    reply = node.send_sql("acme", "BEGIN", "DELETE FROM jobs",
+                          "INSERT INTO notes(time) VALUES (zeroblob(12000))", "COMMIT")
+    assert reply.error_code == "LIMIT_EXCEEDED"
