@@ -43,6 +43,27 @@ def test_exported_import_works_in_original_sqlite(deployment: Deployment, amount
         assert connection.execute("SELECT rowid FROM f('14* OR 5')").fetchall() == []
 
 
+@pytest.mark.parametrize("value", ["json_object('k', 1)", """'{"k":1}'"""],
+                         ids=["trigger", "control"])
+@pytest.mark.parametrize("columns", [
+    "document AS (json_set('{}', '$.x', data) ->> '$.x.k') STORED UNIQUE",
+    "document AS (json_object('x', data)) STORED, total AS (round(net, 2)) STORED UNIQUE",
+    "document AS (jsonb_object('x', data)) STORED UNIQUE"], ids=["extracted", "sibling", "jsonb"])
+def test_import_keeps_nested_json(deployment: Deployment, columns: str, value: str) -> None:
+    script = f"CREATE TABLE t(net, data, {columns}); INSERT INTO t VALUES (2.675, {value})"
+    query = "SELECT quote(document) FROM t NOT INDEXED"
+    if "round" in columns:
+        path = deployment.create_file("source.db", script)
+        expected = deployment.run_process(["sqlite3", path, query]).stdout.strip()
+    else:  # Only the bundled SQLite is involved.
+        path = deployment.work_directory / "source.db"
+        deployment.create_database("source", script)
+        expected = deployment.run_sql("source", query)
+        deployment.run_command("export", "source", path)
+    deployment.run_command("import", path, "acme")
+    assert deployment.run_sql("acme", query) == expected
+
+
 @pytest.mark.parametrize("option", ["cont", "content"], ids=["trigger", "control"])
 def test_import_keeps_partial_full_text_index(deployment: Deployment, option: str) -> None:
     deployment.import_database("acme", f"""CREATE TABLE t(title, amount REAL);

@@ -1,11 +1,39 @@
 """Operations that fail on valid input."""
 
+import http.client
+import signal
 import sqlite3
+import time
 from contextlib import closing
 
 import pytest
 
 from support.deployment import Deployment
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_paused", [True, False], ids=["trigger", "control"])
+def test_dump_survives_lease_loss(deployment: Deployment, is_paused: bool) -> None:
+    deployment.import_database("acme", """CREATE TABLE t(data);
+        WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 12000)
+        INSERT INTO t SELECT zeroblob(1000) FROM numbers""")
+    nodes = deployment.start_nodes(2)
+    owner = deployment.find_placement_node("acme", nodes[0])
+    peer = next(node for node in nodes if node is not owner)
+    owner.run_sql("acme", "INSERT INTO t VALUES (1)")
+    with closing(http.client.HTTPConnection(owner.url.removeprefix("http://"))) as connection:
+        connection.request("GET", "/db/acme/dump")
+        response = connection.getresponse()
+        if is_paused:
+            owner.process.send_signal(signal.SIGSTOP)
+        peer.run_sql("acme", "INSERT INTO t VALUES (2)")
+        owner.process.send_signal(signal.SIGCONT)
+        time.sleep(3)
+        try:
+            body = response.read()
+        except http.client.IncompleteRead as error:
+            body = error.partial
+    assert body[-8:] == b"COMMIT;\n"
 
 
 @pytest.mark.parametrize("byte_count", [40_000_000, 20_000_000], ids=["trigger", "control"])
@@ -15,6 +43,14 @@ def test_upload_accepts_large_full_text_value(deployment: Deployment, byte_count
         INSERT INTO t VALUES ('x', zeroblob({byte_count}))""")
     node = deployment.start_node("--memory-limit", "256MiB")
     node.call_admin("PUT", "acme/file", path.read_bytes())
+
+
+@pytest.mark.parametrize("value", ["json('[1]')", "'[1]'"], ids=["trigger", "control"])
+def test_create_index_accepts_nested_jsonb(deployment: Deployment, value: str) -> None:
+    deployment.create_database("acme", f"""
+        CREATE TABLE t(data, document AS (jsonb_object('x', data)) STORED);
+        INSERT INTO t VALUES ({value})""")
+    deployment.run_sql("acme", "CREATE INDEX i ON t(document ->> 'x')")
 
 
 @pytest.mark.parametrize("line_end", ["\r\n", "\n"], ids=["trigger", "control"])

@@ -174,6 +174,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
   if (stream.session->IsAutocommit() || !query.pipeline.baton) {
+    stream.is_dump = static_cast<bool>(query.consume_row);
     stream.lease_loss_count = engine_.GetContext().lease->GetLossCount();
   }
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
@@ -282,7 +283,8 @@ void QueryRunner::UpdateLease(Stream& stream) {
 void QueryRunner::CloseTransactionsAfterLeaseLoss() {
   const uint64_t loss_count = engine_.GetContext().lease->GetLossCount();
   if (loss_count == handled_lease_loss_count_) return;
-  streams_.CloseStreamsIf([](const Stream& stream) { return !stream.session->IsAutocommit(); });
+  streams_.CloseStreamsIf(
+      [](const Stream& stream) { return !stream.session->IsAutocommit() && !stream.is_dump; });
   handled_lease_loss_count_ = loss_count;
 }
 
@@ -304,7 +306,7 @@ bool QueryRunner::WaitForLeaseConfirmation(const Query& query) {
 
 bool QueryRunner::CanContinueStream(const Query& query, const Stream& stream,
                                     bool needs_confirmation) {
-  if (stream.session->IsAutocommit()) return true;
+  if (stream.session->IsAutocommit() || stream.is_dump) return true;
   if (needs_confirmation && query.allows_writes && !WaitForLeaseConfirmation(query)) return false;
   return stream.lease_loss_count == engine_.GetContext().lease->GetLossCount();
 }

@@ -15,6 +15,7 @@ struct Stream {
   uint64_t transaction_fingerprint = 0;  // Zero outside a transaction.
   TransactionQueue::LeasePointer lease;  // Null outside a transaction.
   uint64_t lease_loss_count = 0;         // NodeLease::GetLossCount when the transaction began.
+  bool is_dump = false;                  // It only reads its snapshot, which needs no lease.
 };
 
 // The streams that hold a transaction, stored SQL or session state, and wait for their next
