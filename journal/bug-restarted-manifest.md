@@ -27,6 +27,10 @@ In an attempt to fix that, every `create` requested a release from every lease h
 instead of 0.16 to 0.28 s, and 4.3 s beside a paused node. On 200 nodes it would send 401 requests, also for each file of a bulk import, and
 it cannot work without the nodes' token. It was discarded, and that test is expected to fail.
 
+In a second attempt, `create` wrote `names/NAME` conditionally and concurrently with its first manifest, and requested releases only if that object existed. The test passed, and
+latency was not measured. It was not adopted: it doubles a signup's writes and adds a permanent object for each name, yet misses every existing database, and any loss or rollback that
+includes that object. Import and fork would need it too. No cheaper signal exists, since a lease read sends no request and the creator sees an unused name.
+
 A manifest that an earlier release creates again has origin 0, like one that it created first. For these, a backup compares the
 `commit_id` that ended an epoch in both histories, or after more than 32 epochs the time of the copied version. That can cost
 a read of the archive. That left no evidence if, by then, the new database was also deleted or that version had expired. The first
