@@ -40,3 +40,8 @@ heartbeats, so one that took over 2 s got `COMMIT_OUTCOME_UNKNOWN`. It now runs 
 
 The same model found `statement_outlasts_drain_timeout`: a statement ran through both waits of a drain, and then got `CANCELLED`. One that
 began before SIGTERM now stops after the first, with `UNAVAILABLE`. **Cost:** it no longer has twice the timeout. The test has that name.
+
+A model testing the clients found `late_statement_outlasts_drain`: that fix spared a statement that began after SIGTERM, which ran for three
+timeouts and then got `CANCELLED`. The end of the drain timeout now stops every running statement. A later one, which a node without peers
+runs itself, gets `UNAVAILABLE` after the last wait. **Cost:** a statement that begins during the drain has only the rest of the timeout.
+**Tests:** `test_late_statement_outlasts_drain`, `test_last_drain_timeout_reports_disconnect`.

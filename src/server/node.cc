@@ -355,7 +355,8 @@ Status Node::Shutdown() {
     const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };
     return !has_requests() && runner_.GetStreams().GetStreamCount() == 0 && !has_requests();
   });
-  runner_.StopQueriesBefore(start_time);
+  const TimePoint query_deadline = start_time + options_.drain_timeout;
+  if (GetSystemRuntime().GetTime() >= query_deadline) runner_.StopQueriesBefore(query_deadline);
   delayed_releases.clear();
   runner_.GetStreams().CloseAllStreams();
   const auto store_usage = [this] {
@@ -384,6 +385,7 @@ Status Node::Shutdown() {
   // The requests that have arrived meanwhile get their own timeout.
   WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout,
             [this] { return !server_->HasRequests(); });
+  runner_.StopQueriesBefore(kNoDeadline);  // Otherwise they would report Stop as a disconnect.
   server_->Stop();
   websockets_.Stop();
   runner_.GetStreams().CloseAllStreams();

@@ -85,3 +85,29 @@ def test_statement_outlasts_drain_timeout(deployment: Deployment) -> None:
         node.process.send_signal(signal.SIGTERM)
         assert 5 < measure_seconds(reply.result) < 11
         assert reply.result().error_code == "UNAVAILABLE"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_late_statement_outlasts_drain(deployment: Deployment, node_count: int) -> None:
+    node = deployment.start_nodes(node_count, "--drain-timeout", "6s")[0]
+    name = node.find_placed_name()
+    node.create_database(name)
+    stream = node.open_stream(name)
+    stream.run_sql("BEGIN IMMEDIATE")
+    node.process.send_signal(signal.SIGTERM)
+    time.sleep(0.5)
+    start_time = time.monotonic()
+    reply = stream.send_sql(f"{make_series(10**12)} SELECT count(*) FROM series")
+    assert time.monotonic() - start_time < 10
+    assert reply.error_code == "UNAVAILABLE"
+
+
+@pytest.mark.slow
+def test_last_drain_timeout_reports_disconnect(deployment: Deployment) -> None:
+    node = deployment.start_node("--drain-time", "5s", "--drain-timeout", "1s")
+    node.create_database("acme")
+    node.process.send_signal(signal.SIGTERM)
+    time.sleep(1.5)
+    reply = node.send_sql("acme", f"{make_series(10**12)} SELECT count(*) FROM series")
+    assert reply.error_code == "UNAVAILABLE"
