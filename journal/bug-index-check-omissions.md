@@ -44,8 +44,7 @@ The only difference was a `UNIQUE` index that stock `REINDEX` also rejects. With
 A model testing the extension found that this tolerance omitted JSONB, and derived values such as `length(json_array(tags))`.
 Import and a node's first write rewrote such values of their own SQLite, and `CREATE INDEX` was refused. JSONB is now compared
 as its text. A value is also accepted if the expression gives it with the subtype on some of its columns. That costs up to 16 more
-evaluations for a row that differs. A derived value still counts as stale if a column with the subtype is named by an unquoted
-keyword, or the expression reads over four columns of which several, but not all, had it. Tests:
+evaluations for a row that differs. [Other derived values](bug-derived-stored-value-rewritten.md) needed a second fix. Tests:
 `test_stored_value_of_json_subtype_is_kept`, `test_stored_json_of_other_version_is_recomputed`.
 
 ## Entries that a transaction has copied (open)

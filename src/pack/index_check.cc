@@ -142,18 +142,27 @@ std::vector<SqlToken> ListColumnTokens(std::string_view expression,
   std::vector<SqlToken> tokens;
   SqlTokenizer tokenizer(expression);
   bool is_in_type = false;
+  SqlToken previous;
   while (const SqlToken token = tokenizer.ReadToken()) {
+    // A keyword is a name where an operand must begin, unless it can begin an operand itself.
+    const bool is_keyword =
+        sqlite3_keyword_check(token.text.data(), static_cast<int>(token.text.size())) != 0 &&
+        ((previous && !previous.MatchesAny({"(", ",", "+", "THEN", "ELSE"})) ||
+         token.MatchesAny({"ALL", "CASE", "DISTINCT", "NOT", "NULL"}));
+    previous = token;
     is_in_type = token.Matches("AS") || (is_in_type && !token.Matches(")"));
     if (token.Matches("COLLATE")) tokenizer.ReadToken();
     if (!is_in_type && token.IsName() && !token.IsLiteral() &&
-        !tokenizer.PeekToken().Matches("(") &&
-        sqlite3_keyword_check(token.text.data(), static_cast<int>(token.text.size())) == 0 &&
+        !tokenizer.PeekToken().Matches("(") && !is_keyword &&
         lower_case_names.contains(ConvertToLowerCase(token.GetUnquotedText()))) {
       tokens.push_back(token);
     }
   }
   return tokens;
 }
+
+constexpr size_t kMaxCombinedColumnCount = 4;
+constexpr size_t kMaxVariantCount = 16;
 
 struct SubtypeVariant {
   std::string expression;
@@ -164,8 +173,6 @@ struct SubtypeVariant {
 // columns, or else single ones and all of them.
 std::vector<SubtypeVariant> ListSubtypeVariants(std::string_view expression,
                                                 const std::set<std::string>& lower_case_names) {
-  constexpr size_t kMaxCombinedColumnCount = 4;
-  constexpr size_t kMaxVariantCount = 16;
   const std::vector<SqlToken> tokens = ListColumnTokens(expression, lower_case_names);
   std::map<std::string, size_t> column_indexes;
   for (const SqlToken& token : tokens) {
@@ -192,6 +199,65 @@ std::vector<SubtypeVariant> ListSubtypeVariants(std::string_view expression,
     variants[index].expression.append(position, expression.end());
   }
   return variants;
+}
+
+// Returns whether the outermost operation of `expression` is a function of ReadsJsonSubtype.
+bool IsJsonConstruction(std::string_view expression) {
+  SqlTokenizer tokenizer(expression);
+  if (!ReadsJsonSubtype(tokenizer.ReadToken().text) || !tokenizer.SkipToken("(")) return false;
+  for (int depth = 1; const SqlToken token = tokenizer.ReadToken();) {
+    if (token.Matches("(")) ++depth;
+    if (token.Matches(")") && --depth == 0) break;
+  }
+  return !tokenizer.ReadToken();
+}
+
+std::set<std::string> ListInputNames(std::string_view expression,
+                                     const std::set<std::string>& lower_case_names) {
+  std::set<std::string> names;
+  for (const SqlToken& token : ListColumnTokens(expression, lower_case_names)) {
+    names.insert(ConvertToLowerCase(token.GetUnquotedText()));
+  }
+  return names;
+}
+
+// Returns a term that requires at most `max_count` of the columns `names` to contain JSON text.
+std::string FormatJsonInputLimit(const std::set<std::string>& names, int max_count) {
+  std::string sum = "0";
+  for (const std::string& name : names) {
+    sum += fmt::format(" + (typeof({0}) = 'text' AND json_valid({0}))", QuoteIdentifier(name));
+  }
+  return fmt::format(" AND {} <= {}", sum, max_count);
+}
+
+// Returns terms that exclude a row in which the value of `column` can depend on JSON subtypes that
+// ListSubtypeVariants does not reproduce.
+std::string FormatKnownSubtypeTerms(const DeclaredColumn& column,
+                                    std::span<const DeclaredColumn> columns,
+                                    const std::set<std::string>& lower_case_names) {
+  std::string terms;
+  // Constructed JSON is compared without its quotes, whichever inputs had the subtype.
+  if (ReadsJsonSubtype(column.expression) && !IsJsonConstruction(column.expression)) {
+    const std::set<std::string> names = ListInputNames(column.expression, lower_case_names);
+    if (names.size() > kMaxCombinedColumnCount) {
+      terms = FormatJsonInputLimit(names, names.size() < kMaxVariantCount ? 2 : 1);
+    }
+  }
+  std::map<std::string, std::string_view> virtual_expressions;
+  for (const DeclaredColumn& other : columns) {
+    if (other.is_stored || other.expression.empty()) continue;
+    virtual_expressions[ConvertToLowerCase(other.name)] = other.expression;
+  }
+  std::vector<std::string_view> expressions = {column.expression};
+  for (size_t index = 0; index < expressions.size(); ++index) {
+    const std::set<std::string> names = ListInputNames(expressions[index], lower_case_names);
+    if (index > 0 && ReadsJsonSubtype(expressions[index])) terms += FormatJsonInputLimit(names, 0);
+    for (const std::string& name : names) {
+      const auto input = virtual_expressions.extract(name);
+      if (!input.empty()) expressions.push_back(input.mapped());
+    }
+  }
+  return terms;
 }
 
 // Returns the condition that this SQLite cannot have computed the value of the STORED `column`.
@@ -237,7 +303,8 @@ struct StoredColumnConditions {
 
 StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
                                                     const std::set<std::string>& column_names) {
-  std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table_sql);
+  const std::vector<DeclaredColumn> all_columns = ParseDeclaredColumns(table_sql);
+  std::vector<DeclaredColumn> columns = all_columns;
   std::set<std::string> lower_case_names;
   for (const DeclaredColumn& column : columns)
     lower_case_names.insert(ConvertToLowerCase(column.name));
@@ -248,7 +315,8 @@ StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
   const std::vector<ExpressionTraits> traits = ClassifyExpressions(table_sql, names);
   StoredColumnConditions conditions;
   for (size_t index = 0; index < names.size(); ++index) {
-    const std::string term = " OR " + FormatStaleValueCondition(columns[index], lower_case_names);
+    const std::string term = " OR " + FormatStaleValueCondition(columns[index], lower_case_names) +
+                             FormatKnownSubtypeTerms(columns[index], all_columns, lower_case_names);
     if (column_names.contains(columns[index].name)) conditions.is_stale += term;
     conditions.has_any_difference += term;
     if (!traits[index].calls_text_function ||

@@ -1,5 +1,7 @@
 """A STORED column whose value depends on the JSON subtype of an inserted value."""
 
+import sqlite3
+
 import pytest
 
 from support.deployment import Deployment
@@ -24,3 +26,54 @@ def test_chained_json_column_refuses_index(deployment: Deployment) -> None:
                            type TEXT AS (json_type(json_quote(tags))) STORED);
         INSERT INTO notes(body) VALUES ('{"tags":[1]}')""")
     node.run_sql("acme", "CREATE INDEX notes_type ON notes(type)")
+
+
+DERIVED_COLUMNS = {
+    "keyword": "derived AS (json_set('{}', '$.a', groups) ->> '$.a[0]') STORED",
+    "operator_keyword": """derived AS (length(json_array(
+        CASE WHEN NOT a LIKE 'x' THEN end ELSE NULL END, NULL, NOT a))) STORED""",
+    "virtual_input": "key AS (json_object('a', groups)), derived AS (key ->> '$.a[0]') STORED",
+    "mixed_inputs": 'derived AS (length(json_array(a, "groups", "end", "null", "not"))) STORED'}
+
+
+def make_derived_value_script(case: str, other_column: str) -> str:
+    return f"""
+        CREATE TABLE t(a, groups, end, "null", "not", net, {DERIVED_COLUMNS[case]}, {other_column});
+        INSERT INTO t VALUES ('[1]', json_array('x'), json_array('y'), 1, 2, 2.675);
+        CREATE TABLE expected AS SELECT derived FROM t; CREATE INDEX i ON t(derived)"""
+
+
+@pytest.mark.parametrize("case", DERIVED_COLUMNS)
+@pytest.mark.parametrize("writer", ["import", "command"])
+def test_derived_stored_value_is_kept(deployment: Deployment, writer: str, case: str) -> None:
+    load_script = deployment.import_database if writer == "import" else deployment.create_database
+    load_script("acme", make_derived_value_script(case, "total AS (net)"))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t NATURAL JOIN expected") == "1"
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
+@pytest.mark.parametrize("case", DERIVED_COLUMNS)
+def test_recomputed_row_changes_derived_value(deployment: Deployment, case: str) -> None:
+    deployment.import_database(
+        "acme", make_derived_value_script(case, "total AS (round(net, 2)) STORED UNIQUE"))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t NATURAL JOIN expected") == "1"
+
+
+@pytest.mark.parametrize("columns", [
+    "total AS (json_array(a, b, c, name, round(net, 2)))",
+    "total AS (json_array(a, b, id, name, round(net, 2)) ->> 4)",
+    "document AS (json_array(name, net)), total AS (round(document ->> 1, 2))"])
+def test_stale_value_of_json_inputs_is_recomputed(deployment: Deployment, columns: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(id, a, b, c, name, net, {columns} STORED UNIQUE);
+        INSERT INTO t VALUES (NULL, '[1]', '[2]', '[3]', 'text', 2.675)""")
+    assert "2.67" in deployment.run_sql("acme", "SELECT total FROM t")
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
+def test_unknown_subtype_hides_stale_value(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE t(id, tags, net, document AS (json_array(tags, net)),
+                       total AS (round(document ->> 1, 2)) STORED UNIQUE);
+        INSERT INTO t VALUES (1, '[1]', 2.675)""")
+    assert deployment.run_sql("acme", "UPDATE t SET id = 2; PRAGMA integrity_check") == "ok"
