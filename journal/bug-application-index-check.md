@@ -114,3 +114,6 @@ A model testing the extension found two more regressions of that list:
 **Remaining.** An authorizer that denies the pragma has that second effect. SQLite has no other list of functions, and no call that returns the authorizer for
 restoring it. Recording no version instead was rejected: every such host would scan its computed indexes after each commit.
 `test_authorizer_hides_replaced_function` is an expected failure.
+
+So is `test_attached_autocommit_lookups_repeat_function_list`. A list that outlasts its transaction was not tried: SQLite does not report a
+registration to the VFS, so a lookup with a new function would miss rows instead of failing.

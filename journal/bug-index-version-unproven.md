@@ -21,10 +21,12 @@ node scan the index again, and take the database over to record the result.
 
 A model testing the extension found that `BEGIN IMMEDIATE` locks every database, also the empty `temp` that `ALTER TABLE` or
 `PRAGMA quick_check` opens. So each commit cleared the version and the page cache: the next insert scanned its table, and a stepwise
-backup never ended. A local database that has no index when a row change first writes a page now does not count. That costs one
-query of its `sqlite_schema`. A query at the commit would miss a dropped table. A transaction that locks another Coldpage database or
-one with an index, or begins with a schema change, still clears the version. Tests: `test_unindexed_database_keeps_index_version`,
-`test_entries_of_dropped_temporary_table_are_checked`.
+backup never ended. A temporary or in-memory database that has never had a table when a row change first writes a page now does not count. That costs one
+pragma. The first fix exempted every local database without an index, by a [query that was unsafe](bug-query-in-page-change.md).
+Tests: `test_unindexed_database_keeps_index_version`, `test_entries_of_dropped_temporary_table_are_checked`.
+
+**Remaining.** A transaction that locks any other database, or an unused one and begins with a schema change, still clears the version. The VFS cannot
+tell whether a locked database was read. `test_locked_database_clears_index_version` and the first test's case `temporary_table` are expected failures.
 
 ## A new index on an old `STORED` column
 

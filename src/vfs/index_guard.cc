@@ -64,6 +64,20 @@ bool MayHaveCopiedEntries(sqlite3* connection, bool trusts_temporary_tables,
   return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
 }
 
+// Returns whether a temporary or in-memory database, which must be locked, has never had a table.
+// This runs inside a page change. Unlike a query, the pragma resets no schema, and its program
+// allocates and reads nothing whose failure would roll the transaction back.
+bool IsUnusedDatabase(sqlite3* connection, const char* schema_name) {
+  const char* path = sqlite3_db_filename(connection, schema_name);
+  if (path != nullptr && *path != '\0') return false;
+  const std::string sql = FormatSql("PRAGMA \"%w\".schema_version", schema_name);
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  return statement != nullptr && sqlite3_step(statement) == SQLITE_ROW &&
+         sqlite3_column_int(statement, 0) == 0;
+}
+
 Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session& session,
                                                     std::span<const IndexMismatch> indexes,
                                                     IndexGuard::ProgressCheck check_progress) {
@@ -209,7 +223,11 @@ Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
   if (indexes_.empty() || GetHost(connection) == nullptr) return {};
   const std::unique_ptr<PageSource> pages = CreatePageSource(session.GetVersion().snapshot, {});
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection));
-  if (std::exchange(own_version_, version_number) != version_number) mismatches_.reset();
+  if (std::exchange(own_version_, version_number) != version_number) {
+    mismatches_.reset();
+    // A write can have used a root page that was verified for the previous functions.
+    has_opened_index_ |= has_opened_verified_index_;
+  }
   return {};
 }
 
@@ -282,6 +300,7 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   }
   if (IsVerified()) {
     verified_root_pages_.insert(page_number);
+    has_opened_verified_index_ = true;
     return {};
   }
   has_opened_index_ = true;
@@ -299,8 +318,8 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   return has_repairs_ && has_correct_keys ? Status() : MakeMismatchError(*index);
 }
 
-// BEGIN IMMEDIATE locks every database. One without an index can get copied entries only from a
-// third one, which is then locked too. At the commit, it could have dropped the index.
+// BEGIN IMMEDIATE locks every database. One without a table can get copied entries only from a
+// third one, which is then locked too.
 void IndexGuard::PreparePageChange(sqlite3* connection) {
   if (unindexed_schemas_) return;
   std::set<std::string>& names = unindexed_schemas_.emplace();
@@ -312,17 +331,10 @@ void IndexGuard::PreparePageChange(sqlite3* connection) {
     return;
   }
   for (int index = 0; const char* name = sqlite3_db_name(connection, index); ++index) {
-    // A failed store read of the query would roll back in the middle of the page change.
-    if (sqlite3_txn_state(connection, name) == SQLITE_TXN_NONE ||
-        FindSchemaFile(connection, name) != nullptr) {
-      continue;
+    if (sqlite3_txn_state(connection, name) != SQLITE_TXN_NONE &&
+        FindSchemaFile(connection, name) == nullptr && IsUnusedDatabase(connection, name)) {
+      names.insert(name);
     }
-    const std::string sql =
-        FormatSql("SELECT 1 FROM \"%w\".sqlite_schema WHERE type = 'index'", name);
-    sqlite3_stmt* statement = nullptr;
-    sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
-    const StatementHandle handle(statement);
-    if (statement != nullptr && sqlite3_step(statement) == SQLITE_DONE) names.insert(name);
   }
 }
 

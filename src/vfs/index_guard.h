@@ -106,11 +106,12 @@ class IndexGuard {
   std::optional<uint32_t> schema_cookie_;
   IndexesByRootPage indexes_;
 
-  // The connection's other databases that were locked and had no index at the first page change.
+  // The connection's other databases that were locked and had no table at the first page change.
   std::optional<std::set<std::string>> unindexed_schemas_;
   // Those that the transaction has read. Without a page cache, each statement reads them again.
   std::set<PageNumber> verified_root_pages_;
   bool has_opened_index_ = false;  // An unverified one. SQLite can still have its root page.
+  bool has_opened_verified_index_ = false;
   bool has_unchecked_page_ = false;
 };
 

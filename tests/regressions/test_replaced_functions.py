@@ -278,3 +278,37 @@ try:
 except sqlite3.Error as error:
     print(error.sqlite_errorname, names.count("function_list") < 10)
 """).stdout == "SQLITE_IOERR_READ True\n"
+
+
+def test_attached_autocommit_lookups_repeat_function_list(deployment: Deployment) -> None:
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    deployment.create_database(
+        "acme", "CREATE TABLE t AS SELECT 2.5 AS a; CREATE INDEX i ON t(round(a))")
+    assert int(deployment.run_python("""
+        connection = sqlite3.connect(":memory:", uri=True, isolation_level=None)
+        connection.execute("ATTACH 'file:acme?vfs=coldpage' AS acme")
+        names = []
+        connection.set_authorizer(lambda action, name, *_: names.append(name) or sqlite3.SQLITE_OK)
+        connection.executescript("SELECT a FROM t WHERE round(a) = 2;" * 20)
+        print(names.count("function_list"))""").stdout) < 10
+
+
+@pytest.mark.parametrize("begin_sql", ["", "BEGIN"], ids=["autocommit", "transaction"])
+@pytest.mark.parametrize("is_attached", [False, True], ids=["main", "attached"])
+def test_function_replaced_after_index_read(deployment: Deployment, is_attached: bool,
+                                            begin_sql: str) -> None:
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    deployment.create_database(
+        "acme", "CREATE TABLE t AS SELECT 7.0 AS a; CREATE INDEX i ON t(round(a))")
+    deployment.run_python(f"""
+        if {is_attached}:
+            connection = sqlite3.connect(":memory:", uri=True, isolation_level=None)
+            connection.execute("ATTACH 'file:acme?vfs=coldpage' AS acme")
+        else:
+            connection = connect("acme")
+        connection.executescript("{begin_sql}; SELECT a FROM t WHERE round(a) = 7")
+        connection.create_function("round", 1, round, deterministic=True)
+        connection.execute("INSERT INTO t VALUES (2.5)")
+        connection.commit()""")
+    assert deployment.run_sql("acme", """SELECT count(*) FROM t WHERE round(a) = 3;
+        PRAGMA integrity_check""") == "1\nok"

@@ -413,7 +413,7 @@ def test_stored_value_of_json_subtype_is_kept(deployment: Deployment, writer: st
 
 @pytest.mark.parametrize("setup_sql", [
     "PRAGMA quick_check", "ALTER TABLE events RENAME id TO event_id", "CREATE TEMP TABLE staged(a)",
-    "ATTACH ':memory:' AS scratch"])
+    "ATTACH ':memory:' AS scratch"], ids=["quick_check", "rename", "temporary_table", "memory"])
 @run_in_host_process
 def test_unindexed_database_keeps_index_version(deployment: Deployment, setup_sql: str) -> None:
     """A commit that clears the version also discards the page cache, which restarts a backup."""
@@ -442,3 +442,111 @@ def test_entries_of_dropped_temporary_table_are_checked(deployment: Deployment,
         INSERT INTO main.t SELECT * FROM temp.t; DROP TABLE temp.t; COMMIT"""
     deployment.run_python(f"connect('acme').executescript({script!r})")
     assert deployment.run_sql("acme", QUERY) == "2.675"
+
+
+@pytest.mark.parametrize("has_bundled_sqlite", [False, True])
+def test_schema_change_of_attached_file_crashes_host(deployment: Deployment,
+                                                     has_bundled_sqlite: bool) -> None:
+    if has_bundled_sqlite:
+        deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE settings(a)")
+    deployment.run_python(f"""
+        connection, other = connect("acme"), sqlite3.connect("{path}", isolation_level=None)
+        connection.executescript('''{SCHEMA} ATTACH '{path}' AS local;
+            CREATE TEMP TABLE audit(id INTEGER, note TEXT) STRICT;
+            CREATE TEMP TRIGGER log_insert AFTER INSERT ON main.t
+            BEGIN INSERT INTO audit VALUES (new.rowid, 'inserted'); END''')
+        for index in range(20):
+            other.execute(f"CREATE TABLE added_{{index}}(a, b, c)")
+            for sql in "BEGIN IMMEDIATE", "INSERT INTO t VALUES (NULL)", "COMMIT":
+                connection.execute(sql)""")
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t") == "20"
+
+
+@pytest.mark.parametrize("schema_name", ["source", "temp"])
+def test_copied_stored_value_is_checked(deployment: Deployment, schema_name: str) -> None:
+    table_sql = "TABLE t(id INTEGER PRIMARY KEY, net REAL, total REAL AS (round(net, 2)) STORED);"
+    path = deployment.create_file(
+        "source.db", f"PRAGMA journal_mode=WAL; CREATE {table_sql} INSERT INTO t VALUES (1, 2.675)")
+    deployment.create_database(
+        "acme", f"CREATE {table_sql} CREATE INDEX i ON t(total); CREATE TABLE events(id)")
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    copy_sql = f"CREATE TEMP {table_sql} INSERT INTO temp.t SELECT * FROM source.t; DETACH source;"
+    script = f"""ATTACH '{path}' AS source; {copy_sql if schema_name == "temp" else ""}
+        BEGIN IMMEDIATE; INSERT INTO events VALUES (1); CREATE INDEX {schema_name}.i ON t(total);
+        INSERT INTO main.t SELECT * FROM {schema_name}.t; COMMIT"""
+    deployment.run_python(f"connect('acme').executescript({script!r})")
+    assert deployment.run_sql("acme", """ALTER TABLE t ADD note; UPDATE t SET note = 2;
+        SELECT count(*) FROM t WHERE total = 2.67; PRAGMA integrity_check""") == "1\nok"
+
+
+@pytest.mark.parametrize("setup_sql, first_sql", [
+    ("ATTACH 'file:other?vfs=coldpage' AS other", ""),
+    ("ATTACH '{directory}/local.db' AS local", ""),
+    ("CREATE TEMP TABLE staged(a UNIQUE)", ""),
+    ("PRAGMA quick_check", "CREATE TABLE events(id);")],
+    ids=["coldpage", "file", "index", "schema_change"])
+def test_locked_database_clears_index_version(deployment: Deployment, setup_sql: str,
+                                              first_sql: str) -> None:
+    """A check of the index calls the host's function for each row."""
+    script = f"{SCRIPT}; {setup_sql.format(directory=deployment.work_directory)}"
+    assert deployment.run_python(f"""
+        connection, arguments = connect("acme"), []
+        connection.create_function(
+            "round", 2, lambda value, _: arguments.append(value) or value, deterministic=True)
+        connection.executescript({script!r})
+        connection.executescript("BEGIN IMMEDIATE; {first_sql} INSERT INTO t VALUES (1); COMMIT")
+        arguments.clear()
+        connection.execute("INSERT INTO t VALUES (2)")
+        print(2.675 in arguments)""").stdout == "False\n"
+
+
+FAILING_ALLOCATOR_SOURCE = r"""
+#include <assert.h>
+#include <sqlite3.h>
+
+static sqlite3_mem_methods default_methods;
+static int remaining_count = -1;
+
+static void* AllocateMemory(int size) {
+  return remaining_count >= 0 && remaining_count-- == 0 ? 0 : default_methods.xMalloc(size);
+}
+
+static int IgnoreTrace(unsigned event, void* context, void* statement, void* sql) { return 0; }
+
+int main(int argument_count, char** arguments) {
+  sqlite3_config(SQLITE_CONFIG_GETMALLOC, &default_methods);
+  sqlite3_mem_methods methods = default_methods;
+  methods.xMalloc = AllocateMemory;
+  sqlite3_config(SQLITE_CONFIG_MALLOC, &methods);
+  sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0);
+  sqlite3* connection;
+  sqlite3_open(":memory:", &connection);
+  sqlite3_enable_load_extension(connection, 1);
+  assert(sqlite3_load_extension(connection, arguments[1], 0, 0) == SQLITE_OK);
+  sqlite3_open_v2("acme", &connection, SQLITE_OPEN_READWRITE, "coldpage");
+  if (argument_count > 2) sqlite3_trace_v2(connection, SQLITE_TRACE_STMT, IgnoreTrace, 0);
+  for (int index = 0, is_complete = 0; !is_complete; ++index) {
+    assert(sqlite3_exec(connection, "PRAGMA quick_check; BEGIN IMMEDIATE", 0, 0, 0) == SQLITE_OK);
+    remaining_count = index;
+    const int code = sqlite3_exec(connection, "INSERT INTO t VALUES (NULL)", 0, 0, 0);
+    is_complete = remaining_count >= 0;
+    remaining_count = -1;
+    assert(!is_complete || code == SQLITE_OK);
+    sqlite3_exec(connection, is_complete ? "COMMIT" : "ROLLBACK", 0, 0, 0);
+  }
+}
+"""
+
+
+@pytest.mark.parametrize("host", ["system", "bundled", "traced"])
+def test_failed_allocation_in_page_change_crashes_host(deployment: Deployment, host: str) -> None:
+    path = deployment.work_directory / "host"
+    deployment.run_process(["cc", "-xc", "-", "-o", path, "-lsqlite3"], FAILING_ALLOCATOR_SOURCE)
+    if host == "bundled":
+        deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    deployment.run_python(f"connect('acme').executescript({SCHEMA!r})")
+    # With these settings, glibc overwrites freed memory.
+    deployment.environment["GLIBC_TUNABLES"] = "glibc.malloc.tcache_count=0:glibc.malloc.perturb=85"
+    deployment.run_process([path, deployment.extension, *([host] if host == "traced" else [])])
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t; PRAGMA integrity_check") == "1\nok"
