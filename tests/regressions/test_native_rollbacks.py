@@ -37,3 +37,34 @@ def test_native_rollback_forgotten(deployment: Deployment, read_call: str, write
                                        f"{node.url}/db/acme/")
     assert output == "failed"
     assert node.run_sql("acme", "SELECT id FROM items") == [(3,)]
+
+
+@pytest.mark.parametrize("read_method", ["get", "run"])
+@pytest.mark.parametrize("write_call", [
+    "database.prepare(sql).get()", "database.prepare(sql).run()", "database.exec(sql)"],
+    ids=["get", "run", "exec"])
+def test_native_rollback_before_cached_read(deployment: Deployment, read_method: str,
+                                            write_call: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE items(id CHECK (id > 0))")
+    output = deployment.run_javascript("""
+        import Database from "libsql";
+        const database = new Database(process.argv[2]);
+        const runChecked = (run) => {
+          try { run(); } catch (error) { if (!database.inTransaction) throw error; }
+        };
+        const read = database.prepare("SELECT count(*) FROM items");
+        try {
+          database.transaction(() => {
+            database.exec("INSERT INTO items VALUES (1)");
+            runChecked(() => database.prepare("INSERT OR ROLLBACK INTO items VALUES (0)").get());
+            runChecked(() => read.READ_METHOD());
+            const sql = "INSERT INTO items VALUES (2)";
+            for (let index = 0; index < 3; ++index) runChecked(() => WRITE_CALL);
+          })();
+        } catch { console.log("failed"); }
+        database.exec("INSERT INTO items VALUES (3)");
+        """.replace("READ_METHOD", read_method).replace("WRITE_CALL", write_call),
+                                       f"{node.url}/db/acme/")
+    assert output == "failed"
+    assert node.run_sql("acme", "SELECT id FROM items") == [(3,)]

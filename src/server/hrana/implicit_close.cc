@@ -1,5 +1,7 @@
 #include "server/hrana/implicit_close.h"
 
+#include <algorithm>
+
 #include "server/hrana/pipeline_encoder.h"
 #include "server/sessions/baton.h"
 #include "sql/tokenizer.h"
@@ -37,6 +39,12 @@ bool LeavesTransactionOpen(const Pipeline& pipeline, bool has_begun) {
     }
   }
   return has_begun || !savepoint_names.empty();
+}
+
+bool HasWrite(const Pipeline& pipeline) {
+  return std::ranges::any_of(pipeline.statements, [](const BoundStatement& statement) {
+    return AnalyzeSql(statement.sql).writes_before_transaction_end;
+  });
 }
 
 // Returns the value that `sql` assigns to PRAGMA foreign_keys, if any.
@@ -86,6 +94,10 @@ std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipe
     consequence =
         "roll back its transaction; prepare each statement after BEGIN, and send BEGIN before "
         "SAVEPOINT";
+  } else if (IsTransactionBaton(baton) && LeavesTransactionOpen(pipeline, /*has_begun=*/true) &&
+             !HasWrite(pipeline)) {
+    // The baton is of an undetected rollback. A write would report that by TRANSACTION_CLOSED.
+    consequence = "commit the rest of a transaction that was rolled back; send ROLLBACK";
   } else if (enforces_foreign_keys && HasUnusedForeignKeysOff(pipeline)) {
     consequence =
         "undo PRAGMA foreign_keys=OFF; send the pragma after BEGIN, or in one exec() with the "
