@@ -7,8 +7,11 @@
 |---|---|---|---|
 | `SQLITE_NOMEM`, which a node reports as `OVERLOADED`, for a commit that the next write saved | The VFS mapped every exception to a refusal | Once the commit may be queued, an exception is an unknown outcome | `RefusedCommitTest.ExceptionAfterEnqueueIsNoRefusal` |
 | SIGSEGV in the next write | An exception in a constructor of `SharedContent` skipped its destructor, so the borrowed log records were freed | The constructors delegate | `SharedContentTest.FailedAllocationKeepsRecordsOfBase` |
-| The next write blocks | By the code, `StartPublisherLocked` and `TaskGroup::Spawn` count a task before the allocation that starts it | Open, not tried | None |
+| The next write blocked, and so did the shutdown | `StartPublisherLocked`, `TaskGroup`, `SpawnTask` and `ThreadPool` counted a task or thread before the allocation that starts it | They undo the count. The queue closes, which refuses the commit | `CommitExceptionTest.FailedStartOfPublisherSavesNothing`, `ThreadPoolTest.FailedAllocationOfThreadIsRetried` |
+| After that fix, one allocation still blocked it | `Enqueue` had changed the head, but not yet the group | The queue closes | `CommitExceptionTest.PartlyQueuedChangeClosesQueue` |
+| A node aborted under `RLIMIT_DATA`, which a model testing these fixes found | `Compress` treated every error of zstd as a defect | A failed allocation throws `std::bad_alloc` | `CompressionTest.FailedAllocationOfWorkspaceThrows` |
 
-After one further allocation, the next write got one I/O error. That was not examined.
+Only the allocations of the committing thread were failed one by one, not those of background tasks. In the first such run, one
+allocation gave the next write an I/O error. That was not examined.
 
-**Cost:** none.
+**Cost:** a queue that closes also refuses the other commits that it has not sent.

@@ -16,7 +16,22 @@ struct ThrowingRuntime final : SkewedRuntime {
     if (std::exchange(should_throw_on_random, false)) throw std::bad_alloc();
     return SkewedRuntime::GenerateRandom();
   }
+  std::unique_ptr<Condition> CreateCondition() override {
+    should_throw_on_time = std::exchange(should_throw_on_time_after_condition, false);
+    return SkewedRuntime::CreateCondition();
+  }
+  TimePoint GetTime() override {
+    if (std::exchange(should_throw_on_time, false)) throw std::bad_alloc();
+    return SkewedRuntime::GetTime();
+  }
+  void Spawn(Task task) override {
+    if (std::exchange(should_throw_on_spawn, false)) throw std::bad_alloc();
+    SkewedRuntime::Spawn(std::move(task));
+  }
 
+  bool should_throw_on_time = false;
+  bool should_throw_on_time_after_condition = false;
+  bool should_throw_on_spawn = false;
   bool should_throw_on_wall_time = false;
   bool should_throw_on_random = false;
 };
@@ -44,6 +59,24 @@ class CommitExceptionTest : public EngineFixture {
 TEST_F(CommitExceptionTest, ExceptionBeforeTheWriteSavesNothing) {
   auto transaction = GetValueOrThrow(node_->BeginWrite());
   throwing_runtime_.should_throw_on_wall_time = true;
+  EXPECT_STATUS(CommitIncrement(*transaction), kInternal);
+  transaction.reset();
+  ExpectRecovery(1);
+}
+
+TEST_F(CommitExceptionTest, PartlyQueuedChangeClosesQueue) {
+  const auto database = GetValueOrThrow(node_->engine->OpenHandle(kTenant));
+  const std::shared_ptr<CommitQueue> queue = database->GetOwnership().GetQueue();
+  // Enqueue creates the group's outcome, changes the head, and then reads the clock.
+  throwing_runtime_.should_throw_on_time_after_condition = true;
+  EXPECT_THROW(queue->Enqueue({.state_id = 1}), std::bad_alloc);
+  EXPECT_FALSE(queue->IsOpen());
+  ExpectRecovery(1);
+}
+
+TEST_F(CommitExceptionTest, FailedStartOfPublisherSavesNothing) {
+  auto transaction = GetValueOrThrow(node_->BeginWrite());
+  throwing_runtime_.should_throw_on_spawn = true;
   EXPECT_STATUS(CommitIncrement(*transaction), kInternal);
   transaction.reset();
   ExpectRecovery(1);

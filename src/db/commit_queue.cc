@@ -143,23 +143,31 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
     outcome.SetValue(std::move(refusal));
     return outcome;
   }
-  if (!next_group_) next_group_ = Group{PublishOutcome(engine_.runtime)};
+  try {
+    if (!next_group_) next_group_ = Group{PublishOutcome(engine_.runtime)};
+    Group& group = *next_group_;
+    if (change.state_id) {
+      head_.version.state_id = *change.state_id;
+      head_.outcome = group.outcome;
+      group.page_changes.push_back(
+          {engine_.runtime.GetTime(), change.snapshot
+                                          ? DescribeDimensions(change.snapshot->GetContent())
+                                          : RetainedVersion()});
+    }
+    if (change.snapshot) head_.version.snapshot = std::move(change.snapshot);
+    group.snapshot = head_.version.snapshot;
+    group.state_id = head_.version.state_id;
+    if (change.edit) group.edits.push_back(std::move(change.edit));
+    if (change.uploads) group.uploads.push_back(std::move(change.uploads));
+    if (change.trace && std::ranges::count(group.traces, change.trace) == 0) {
+      group.traces.push_back(std::move(change.trace));
+    }
+  } catch (const std::bad_alloc& exception) {
+    // The head and the group hold a part of the change, so neither may be published.
+    CloseLocked({StatusCode::kInternal, exception.what()});
+    throw;
+  }
   Group& group = *next_group_;
-  if (change.state_id) {
-    head_.version.state_id = *change.state_id;
-    head_.outcome = group.outcome;
-    group.page_changes.push_back(
-        {engine_.runtime.GetTime(),
-         change.snapshot ? DescribeDimensions(change.snapshot->GetContent()) : RetainedVersion()});
-  }
-  if (change.snapshot) head_.version.snapshot = std::move(change.snapshot);
-  group.snapshot = head_.version.snapshot;
-  group.state_id = head_.version.state_id;
-  if (change.edit) group.edits.push_back(std::move(change.edit));
-  if (change.uploads) group.uploads.push_back(std::move(change.uploads));
-  if (change.trace && std::ranges::count(group.traces, change.trace) == 0) {
-    group.traces.push_back(std::move(change.trace));
-  }
   group.is_final = change.is_final;
   const EngineOptions& options = engine_.options;
   // A flush during the last transaction of a script does not end the expectation of its commit.
@@ -167,8 +175,9 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
                     (options.expects_later_commit && options.expects_later_commit());
   group.precedes_commit = !options.is_short_lived || expects_commit_;
   if (change.is_final) close_reason_ = MakeReplacedError(database_name_);
+  PublishOutcome outcome = group.outcome;  // A failed start of the publisher destroys `group`.
   if (!change.is_deferred) StartPublisherLocked();
-  return group.outcome;
+  return outcome;
 }
 
 void CommitQueue::RequestPublish() {
@@ -190,7 +199,12 @@ void CommitQueue::StartPublisherLocked() {
   next_group_->is_requested = true;
   if (std::exchange(is_publishing_, true)) return;
   write_start_time_ = engine_.runtime.GetTime();
-  engine_.tasks.Spawn([self = shared_from_this()] { self->RunPublisher(); });
+  try {
+    engine_.tasks.Spawn([self = shared_from_this()] { self->RunPublisher(); });
+  } catch (const std::bad_alloc& exception) {
+    is_publishing_ = false;
+    CloseLocked(ReportException(exception));
+  }
 }
 
 Result<ManifestPointer> CommitQueue::WaitForOutcome(const PublishOutcome& outcome,

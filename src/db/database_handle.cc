@@ -190,7 +190,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
   }
 }
 
-void DatabaseHandle::SpawnTask(Task task) {
+void DatabaseHandle::SpawnTask(Task task) try {
   tasks_->AddTask();
   engine_.tasks.Spawn(
       [self = shared_from_this(), tasks = tasks_, task = std::move(task)]() mutable {
@@ -201,6 +201,9 @@ void DatabaseHandle::SpawnTask(Task task) {
         self.reset();  // Whoever waits for the task can then evict the handle.
         tasks->FinishTask();
       });
+} catch (const std::bad_alloc&) {
+  tasks_->FinishTask();
+  throw;
 }
 
 void DatabaseHandle::WaitForBackgroundTasks() { tasks_->WaitForTasks(); }

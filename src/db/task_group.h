@@ -13,11 +13,16 @@ class TaskGroup {
 
   void Spawn(Task task) {
     AddTask();
-    runtime_.Spawn([this, task = std::move(task)]() mutable {
-      LogExceptions(task);
-      task = nullptr;  // Its captures can refer to the owner.
+    try {
+      runtime_.Spawn([this, task = std::move(task)]() mutable {
+        LogExceptions(task);
+        task = nullptr;  // Its captures can refer to the owner.
+        FinishTask();
+      });
+    } catch (const std::bad_alloc&) {
       FinishTask();
-    });
+      throw;
+    }
   }
 
   // These count a task that another group runs.

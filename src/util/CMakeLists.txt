@@ -7,3 +7,8 @@ target_link_libraries(coldpage_linked_sqlite PUBLIC coldpage_util coldpage_bundl
 
 # The fuzz targets replace this object with their own ComputeChecksum.
 set_source_files_properties(checksum.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+
+# For compression_test.cc.
+if(TARGET util_test)
+  target_link_options(util_test PRIVATE LINKER:--wrap=ZSTD_compress2)
+endif()

@@ -1,6 +1,7 @@
 #include "util/compression.h"
 
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include <memory>
 
@@ -32,6 +33,7 @@ std::string Compress(std::string_view input, int level, std::string_view prefix)
   std::string frame(ZSTD_compressBound(input.size()), '\0');
   const size_t frame_size =
       ZSTD_compress2(context, frame.data(), frame.size(), input.data(), input.size());
+  if (ZSTD_getErrorCode(frame_size) == ZSTD_error_memory_allocation) throw std::bad_alloc();
   COLDPAGE_CHECK(!ZSTD_isError(frame_size));
   frame.resize(frame_size);
   return frame;

@@ -74,9 +74,11 @@ void ThreadPool::ReserveThreads(size_t thread_count) {
 bool ThreadPool::StartThread() {
   ++idle_thread_count_;
   bool is_started = false;
-  {
+  try {
     const ScopedUnlock unlock(mutex_);
     is_started = start_thread_([this] { RunTasks(); });
+  } catch (const std::bad_alloc&) {
+    is_started = false;
   }
   if (!is_started) --idle_thread_count_;
   return is_started;
@@ -85,11 +87,17 @@ bool ThreadPool::StartThread() {
 void ThreadPool::StartThreadsForQueuedTasks() {
   while (tasks_.size() > idle_thread_count_ && !is_retry_scheduled_) {
     if (StartThread() || std::exchange(is_retry_scheduled_, true)) continue;
-    runtime_.StartTimer(kThreadRetryDelay, [this] {
-      const MutexLock lock(mutex_);
+    try {
+      runtime_.StartTimer(kThreadRetryDelay, [this] {
+        const MutexLock lock(mutex_);
+        is_retry_scheduled_ = false;
+        StartThreadsForQueuedTasks();
+      });
+    } catch (const std::bad_alloc&) {
+      // Spawn must not throw for a task that is queued. The next Spawn retries.
       is_retry_scheduled_ = false;
-      StartThreadsForQueuedTasks();
-    });
+      return;
+    }
   }
 }
 

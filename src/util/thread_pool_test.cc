@@ -43,6 +43,15 @@ TEST(ThreadPoolTest, OnlySpawnUsesReservedThreads) {
   is_released.SetValue(true);
 }
 
+TEST(ThreadPoolTest, FailedAllocationOfThreadIsRetried) {
+  static auto* const pool =
+      new ThreadPool(GetSystemRuntime(), [should_throw = true](Task task) mutable {
+        if (std::exchange(should_throw, false)) throw std::bad_alloc();
+        return StartDetachedThread(std::move(task));
+      });
+  EXPECT_TRUE(SpawnSignal(*pool).WaitForValue());
+}
+
 TEST(RunInParallelTest, ReturnsAnExceptionAsAnError) {
   EXPECT_STATUS(
       RunInParallel(GetSystemRuntime(), 8, 4, [](size_t) -> Status { throw std::bad_alloc(); }),
