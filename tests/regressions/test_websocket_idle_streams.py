@@ -10,7 +10,7 @@ import pytest
 
 from support.deployment import Deployment
 from support.hrana import make_execute_request
-from support.sockets import WebSocketStream
+from support.sockets import WebSocketStream, encode_websocket_request
 
 pytestmark = pytest.mark.slow
 
@@ -64,4 +64,21 @@ def test_websocket_backlog_renews_waiting_transaction(deployment: Deployment,
         stream.send_request(make_execute_request("COMMIT"))
         buffer_input_slowly(stream, 5_000_000)
         for _ in range(earlier_request_count + 2):
+            assert "error" not in json.loads(stream.connection.recv())
+
+
+@pytest.mark.parametrize("message_count", [1, 80, 1300])
+def test_commit_behind_upload_backlog(deployment: Deployment, message_count: int) -> None:
+    """4 MB of another stream's requests precede the COMMIT, at up to 1 MB/s."""
+    node = deployment.start_node("--transaction-idle-timeout", "3s")
+    node.create_database("acme")
+    request = make_execute_request(f"SELECT{' ' * (4_000_000 // message_count)}1")
+    data = encode_websocket_request({**request, **SECOND_STREAM}) * message_count
+    data += encode_websocket_request(make_execute_request("COMMIT"))
+    with closing(WebSocketStream(node, "acme")) as stream:
+        begin_transaction(stream)
+        for offset in range(0, len(data), 10_000):
+            stream.connection.sock.sendall(data[offset:offset + 10_000])
+            time.sleep(0.01)
+        for _ in range(message_count + 1):
             assert "error" not in json.loads(stream.connection.recv())

@@ -51,7 +51,7 @@ class WebSocketSession final : public WebSocketHandler {
         version_(version) {}
 
   void HandleMessage(std::string text) override {
-    next_renewal_time_.reset();
+    if (!input_pause_time_) input_pause_time_ = GetSystemRuntime().GetTime();
     ConfirmHello();  // A request checks its token itself, so it does not wait for the manifest.
     const Result<WebSocketMessage> message = ParseWebSocketMessage(text);
     if (!message.ok()) return socket_.Close(CloseCode::kProtocolError, message.status().message());
@@ -66,9 +66,13 @@ class WebSocketSession final : public WebSocketHandler {
   void HandlePartialMessage(size_t byte_count) override {
     partial_message_bytes_ += byte_count;
     const TimePoint now = GetSystemRuntime().GetTime();
-    // A message that arrives within one interval delays no other stream.
-    if (!next_renewal_time_) next_renewal_time_ = now + kStreamRenewalInterval;
-    if (now < *next_renewal_time_ || partial_message_bytes_ < kStreamRenewalBytes) return;
+    // Messages that each arrive within one interval delay other streams only as a backlog. So a
+    // renewal becomes due only while a message is incomplete for more than half of the time.
+    if (const std::optional<TimePoint> pause_time = std::exchange(input_pause_time_, {})) {
+      next_renewal_time_ =
+          std::min(now + kStreamRenewalInterval, next_renewal_time_ + 2 * (now - *pause_time));
+    }
+    if (now < next_renewal_time_ || partial_message_bytes_ < kStreamRenewalBytes) return;
     partial_message_bytes_ = 0;
     next_renewal_time_ = now + kStreamRenewalInterval;
     for (const auto& [stream_id, stream] : streams_) {
@@ -517,8 +521,10 @@ class WebSocketSession final : public WebSocketHandler {
   std::list<StreamPointer> paused_streams_;  // They wait until the client has read more replies.
   std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
   std::map<int32_t, SqlText> sql_texts_;
-  std::optional<TimePoint> next_renewal_time_;  // Set while a message is incomplete.
-  size_t partial_message_bytes_ = 0;            // Since the last renewal.
+  TimePoint next_renewal_time_;
+  // The end of the last message that arrived in parts. Unset while a message is incomplete.
+  std::optional<TimePoint> input_pause_time_ = TimePoint();
+  size_t partial_message_bytes_ = 0;  // Since the last renewal.
   uint64_t sql_bytes_ = 0;
   size_t pending_count_ = 0;   // Queued and running requests.
   uint64_t queued_bytes_ = 0;  // Of the requests that have not started.
