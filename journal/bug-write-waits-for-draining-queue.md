@@ -22,3 +22,17 @@ delay by `SQLITE_BUSY`, on both nodes.
 
 **Tests:** `test_write_waits_for_queue_of_draining_owner`, `test_queued_transactions_move_to_successor` and
 `test_first_read_follows_write_that_waited_for_release`.
+
+## Regressions of the move
+
+A model testing the fix found three. None lost or repeated a write.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| With a paused successor, requests returned and got `UNAVAILABLE` 2.6 s after SIGTERM | The drain did not count them, and then stopped all older queries | It stops queries only once `--drain-timeout` has passed | None of its own |
+| The port closed between two requests of a moved transaction | The node held no stream for it | After a move, the port stays open until no request with a baton has ended for `--drain-time` | `test_drain_ends_before_rerouted_transaction` |
+| Five of six transactions got `SQLITE_BUSY` | They moved to a node of a23bdae | No request moves while an active member runs that release | `test_queue_moves_to_previous_release` |
+
+**Cost:** after a move, the exit takes up to `--drain-time` longer, or up to `--drain-timeout` if clients keep sending such requests. A client
+that is idle for longer than `--drain-time` still finds the port closed, as with any transaction that the node only forwards. Beside a23bdae,
+a write waits for the whole queue again.

@@ -349,7 +349,14 @@ Status Node::Shutdown() {
   discovery_.AnnounceLeave();
   // A request adds its stream before it ends, and starts before it takes its stream.
   WaitUntil(start_time + std::max(options_.drain_time, options_.drain_timeout), [&] {
-    runner_.SetReroutesWaiters(!membership_->GetActiveMembers().empty());
+    // A successor of the previous release would not wait for this node's transactions.
+    const std::vector<Member> members = membership_->GetActiveMembers();
+    const auto is_previous_release = [this](const Member& member) {
+      const std::optional<BuildInfo> build = membership_->FindBuild(member.node_id);
+      return build && build->max_format < kNewestStoreFormat;
+    };
+    runner_.SetReroutesWaiters(!members.empty() &&
+                               std::ranges::none_of(members, is_previous_release));
     delayed_releases = runner_.DelayReleases();
     if (GetSystemRuntime().GetTime() < start_time + options_.drain_time) return false;
     const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };
@@ -379,7 +386,12 @@ Status Node::Shutdown() {
   const ConnectionId last_connection_id = server_->GetLastConnectionId();
   websockets_.StartDraining();  // Any earlier, a client could reconnect to this node.
   WaitUntil(deadline, [&] {
-    return !server_->HasRequests(last_connection_id) && websockets_.GetConnectionCount() == 0;
+    if (server_->HasRequests(last_connection_id) || websockets_.GetConnectionCount() != 0) {
+      return false;
+    }
+    // The client of a transaction that has moved to the successor continues it through this port.
+    const std::optional<TimePoint> reply_time = runner_.GetReroutedReplyTime();
+    return !reply_time || GetSystemRuntime().GetTime() >= *reply_time + options_.drain_time;
   });
   server_->StopAccepting();
   // The requests that have arrived meanwhile get their own timeout.

@@ -112,6 +112,39 @@ def test_write_waits_for_queued_streams_with_settings(deployment: Deployment) ->
     assert measure_write_during_drain(deployment, "PRAGMA recursive_triggers = ON") < 6
 
 
+def commit_queue_during_drain(owner: Node, entry_node: Node) -> None:
+    """Sends SIGTERM to `owner` while six deferred transactions are queued, which must commit."""
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+
+    def run_transaction(_: int) -> str | None:
+        stream = entry_node.open_stream(name)
+        error_code = stream.run_each("BEGIN", "SELECT * FROM items")
+        time.sleep(0.5)
+        return error_code or stream.run_each(WRITE_SQL, "COMMIT")
+
+    with ThreadPoolExecutor(6) as executor:
+        error_codes = executor.map(run_transaction, range(6))
+        time.sleep(0.7)
+        owner.process.terminate()
+        assert list(error_codes) == [None] * 6
+
+
+@pytest.mark.slow
+def test_drain_ends_before_rerouted_transaction(deployment: Deployment) -> None:
+    owner, _ = deployment.start_nodes(2, "--transaction-lease-time", "3s")
+    commit_queue_during_drain(owner, owner)
+
+
+@pytest.mark.slow
+def test_queue_moves_to_previous_release(deployment: Deployment,
+                                         previous_release: Programs) -> None:
+    entry_node = deployment.start_node(executable=previous_release.executable)
+    owner = deployment.start_node("--transaction-lease-time", "3s")
+    time.sleep(2)  # The nodes identify each other's builds.
+    commit_queue_during_drain(owner, entry_node)
+
+
 @pytest.mark.slow
 def test_first_read_follows_write_that_waited_for_release(deployment: Deployment) -> None:
     """The write waits for longer than its lease in the successor's transaction queue."""

@@ -89,6 +89,17 @@ class QueryRunner {
   // For a drain. While true, a query without a baton that waits in the TransactionQueue returns
   // kFenced, so that it does not delay the release of its database.
   void SetReroutesWaiters(bool reroutes_waiters) { reroutes_waiters_ = reroutes_waiters; }
+  // Call it when a query of this node's own client ends, wherever it ran.
+  void RecordQueryEnd(const Query& query) {
+    if (!query.can_leave_queue || (query.pipeline.baton && GetReroutedReplyTime())) {
+      rerouted_reply_time_ = GetSystemRuntime().GetTime();
+    }
+  }
+  // Returns the end of the last query that left the queue, or can have continued such a query.
+  std::optional<TimePoint> GetReroutedReplyTime() const {
+    const TimePoint time = rerouted_reply_time_;
+    return time == TimePoint::min() ? std::nullopt : std::optional(time);
+  }
   void CloseExpiredStreams();
   // Returns whether the database has a running request, or a stream that cannot move.
   bool IsDatabaseInUse(const std::string& database_name) const;
@@ -151,6 +162,7 @@ class QueryRunner {
   std::atomic<uint64_t> handled_lease_loss_count_ = 0;
   std::atomic<bool> has_memory_pressure_ = false;
   std::atomic<bool> reroutes_waiters_ = false;
+  std::atomic<TimePoint> rerouted_reply_time_ = TimePoint::min();
   std::atomic<TimePoint> min_start_time_ = TimePoint::min();
 };
 
