@@ -42,3 +42,10 @@ pages separates them. **Test:** `test_repeated_deletes_fill_free_pages`, whose c
 A model testing the clients found `size_limit_refuses_set_null_delete`: with `ON DELETE SET NULL`, the trigger is on the child table, which
 grows. `SET DEFAULT` can grow it without any trigger. The allowance now also applies if a changed table has such a key to one that has shrunk.
 **Cost:** the open case above includes those tables. **Test:** `test_size_limit_refuses_set_null_delete`.
+
+A model testing that change found `update_grows_above_size_limit`: in a table that references itself, an `UPDATE` that shortened an index
+entry got the allowance. The parent's own tree must now shrink. **Test:** `test_update_grows_above_size_limit`.
+
+**Open:** the same model found that a delete is still refused if parent and child are one table, and the updated rows gain more than the
+deleted ones free. No tree shrinks then. Comparing row counts instead was not tried.
+**Test:** `test_size_limit_refuses_self_referencing_delete`, an expected failure.

@@ -122,18 +122,20 @@ Result<bool> HasTriggerOnShrunkTable(PageSource& base, const PayloadIncreases& i
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(base));
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(base, header));
   std::set<std::string> shrunk_table_names;
+  std::set<std::string> parent_names;  // Omits tables of which only an index has shrunk.
   for (const SchemaEntry& entry : schema) {
     const auto increase = increases.find(entry.root_page);
     // The rows of a view or virtual table are in other trees.
     if (entry.root_page == 0 ? entry.type != "trigger"
                              : increase != increases.end() && increase->second < 0) {
       shrunk_table_names.insert(ConvertToLowerCase(entry.table_name));
+      if (entry.type == "table") parent_names.insert(ConvertToLowerCase(entry.table_name));
     }
   }
   return std::ranges::any_of(schema, [&](const SchemaEntry& entry) {
     if (entry.type == "table") {
       return increases.contains(entry.root_page) &&
-             IsUpdatedByParentDelete(entry.sql, shrunk_table_names);
+             IsUpdatedByParentDelete(entry.sql, parent_names);
     }
     return entry.type == "trigger" &&
            shrunk_table_names.contains(ConvertToLowerCase(entry.table_name));

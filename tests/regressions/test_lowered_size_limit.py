@@ -70,3 +70,31 @@ def test_size_limit_refuses_set_null_delete(deployment: Deployment, action: str,
     reply = node.send_sql("acme", "BEGIN", "DELETE FROM jobs",
                           "INSERT INTO notes(time) VALUES (zeroblob(12000))", "COMMIT")
     assert reply.error_code == "LIMIT_EXCEEDED"
+
+
+def test_update_grows_above_size_limit(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE tasks(id INTEGER PRIMARY KEY, parent REFERENCES tasks ON DELETE SET NULL,
+                           state, result);
+        CREATE INDEX tasks_by_state ON tasks(state);
+        INSERT INTO tasks {make_series(2000)} SELECT n, NULL, 'pending', NULL FROM series;
+        CREATE TABLE padding AS SELECT zeroblob(1000000); DROP TABLE padding""")
+    node.call_admin("POST", "acme/settings?max_bytes=32768")
+    for row_id in range(1, 31):
+        node.send_sql(
+            "acme", f"UPDATE tasks SET state = 'done', result = zeroblob(4000) WHERE id = {row_id}")
+    assert node.run_sql("acme", "SELECT total(length(result)) < 32768 FROM tasks") == [(1,)]
+
+
+def test_size_limit_refuses_self_referencing_delete(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE tasks(id INTEGER PRIMARY KEY, parent REFERENCES tasks ON DELETE SET NULL,
+                           time);
+        INSERT INTO tasks {make_series(5000)} SELECT n, n / 10 + 1, NULL FROM series;
+        CREATE TRIGGER set_time AFTER UPDATE OF parent ON tasks BEGIN
+          UPDATE tasks SET time = date() WHERE id = new.id; END;
+        CREATE TABLE padding AS SELECT zeroblob(3000000); DROP TABLE padding""")
+    node.call_admin("POST", "acme/settings?max_bytes=32768")
+    assert node.send_sql("acme", "DELETE FROM tasks WHERE id = 300").error is None
