@@ -15,3 +15,8 @@ Only the allocations of the committing thread were failed one by one, not those 
 allocation gave the next write an I/O error. That was not examined.
 
 **Cost:** a queue that closes also refuses the other commits that it has not sent.
+
+**Open:** with the fix of `Compress`, 14 of 40 nodes still crashed when `RLIMIT_DATA` fell to 1 MiB during writes: 10 by SIGSEGV inside jemalloc's
+`malloc`, and 4 by an uncaught `std::bad_alloc` in the HTTP thread. A few writes got `CORRUPT_OBJECT` or `INVALID_ARGUMENT`. No run lost or
+repeated a write. No fix was tried. `test_data_limit_crashes_node` is an expected failure. By the code, `StoreProbe`, `OnDemandTask` and
+`IndexPreloader` also record a task before the allocation that starts it.
