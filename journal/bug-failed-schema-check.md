@@ -53,3 +53,6 @@ If SQLite itself discarded all schemas, as in the rollback of a schema change, a
 until `DETACH`, as in 68d8f78. Only a reported error had selected the last version. Now a schema load whose lock fails uses it too,
 unless that load has to report the error. Tests: `test_deleted_attachment_blocks_main_after_schema_rollback` and
 `test_schema_reset_hides_no_error_of_deleted_attachment`.
+
+A model testing the extension found that the prepare still fails beside an open blob. No fix was tried.
+`test_deleted_attachment_blocks_main_beside_blob` is an expected failure.

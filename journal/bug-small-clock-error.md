@@ -59,10 +59,16 @@ workloads above, 11 and 11 of 12 consecutive new processes failed before, and on
 The expected failure remains: a transaction that has read, without such a calibration. It must either wait, which makes it stale, or
 hold the lock, or commit with an unchecked time. Its clock is 1.5 s behind, so it also fails with 68d8f78.
 
+**Inherited error.** A model testing the extension found `slow_calibration_is_inherited`. With a clock 1.5 s behind, one process calibrated while requests
+took 0.8 s. A later process adopted that estimate, so `--at` 0.3 s after its commit omitted the commit. A calibration is now adopted only if it confirms the local
+clock (`test_wrong_clock_inherits_no_calibration`). On a machine with a wrong clock, each process therefore waits again. The lag that goes undetected still depends on the
+round trips of the process that calibrated. A limit on the adopted width was not built, because load would then make first writes stale with a correct clock.
+
 **Late takeover.** The model that fixed this saw `test_child_inherits_lease` fail. With `lease=on`, the takeover of an open waited
 for the calibration. All calibrations end at the same change of `Date`, so it fenced another process's first commit in 7 of 64 runs
 (68d8f78: 0). The extension now calibrates before it takes its lease, which delays that first open by up to a second. No run of
-64 failed. Test: `test_calibration_delays_no_takeover_of_open`.
+64 failed. Test: `test_calibration_delays_no_takeover_of_open`. A model testing the extension measured 5.1 s for that open, instead of 0.1 s, while the listing
+failed. No fix was tried, and `test_failed_calibration_delays_open` is an expected failure.
 
 **Cost.** A process's first write waits up to a second, and sends a listing for each round trip meanwhile. On a store without
 delay, commands in sequence take a second each. Under the reference profile the probe hides most of it: of 20 commands beside

@@ -109,6 +109,8 @@ void StoreClock::AdoptCalibration(const Calibration& calibration) {
       !now.NarrowBounds(AdvanceReading(calibration.last_reply))) {
     return;
   }
+  // The estimate that replaces a wrong clock would have the error of another process's round trips.
+  if (!calibration.is_local_clock_confirmed && now.ChooseTime() != now.wall_time) return;
   last_reply_ = now;
   calibrated_width_ = std::max(calibrated_width_, calibration.width);
   is_local_clock_confirmed_ |= calibration.is_local_clock_confirmed;

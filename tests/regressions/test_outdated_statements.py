@@ -144,6 +144,16 @@ def test_deleted_attachment_reports_cached_schema_beside_two_cursors(run_host: H
         assert try_sql("SELECT * FROM tenant.added") == 'SQLITE_CANTOPEN'""")
 
 
+def test_deleted_attachment_blocks_main_beside_blob(run_host: HostRunner) -> None:
+    run_host(f"""
+        connection = connect("other")
+        connection.executescript("CREATE TABLE entries AS SELECT 'x' AS body; {ATTACH_SQL}")
+        blob = connection.blobopen("entries", "body", 1, readonly=True)
+        connection.execute("PRAGMA writable_schema=RESET")
+        run_command("delete", "acme")
+        assert try_sql("SELECT count(*) FROM main.entries") == [(1,)]""")
+
+
 def test_deleted_attachment_blocks_main_after_schema_rollback(run_host: HostRunner) -> None:
     run_host(f"""
         connection = connect("other")

@@ -151,6 +151,38 @@ def test_calibration_needs_no_busy_timeout(deployment: Deployment, template: str
     assert deployment.run_sql("acme", "SELECT sum(body) FROM notes") == "7"
 
 
+def test_wrong_clock_inherits_no_calibration(deployment: Deployment) -> None:
+    """Its commit times would have the error of the earlier process's round trips."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    has_calibrated = threading.Event()
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if "probes%2F" in request.target:
+            has_calibrated.set()
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    for _ in range(2):
+        has_calibrated.clear()
+        deployment.run_process([*deployment.make_clock_prefix(-10), *deployment.make_python_command(
+            'connect("acme").execute("UPDATE notes SET body = body + 1")')])
+        assert has_calibrated.is_set()
+
+
+@pytest.mark.slow
+def test_failed_calibration_delays_open(deployment: Deployment) -> None:
+    deployment.create_database("acme", NOTES_SCHEMA)
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(
+        lambda request: MockResponse(503) if "probes%2F" in request.target
+        else forward_request(request, deployment.rig.url)).url
+    assert float(deployment.run_python("""
+        import time
+        time.sleep(1 - time.time() % 1)  # Only a reply late in a second confirms the clock.
+        start_time = time.monotonic()
+        sqlite3.connect("file:acme?vfs=coldpage&lease=on", uri=True).execute("SELECT * FROM notes")
+        print(time.monotonic() - start_time)""").stdout) < 3
+
+
 def test_calibration_delays_no_takeover_of_open(deployment: Deployment) -> None:
     """A takeover that waited for the store's clock would fence a transaction of that moment."""
     deployment.create_database("acme", NOTES_SCHEMA)
