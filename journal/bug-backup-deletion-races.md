@@ -36,3 +36,15 @@ over a day, and a DELETE that the store applies after its sender has given up.
 **Tests:** `test_earlier_cleanup_damages_forced_backup`, `test_earlier_backup_damages_forced_backup` and
 `test_forced_backup_names_key_list_of_killed_cleanup`. The first required the run to succeed beside the paused cleanup. It now also accepts `BUSY` with an
 unchanged manifest, and then requires a repeated run to succeed.
+
+The earlier release's case is the expected failure `test_cleanup_of_old_release_damages_forced_backup`. No change of this release can stop that process.
+Keeping the key list after a failed DELETE would miss one whose retry succeeded, so it was not built.
+
+A model testing that fix found two more, each with the test `test_NAME`:
+
+| Report | Cause | Fix |
+|---|---|---|
+| `failback_of_unchanged_database`: every forced run failed if the destination had a dead object | Both manifests had one `commit_id`, so the run took its own marker for another's | The marker also records whether a backup owns the replaced manifest |
+| `cleanup_deletes_new_preserved_copy`: `gc` beside an unforced run lost one past version, or 64 after a merge | The copy has sequence 0, so it is sealed before it is published | Cleanup leaves such copies to the backup while that owns the manifest. A takeover fails the run's conditional write |
+
+Neither costs a request. It also saw that nothing deletes a killed process's key list, which has only object names and no effect after a day.

@@ -37,3 +37,6 @@ appends the logs of the later ones, and of the leaves between them, to the first
 format, readers or cleanup. Letting readers replay from the last preserved copy was rejected, because it expires before the versions that would need it.
 The first implementation skipped a leaf that ended at the later copy's version, and so merged nothing after a compaction. A lost object still separates two copies, so the limit
 remains for about 32 separate losses in both stores within one restore window. The case `[66]` of that test and `test_merged_copies_keep_every_version` show the fix.
+
+A model testing the merge saw that 68d8f78, which reads only the listed version of each copy, then reads fewer unlabelled versions. This release reads all.
+The limit of separate losses has no test: one with a recovery for each loss ran for 147 s, and first reached the limit of imports in a reader grace period.

@@ -23,8 +23,9 @@ FetchOptions MakeExclusionFetchOptions(const std::string& database_name, Priorit
   return {.context = {.priority = priority, .reason = "cleanup"}, .tenant = database_name};
 }
 
+// In the failback of an unchanged database, only the owner differs between the two manifests.
 std::string FormatReplacementMarker(const Manifest& replaced) {
-  return fmt::format("{:016x}", replaced.commit_id());
+  return fmt::format("{:016x} {}", replaced.commit_id(), replaced.owner().id() == kBackupOwnerId);
 }
 
 // The backup deletes its marker after its manifest write, so the marker is read first.

@@ -10,8 +10,6 @@
 namespace coldpage {
 namespace {
 
-// The sequences of writers start at 1.
-constexpr uint64_t kPreservedCopySequence = 0;
 // Every release decodes a manifest with this many restore points beside its labels and its log.
 constexpr int kMaxUnlabelledVersionCount = 64;
 

@@ -10,6 +10,9 @@
 
 namespace coldpage {
 
+// The sequences of writers start at 1.
+inline constexpr uint64_t kPreservedCopySequence = 0;
+
 bool IsPreserved(const RetainedVersion& retained);
 
 // Returns whether both are live, with no deletion or lost manifest between them.

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "db/backup_exclusion.h"
+#include "db/backup_history.h"
 #include "db/catalog.h"
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
@@ -297,6 +298,11 @@ Status CleanupRun::DeleteDeadObjects() {
     std::vector<ListedObject> dead_objects;
     for (const ListedObject& object : objects) {
       const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
+      // A preserved copy is sealed before a backup publishes it, which only a takeover prevents.
+      if (name && name->sequence() == kPreservedCopySequence &&
+          manifest_.owner().id() == kBackupOwnerId) {
+        continue;
+      }
       if (name && name->epoch() > last_lost_epoch &&
           !std::ranges::binary_search(referenced, GetObjectId(*name)) &&
           IsSealed(*name, manifest_) && IsSealed(*name, oldest_readable)) {

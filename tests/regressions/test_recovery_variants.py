@@ -11,7 +11,7 @@ import pytest
 from support.deployment import Deployment
 from support.processes import wait_until
 from support.programs import Programs
-from support.rig import BACKUP_URL
+from support.rig import BACKUP_URL, STORE_URL
 
 CREATE_TABLE = "CREATE TABLE t AS SELECT 1 AS x"
 
@@ -705,3 +705,52 @@ def test_backup_follows_writers_of_both_releases(deployment: Deployment,
     deployment.run_command("compact", "acme", "--restore-window", "0s")
     deployment.run_command("backup", BACKUP_URL)
     assert query_backup(deployment) == "71"
+
+
+def test_failback_of_unchanged_database(deployment: Deployment) -> None:
+    """The first store has a dead object, as after a killed writer's upload."""
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_sql("acme", "UPDATE t SET x = 2")
+    object_prefix = min(deployment.rig.read_objects("/objects/")).rpartition("/")[0]
+    deployment.rig.send_request("PUT", f"{object_prefix}/1-9-{1:016x}", b"dead")
+    deployment.run_command("backup", BACKUP_URL)
+    for options in (["--force"], ["--force"], []):
+        deployment.run_command("backup", STORE_URL, "--store", BACKUP_URL, *options)
+    assert not deployment.rig.list_objects("/replacement")
+    assert deployment.run_sql("acme", "SELECT x FROM t") == "2"
+
+
+def test_cleanup_deletes_new_preserved_copy(deployment: Deployment) -> None:
+    lose_leaf_in_both_stores(deployment)
+    version = deployment.query_json("inspect", "acme")["version"]
+    deployment.run_command("gc", "acme", "--reader-grace-period", "0s")
+    deployment.run_command("backup", BACKUP_URL, exit_code=1)
+    deployment.run_sql("acme", "UPDATE t SET x = 4")
+    deployment.run_command("compact", "acme")
+    backup = pause_command_at(deployment, "PUT", "*-acme/manifest", "backup", BACKUP_URL)
+    deployment.run_command("gc", "acme", "--store", BACKUP_URL)
+    resume_command(backup)
+    assert query_backup(deployment) == "4"
+    assert query_backup(deployment, "--at", str(version)) == "3"
+
+    time.sleep(1.2)  # The store's times have a resolution of 1 s.
+    deployment.run_command("gc", "acme", "--restore-window", "0s", "--reader-grace-period", "0s")
+    deployment.run_command("backup", BACKUP_URL)
+    assert not any("-0-" in path for path in deployment.rig.list_objects("/objects/", BACKUP_URL))
+
+
+@pytest.mark.slow
+def test_cleanup_of_old_release_damages_forced_backup(deployment: Deployment,
+                                                      previous_release: Programs,
+                                                      monkeypatch: pytest.MonkeyPatch) -> None:
+    path = deployment.create_file("acme.db", CREATE_TABLE)
+    previous_release.run_command("import", path, "acme")
+    deployment.run_command("backup", BACKUP_URL)
+    previous_release.run_command("import", path, "acme", "--force", "--store", BACKUP_URL)
+    time.sleep(1.2)
+    with monkeypatch.context() as patch:
+        patch.setattr(deployment, "executable", previous_release.executable)
+        cleanup = pause_command_at(
+            deployment, "DELETE", "*/objects/*", "gc", "acme", "--reader-grace-period", "0s",
+            "--restore-window", "0s", "--store", BACKUP_URL)
+    check_forced_backup_survives(deployment, cleanup, can_be_busy=True)
