@@ -37,3 +37,8 @@ with the attempt.
 A model testing the operator's tools found `dump_keeps_column_names`. A single-quoted name with CRLF in a constraint, `UPDATE OF` or a column list became an expression, which did
 not load. These lists are now recognized. A view's column without an alias got the escaped expression as its name, so such a view now gets a column list, for one more
 statement. The test of that name shows both.
+
+A model testing that fix found `dump_fixes_column_count_of_view`: the list also fixes the column count of `SELECT *`, so a later `ADD COLUMN` broke the loaded view.
+Only a view with an escaped column name now gets one. That test's case `[string]` is expected to fail: omitting the list renames the column, omitting the escape changes its
+values in the shell, and an alias needs a parser of result columns. It also saw that the alias `materialized` made a string pass for a name list, which
+`test_dump_escapes_string_before_keyword_alias` shows. A parenthesis must now follow that word.

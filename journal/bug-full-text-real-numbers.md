@@ -67,3 +67,17 @@ A model testing the operator's tools found these, each with the test `test_NAME`
 
 The first fix is lexical. Beside a content view that rounds, or an indexed rounded column, an index that differs from the content in
 other digits is still rebuilt. Telling those apart would need the older SQLite's rounding for each row.
+`test_import_rebuilds_custom_index_of_rounded_content` is expected to fail.
+
+A model testing these fixes found indexes that kept old tokens without a warning, each with the test `test_NAME`:
+
+| Report | Cause | Fix |
+|---|---|---|
+| `import_skips_rounded_full_text` | Any `round` in a trigger counted as formatting | A call in a condition, or one that repeats the column's, does not |
+| `import_skips_renamed_rounded_column` | A view's column list renamed the columns of `*` | All of them then count as indexed |
+| `import_trusts_colliding_checksum` | `integrity-check` accepted two rows with the same change of a digit | The tokens of rounded content are also compared with those of a rebuild |
+
+Import again checks every table whose content has a rounding call, so a differing index that the lexical rules miss gets a warning.
+`test_trigger_call_hides_rounded_full_text[other_column]` is such a case, and is expected to fail.
+
+**Cost:** a discarded rebuild of each correct index of rounded content, and a warning for a formatted one.

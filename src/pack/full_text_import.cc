@@ -79,25 +79,47 @@ std::set<std::string> ListLowerCaseTokens(std::string_view sql) {
   return tokens;
 }
 
-bool CallsRoundingFunction(std::string_view sql) {
+// Returns the text of each call in lower case, without quotes, `new.` and `old.`. A nested call is
+// only part of the outer one.
+std::set<std::string> ListRoundingCalls(std::string_view sql) {
+  std::set<std::string> calls;
   SqlTokenizer tokenizer(sql);
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.MatchesAny({"round", "printf", "format"}) && tokenizer.PeekToken().Matches("(")) {
-      return true;
+  while (const SqlToken name = tokenizer.ReadToken()) {
+    if (!name.MatchesAny({"round", "printf", "format"}) || !tokenizer.PeekToken().Matches("(")) {
+      continue;
     }
+    std::string call(name.GetUnquotedText());
+    int depth = 0;
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      if (token.MatchesAny({"new", "old"}) && tokenizer.SkipToken(".")) continue;
+      call += token.GetUnquotedText();
+      depth += int{token.Matches("(")} - int{token.Matches(")")};
+      if (depth == 0) break;
+    }
+    calls.insert(ConvertToLowerCase(call));
   }
-  return false;
+  return calls;
 }
 
-// Returns whether a statement of `trigger` names `table` and rounds a number.
-bool FormatsIndexedText(const SchemaEntry& trigger, const SchemaEntry& table) {
-  const char* statement_start = trigger.sql.data();
+bool CallsRoundingFunction(std::string_view sql) { return !ListRoundingCalls(sql).empty(); }
+
+// Returns whether a statement of `trigger`, before its WHERE clause, names `table` and has a
+// rounding call that `column_expression` lacks.
+bool FormatsIndexedText(const SchemaEntry& trigger, const SchemaEntry& table,
+                        std::string_view column_expression) {
+  const std::set<std::string> column_calls = ListRoundingCalls(column_expression);
   SqlTokenizer tokenizer(trigger.sql);
+  while (tokenizer.PeekToken() && !tokenizer.SkipToken("BEGIN")) tokenizer.ReadToken();
+  const char* statement_start = tokenizer.GetRemainingText().data();
+  int depth = 0;
+  bool is_in_condition = false;
   while (const SqlToken token = tokenizer.ReadToken()) {
-    if (!token.Matches(";")) continue;
+    depth += int{token.Matches("(")} - int{token.Matches(")")};
+    if (depth != 0 || !token.MatchesAny({";", "WHERE"})) continue;
     const std::string_view statement(std::exchange(statement_start, token.text.data()),
                                      token.text.data());
-    if (CallsRoundingFunction(statement) &&
+    if (std::exchange(is_in_condition, token.Matches("WHERE"))) continue;
+    if (!std::ranges::includes(column_calls, ListRoundingCalls(statement)) &&
         ListLowerCaseTokens(statement).contains(ConvertToLowerCase(table.name))) {
       return true;
     }
@@ -107,6 +129,19 @@ bool FormatsIndexedText(const SchemaEntry& trigger, const SchemaEntry& table) {
 
 bool IsColumnDefinition(std::span<const SqlToken> tokens) {
   return tokens.size() == 1 || !(tokens[1].Matches("=") || tokens[0].Matches("tokenize"));
+}
+
+// Returns whether `view` has a column list and an asterisk.
+bool RenamesAllColumns(const SchemaEntry& view) {
+  SqlTokenizer tokenizer(view.sql);
+  SqlToken token = tokenizer.ReadToken();
+  while (token && !token.MatchesAny({"(", "AS"})) token = tokenizer.ReadToken();
+  return token.Matches("(") && ListLowerCaseTokens(view.sql).contains("*");
+}
+
+bool HasRoundingCallInSources(const SchemaEntry& table, std::span<const SchemaEntry> schema) {
+  return std::ranges::any_of(ListContentSources(table, schema), CallsRoundingFunction,
+                             &SchemaEntry::sql);
 }
 
 // Returns whether a view or a generated column can round the numbers in a column that `table`
@@ -120,7 +155,7 @@ bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> sc
       names.push_back(ConvertToLowerCase(tokens[0].GetUnquotedText()));
     }
   }
-  const bool indexes_all_columns = names.empty();  // FTS4 then takes those of its content.
+  bool indexes_all_columns = names.empty();  // FTS4 then takes those of its content.
   const auto add_names = [&](std::string_view sql) {
     std::ranges::copy(ListLowerCaseTokens(sql), std::back_inserter(names));
   };
@@ -129,6 +164,7 @@ bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> sc
     if (source->type == "view") {
       if (CallsRoundingFunction(source->sql)) return true;
       add_names(source->sql);
+      indexes_all_columns |= RenamesAllColumns(*source);
       continue;
     }
     for (const DeclaredColumn& column : ParseDeclaredColumns(source->sql)) {
@@ -142,7 +178,7 @@ bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> sc
       names.pop_back();
     } else if (CallsRoundingFunction(expression.mapped())) {
       return std::ranges::none_of(schema, [&](const SchemaEntry& entry) {
-        return entry.type == "trigger" && FormatsIndexedText(entry, table);
+        return entry.type == "trigger" && FormatsIndexedText(entry, table, expression.mapped());
       });
     } else {
       add_names(expression.mapped());
@@ -259,7 +295,15 @@ Status RebuildFullTextIndex(sqlite3* connection, const SchemaEntry& table, int r
 Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table, bool is_rounded) {
   ASSIGN_OR_RETURN(const bool is_current,
                    RunFullTextCommand(connection, table, "integrity-check", kRealDigitCount));
-  if (is_current) return false;
+  if (is_current && !is_rounded) return false;
+  if (is_current) {
+    // That command compares checksums, in which two equal changes of a digit can cancel.
+    ASSIGN_OR_RETURN(const TokenHashes stored, HashTokens(connection, table));
+    RETURN_IF_ERROR(RebuildFullTextIndex(connection, table, kRealDigitCount));
+    ASSIGN_OR_RETURN(const TokenHashes rebuilt, HashTokens(connection, table));
+    return stored.without_digits == rebuilt.without_digits &&
+           stored.without_padding != rebuilt.without_padding;
+  }
   // An application can index only some rows of external content, or other text.
   if (FindContentOption(VirtualTableDefinition(table))) {
     ASSIGN_OR_RETURN(const TokenHashes stored, HashTokens(connection, table));
@@ -363,9 +407,10 @@ std::string DescribeUncheckedIndex(std::string_view cause) {
 }
 
 // Returns the full-text tables whose tokens can depend on the version of SQLite, and sets `schema`.
-Result<std::vector<SchemaEntry>> ListAffectedTables(PageSource& pages, Duration max_cpu_time,
-                                                    std::vector<SchemaEntry>& schema,
-                                                    std::vector<std::string>& warnings) {
+Result<std::vector<SchemaEntry>> ListAffectedTables(
+    PageSource& pages, Duration max_cpu_time,
+    bool (*can_be_rounded)(const SchemaEntry&, std::span<const SchemaEntry>),
+    std::vector<SchemaEntry>& schema, std::vector<std::string>& warnings) {
   if (pages.GetPageCount() == 0 || sqlite3_libversion_number() < kRealDigitsVersion) {
     return std::vector<SchemaEntry>();
   }
@@ -389,7 +434,7 @@ Result<std::vector<SchemaEntry>> ListAffectedTables(PageSource& pages, Duration 
                             : old_hash;
       if (IsCheckImpossible(hash.status())) {
         warnings.push_back(DescribeUncheckedIndex(hash.status().message()));
-      } else if (!hash.ok() || *old_hash != *hash || HasRoundedContent(entry, schema)) {
+      } else if (!hash.ok() || *old_hash != *hash || can_be_rounded(entry, schema)) {
         affected_tables.push_back(entry);
       }
     }
@@ -407,7 +452,7 @@ Result<std::vector<SchemaEntry>> ListFullTextTablesWithReals(PageSource& pages,
                                                              Duration max_cpu_time) {
   std::vector<SchemaEntry> schema;
   std::vector<std::string> warnings;
-  return ListAffectedTables(pages, max_cpu_time, schema, warnings);
+  return ListAffectedTables(pages, max_cpu_time, HasRoundedContent, schema, warnings);
 }
 
 bool HasExternalContent(const SchemaEntry& entry) {
@@ -417,7 +462,9 @@ bool HasExternalContent(const SchemaEntry& entry) {
 Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
                             std::vector<std::string>& warnings) {
   std::vector<SchemaEntry> schema;
-  const auto tables = ListAffectedTables(*pages, max_cpu_time, schema, warnings);
+  // HasRoundedContent is lexical, so a differing index that it misses must still get a warning.
+  const auto tables =
+      ListAffectedTables(*pages, max_cpu_time, HasRoundingCallInSources, schema, warnings);
   RETURN_IF_ERROR(tables);
   for (const SchemaEntry& table : *tables) {
     Result<bool> is_rebuilt = false;

@@ -78,3 +78,23 @@ def test_upload_warns_of_full_text_check_above_memory_limit(deployment: Deployme
         INSERT INTO t VALUES (printf('%40000000s', 'x'))""")
     node = deployment.start_node("--memory-limit", "256MiB")
     assert "cannot check" in str(node.call_admin("PUT", "acme/file", path.read_bytes()))
+
+
+@pytest.mark.parametrize("expression", ["1 +\r\n1", "length('\r\n')"], ids=["whitespace", "string"])
+def test_dump_fixes_column_count_of_view(deployment: Deployment, expression: str) -> None:
+    deployment.import_database(
+        "acme", f"CREATE TABLE t AS SELECT 1 AS a; CREATE VIEW v AS SELECT *, {expression} FROM t")
+    dump = deployment.start_node().send_request("GET", "/db/acme/dump").body.decode()
+    with closing(sqlite3.connect(":memory:")) as copy:
+        copy.executescript(dump + "ALTER TABLE t ADD COLUMN b DEFAULT 7;")
+        try:
+            assert copy.execute("SELECT * FROM v").fetchall() == [(1, 7, 2)]
+        except sqlite3.OperationalError as error:
+            raise AssertionError("the view is unreadable") from error
+
+
+def test_dump_escapes_string_before_keyword_alias(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE VIEW v AS SELECT ('\r\n') AS materialized")
+    dump = deployment.start_node().send_request("GET", "/db/acme/dump").body.decode()
+    shell = deployment.run_process(["sqlite3"], dump + "SELECT hex(materialized) FROM v;")
+    assert shell.stdout == "0D0A\n"

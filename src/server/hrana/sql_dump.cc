@@ -70,29 +70,9 @@ bool StartsNameList(const SqlToken& earlier, const SqlToken& previous, SqlTokeni
   while (tokenizer.PeekToken().IsName() || tokenizer.PeekToken().Matches(",")) {
     tokenizer.ReadToken();
   }
-  return tokenizer.SkipToken(")") && tokenizer.SkipToken("AS") &&
-         tokenizer.PeekToken().MatchesAny({"(", "NOT", "MATERIALIZED"});
-}
-
-// The text of a column's expression is its default name, and EscapeForShell can change that text.
-// Returns the definition `sql` of such a view with a column list, and any other one unchanged.
-std::string AddViewColumnList(sqlite3* connection, const std::string& view_name, std::string sql) {
-  const std::string query = "SELECT * FROM " + QuoteIdentifier(view_name);
-  std::string_view query_text = query;
-  const StatementHandle statement = PrepareFirstStatement(connection, query_text).statement;
-  std::string names;
-  for (int column = 0; column < sqlite3_column_count(statement.get()); ++column) {
-    const char* name = sqlite3_column_name(statement.get(), column);
-    if (name == nullptr) return sql;
-    names += (column == 0 ? "(" : ",") + QuoteIdentifier(name);
-  }
-  SqlTokenizer tokenizer(sql);
-  SqlToken token = tokenizer.ReadToken();
-  while (token && !token.MatchesAny({"(", "AS"})) token = tokenizer.ReadToken();
-  if (token.Matches("AS") && names.find("\r\n") != std::string::npos) {
-    sql.insert(token.text.data() - sql.data(), names + ") ");
-  }
-  return sql;
+  if (!tokenizer.SkipToken(")") || !tokenizer.SkipToken("AS")) return false;
+  tokenizer.SkipToken("MATERIALIZED");  // Also a valid alias.
+  return tokenizer.PeekToken().MatchesAny({"(", "NOT"});
 }
 
 bool IsRestOfLineBlank(const SqlTokenizer& tokenizer) {
@@ -141,6 +121,30 @@ std::string EscapeForShell(std::string_view sql) {
     }
   }
   return escaped;
+}
+
+// The text of a column's expression is its default name, and EscapeForShell can change that text.
+// Returns the definition `sql` of such a view with a column list, and any other one unchanged.
+std::string AddViewColumnList(sqlite3* connection, const std::string& view_name, std::string sql) {
+  const std::string query = "SELECT * FROM " + QuoteIdentifier(view_name);
+  std::string_view query_text = query;
+  const StatementHandle statement = PrepareFirstStatement(connection, query_text).statement;
+  std::string names;
+  bool has_escaped_name = false;
+  for (int column = 0; column < sqlite3_column_count(statement.get()); ++column) {
+    const char* name = sqlite3_column_name(statement.get(), column);
+    if (name == nullptr) return sql;
+    names += (column == 0 ? "(" : ",") + QuoteIdentifier(name);
+    const std::string body = fmt::format("AS SELECT {}", name);
+    has_escaped_name |= EscapeForShell(body) != body;
+  }
+  SqlTokenizer tokenizer(sql);
+  SqlToken token = tokenizer.ReadToken();
+  while (token && !token.MatchesAny({"(", "AS"})) token = tokenizer.ReadToken();
+  if (token.Matches("AS") && has_escaped_name && EscapeForShell(sql) != sql) {
+    sql.insert(token.text.data() - sql.data(), names + ") ");
+  }
+  return sql;
 }
 
 bool HasAutoincrement(std::string_view sql) {
