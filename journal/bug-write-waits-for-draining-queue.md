@@ -36,3 +36,7 @@ A model testing the fix found three. None lost or repeated a write.
 **Cost:** after a move, the exit takes up to `--drain-time` longer, or up to `--drain-timeout` if clients keep sending such requests. A client
 that is idle for longer than `--drain-time` still finds the port closed, as with any transaction that the node only forwards. Beside a23bdae,
 a write waits for the whole queue again.
+
+A model testing that change found that the port still closed while a moved transaction ran a statement for longer than `--drain-time`.
+The drain counted only requests on older connections. After a move it now counts all. **Cost:** any continuous traffic can then keep the
+port open until `--drain-timeout`. **Test:** `test_port_closes_during_rerouted_statement`.

@@ -390,6 +390,8 @@ Status Node::Shutdown() {
       return false;
     }
     // The client of a transaction that has moved to the successor continues it through this port.
+    // Each of its requests uses a new connection, and sets the reply time before it ends.
+    if (runner_.GetReroutedReplyTime() && server_->HasRequests()) return false;
     const std::optional<TimePoint> reply_time = runner_.GetReroutedReplyTime();
     return !reply_time || GetSystemRuntime().GetTime() >= *reply_time + options_.drain_time;
   });

@@ -10,6 +10,7 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
+from support.node_limits import make_series
 from support.processes import ServerProcess, repeat_for, wait_until
 from support.programs import Programs
 from support.sockets import encode_request, start_request
@@ -134,6 +135,35 @@ def commit_queue_during_drain(owner: Node, entry_node: Node) -> None:
 def test_drain_ends_before_rerouted_transaction(deployment: Deployment) -> None:
     owner, _ = deployment.start_nodes(2, "--transaction-lease-time", "3s")
     commit_queue_during_drain(owner, owner)
+
+
+@pytest.mark.slow
+def test_port_closes_during_rerouted_statement(deployment: Deployment) -> None:
+    """The statement starts after --drain-time, and runs for longer than that, until cancelled."""
+    owner, successor = deployment.start_nodes(
+        2, "--transaction-lease-time", "10s", "--drain-time", "5s", "--drain-timeout", "60s")
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+    first_stream, queued_stream = owner.open_stream(name), owner.open_stream(name)
+    assert first_stream.run_each("BEGIN", "SELECT * FROM items") is None
+    wait_until(lambda: owner.read_metric("coldpage_running_requests") == 0)
+    with ThreadPoolExecutor(1) as executor:
+        outcome = executor.submit(queued_stream.run_each, "BEGIN", "SELECT * FROM items")
+        wait_until(lambda: outcome.done() or owner.read_metric("coldpage_running_requests") == 1)
+        owner.process.terminate()
+        time.sleep(0.5)
+        assert first_stream.run_each(WRITE_SQL, "COMMIT") is None
+        assert outcome.result() is None
+        for _ in repeat_for(7, 0.1):
+            assert queued_stream.run_each("SELECT 1") is None
+        outcome = executor.submit(queued_stream.run_each,
+                                  f"{make_series(10**12)} SELECT count(*) FROM series")
+        time.sleep(7)
+        try:
+            assert owner.send_request("GET", "/health").status == 503
+        finally:
+            wait_until(lambda: outcome.done() or successor.cancel_queries())
+        assert outcome.result() == "CANCELLED"
 
 
 @pytest.mark.slow
