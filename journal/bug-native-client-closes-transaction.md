@@ -37,6 +37,7 @@ Models testing the clients and these fixes found more.
 | `native_stays_expired_outside_transaction` | The marker stayed after the client had learned of the rollback | Only transaction control cleared the state | So does `get_autocommit` |
 | `native_rollback_forgotten` | After that fix, a successful `exec()` or `run()` erased the rollback, and the rest of the transaction committed | The client sends `get_autocommit` after successful calls too, but an application checks it only after an error | It clears the state only after `TRANSACTION_CLOSED` in the same pipeline. Until then it reports a transaction, or the client's next call would close the stream |
 | `native_rollback_before_cached_read` | `run()` of a read that was prepared before `BEGIN` still erased it | The client appends `close`, and the entry node saw no transaction in a baton with the marker | Such a call gets `UNSUPPORTED`, as in an open transaction. A write still gets `TRANSACTION_CLOSED` |
+| `native_rollback_before_cached_noop_write` | So did `run()` of a cached `REINDEX` or `DROP TRIGGER IF EXISTS` without effect | Its text is a write, but `sqlite3_stmt_readonly` is true, so neither check refused it | Only DML is exempt from `UNSUPPORTED` |
 | `native_exec_ignores_foreign_keys_off` | `exec("PRAGMA foreign_keys=OFF")` has no effect, and a later `REPLACE` cascades | The client closes the stream in the same request | The call gets `UNSUPPORTED`, unless a write, `BEGIN` or `ON` follows the pragma in it |
 
 The pragma cannot be made to last: the client drops its baton after a successful `close`, throws after a failed one, and its next

@@ -68,3 +68,30 @@ def test_native_rollback_before_cached_read(deployment: Deployment, read_method:
                                        f"{node.url}/db/acme/")
     assert output == "failed"
     assert node.run_sql("acme", "SELECT id FROM items") == [(3,)]
+
+
+@pytest.mark.parametrize("cached_sql", [
+    "DROP TRIGGER IF EXISTS absent", "REINDEX", "DROP TABLE IF EXISTS absent"],
+    ids=["drop_trigger", "reindex", "control"])
+def test_native_rollback_before_cached_noop_write(deployment: Deployment, cached_sql: str) -> None:
+    """AnalyzeSql classifies `cached_sql` as a write; sqlite3_stmt_readonly only the control."""
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE items(id CHECK (id > 0))")
+    output = deployment.run_javascript("""
+        import Database from "libsql";
+        const database = new Database(process.argv[2]);
+        const runChecked = (run) => {
+          try { run(); } catch (error) { if (!database.inTransaction) throw error; }
+        };
+        const cachedStatement = database.prepare(process.argv[3]);
+        try {
+          database.transaction(() => {
+            database.exec("INSERT INTO items VALUES (1)");
+            runChecked(() => database.prepare("INSERT OR ROLLBACK INTO items VALUES (0)").get());
+            runChecked(() => cachedStatement.run());
+            runChecked(() => database.exec("INSERT INTO items VALUES (2)"));
+          })();
+        } catch { console.log("failed"); }
+        """, f"{node.url}/db/acme/", cached_sql)
+    assert output == "failed"
+    assert node.run_sql("acme", "SELECT id FROM items") == []

@@ -41,9 +41,13 @@ bool LeavesTransactionOpen(const Pipeline& pipeline, bool has_begun) {
   return has_begun || !savepoint_names.empty();
 }
 
-bool HasWrite(const Pipeline& pipeline) {
+// Other writes, such as REINDEX without an index, can be read-only for sqlite3_stmt_readonly.
+bool HasDmlStatement(const Pipeline& pipeline) {
   return std::ranges::any_of(pipeline.statements, [](const BoundStatement& statement) {
-    return AnalyzeSql(statement.sql).writes_before_transaction_end;
+    std::string_view sql = statement.sql;
+    const SqlToken keyword = SqlTokenizer(sql).ReadToken();
+    return keyword.MatchesAny({"DELETE", "INSERT", "REPLACE", "UPDATE", "WITH"}) &&
+           ConsumeStatement(sql).kind == StatementKind::kWrite;
   });
 }
 
@@ -95,8 +99,8 @@ std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipe
         "roll back its transaction; prepare each statement after BEGIN, and send BEGIN before "
         "SAVEPOINT";
   } else if (IsTransactionBaton(baton) && LeavesTransactionOpen(pipeline, /*has_begun=*/true) &&
-             !HasWrite(pipeline)) {
-    // The baton is of an undetected rollback. A write would report that by TRANSACTION_CLOSED.
+             !HasDmlStatement(pipeline)) {
+    // The baton is of an undetected rollback. DML would report that by TRANSACTION_CLOSED.
     consequence = "commit the rest of a transaction that was rolled back; send ROLLBACK";
   } else if (enforces_foreign_keys && HasUnusedForeignKeysOff(pipeline)) {
     consequence =
