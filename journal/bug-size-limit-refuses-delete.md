@@ -49,3 +49,7 @@ entry got the allowance. The parent's own tree must now shrink. **Test:** `test_
 **Open:** the same model found that a delete is still refused if parent and child are one table, and the updated rows gain more than the
 deleted ones free. No tree shrinks then. Comparing row counts instead was not tried.
 **Test:** `test_size_limit_refuses_self_referencing_delete`, an expected failure.
+
+**Open:** a model testing that fix found that an `UPDATE` that shrinks only an index still gets the allowance if its table has any trigger,
+since `shrunk_table_names` counts indexes. No fix was tried.
+**Test:** `test_update_of_table_with_trigger_exceeds_size_limit`, whose case `trigger` is an expected failure.

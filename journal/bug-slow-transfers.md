@@ -21,3 +21,6 @@ While a slow transfer blocks a WebSocket's input, the node cannot tell which of 
 `test_slow_upload.py` and `test_slow_websocket_upload.py` in `tests/cluster/`; `test_slow_upload_keeps_writer_lock`;
 `test_slow_reply_expires_transaction`; `test_cursor_fetches_expire_transaction`; `test_slow_websocket_reply_expires_transaction`;
 `test_websocket_idle_streams.py`.
+
+**Open.** A model testing the backlog fix found that with TLS, a `COMMIT` behind small messages still gets `STREAM_EXPIRED`. A message
+within one TLS record never reaches `HandlePartialMessage`. No fix was tried. `test_commit_behind_tls_backlog` is an expected failure.

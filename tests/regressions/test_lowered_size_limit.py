@@ -98,3 +98,21 @@ def test_size_limit_refuses_self_referencing_delete(deployment: Deployment) -> N
         CREATE TABLE padding AS SELECT zeroblob(3000000); DROP TABLE padding""")
     node.call_admin("POST", "acme/settings?max_bytes=32768")
     assert node.send_sql("acme", "DELETE FROM tasks WHERE id = 300").error is None
+
+
+@pytest.mark.parametrize("trigger_sql", [
+    """CREATE TRIGGER set_time AFTER INSERT ON tasks BEGIN
+         UPDATE tasks SET time = date() WHERE id = new.id; END;""", ""], ids=["trigger", "control"])
+def test_update_of_table_with_trigger_exceeds_size_limit(deployment: Deployment,
+                                                         trigger_sql: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE tasks(id INTEGER PRIMARY KEY, state, result, time);
+        CREATE INDEX tasks_by_state ON tasks(state);
+        INSERT INTO tasks {make_series(2000)} SELECT n, 'pending', NULL, NULL FROM series;
+        {trigger_sql} CREATE TABLE padding AS SELECT zeroblob(1000000); DROP TABLE padding""")
+    node.call_admin("POST", "acme/settings?max_bytes=32768")
+    for row_id in range(1, 31):
+        node.send_sql(
+            "acme", f"UPDATE tasks SET state = 'done', result = zeroblob(4000) WHERE id = {row_id}")
+    assert node.run_sql("acme", "SELECT total(length(result)) FROM tasks")[0][0] < 32768
