@@ -15,7 +15,7 @@ that the computed sets do not cover.
 **Cost (open):** such a value is also kept if another version did compute it differently. An `UPDATE` then corrupts its index, as in SQLite
 (`test_unknown_subtype_hides_stale_value`).
 
-**Remaining:** if another `STORED` column of the row is stale, its [recomputation](bug-recomputation-quotes-nested-json.md) still changes the value in those two cases
-(`test_recomputed_row_changes_derived_value`). No fix was tried: it would have to expand `VIRTUAL` columns with their affinities, and compute every set of inputs.
+**Remaining:** if another `STORED` column of the row is stale, its [recomputation](bug-recomputation-quotes-nested-json.md) still changes the value
+(`test_recomputed_row_changes_derived_value`).
 
 **Tests:** `test_derived_stored_value_is_kept`, and `test_stale_value_of_json_inputs_is_recomputed` for the limits of the tolerance.

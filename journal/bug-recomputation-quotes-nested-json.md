@@ -1,4 +1,4 @@
-# The recomputation of a STORED column quoted its row's nested JSON
+# The recomputation of a STORED column quotes its row's nested JSON (open)
 
 **Found by:** a model testing the operator's tools: `import_keeps_nested_json` and `create_index_accepts_nested_jsonb`.
 
@@ -7,9 +7,14 @@
 **Cause:** an `UPDATE` recomputes every `STORED` column of its row, and a saved input has lost its JSON subtype. The other cases of these reports were
 [the check's](bug-index-check-omissions.md), which took JSONB and derived values for stale.
 
-**Fix:** that `UPDATE` assigns `json(input)` where this leaves the input unchanged and reproduces a stored value. It covers the check's combinations of inputs: all
-sets of up to four, and otherwise single ones and all together.
+**Failed attempt:** in 59393a9, that `UPDATE` assigned each input of a JSON column, as `json(input)` where this left the input unchanged and reproduced a stored
+value. SQLite then rewrote every index on those inputs. A model testing that fix found these regressions, so it was undone. Each has the test `test_NAME`.
 
-**Cost:** more evaluations of those expressions in each recomputed row.
+| Report | Symptom |
+|---|---|
+| `recomputation_corrupts_json_index` | Keys were computed with the subtype, and lookups missed rows |
+| `recomputation_corrupts_application_index` | An index on a replaced `lower` got the built-in function's key |
+| `recomputation_unquotes_text` | An irrelevant input got the subtype, so `{"zip":"94107"}` became `{"zip":94107}` |
+| `recomputation_refuses_import`, `recomputation_blocks_unrelated_write` | An index with the application's collation or function made the `UPDATE` fail |
 
-**Tests:** `test_NAME` for each report.
+**Tests:** `test_NAME` for each report. `test_import_keeps_nested_json[sibling-trigger]` and `test_recomputed_row_changes_derived_value` are expected to fail.

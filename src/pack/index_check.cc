@@ -164,15 +164,10 @@ std::vector<SqlToken> ListColumnTokens(std::string_view expression,
 constexpr size_t kMaxCombinedColumnCount = 4;
 constexpr size_t kMaxVariantCount = 16;
 
-struct SubtypeVariant {
-  std::string expression;
-  std::set<std::string> lower_case_names;  // Of the columns that have the subtype.
-};
-
 // Returns copies of `expression` in which sets of columns have the JSON subtype: each set of a few
 // columns, or else single ones and all of them.
-std::vector<SubtypeVariant> ListSubtypeVariants(std::string_view expression,
-                                                const std::set<std::string>& lower_case_names) {
+std::vector<std::string> ListSubtypeVariants(std::string_view expression,
+                                             const std::set<std::string>& lower_case_names) {
   const std::vector<SqlToken> tokens = ListColumnTokens(expression, lower_case_names);
   std::map<std::string, size_t> column_indexes;
   for (const SqlToken& token : tokens) {
@@ -180,8 +175,8 @@ std::vector<SubtypeVariant> ListSubtypeVariants(std::string_view expression,
   }
   const size_t column_count = column_indexes.size();
   const bool has_all_sets = column_count <= kMaxCombinedColumnCount;
-  std::vector<SubtypeVariant> variants(has_all_sets ? (size_t{1} << column_count) - 1
-                                                    : std::min(column_count + 1, kMaxVariantCount));
+  std::vector<std::string> variants(has_all_sets ? (size_t{1} << column_count) - 1
+                                                 : std::min(column_count + 1, kMaxVariantCount));
   for (size_t index = 0; index < variants.size(); ++index) {
     const char* position = expression.begin();
     for (const SqlToken& token : tokens) {
@@ -189,14 +184,12 @@ std::vector<SubtypeVariant> ListSubtypeVariants(std::string_view expression,
       const bool has_subtype = has_all_sets ? ((index + 1) >> column_index & 1) != 0
                                             : index == 0 || index == column_index + 1;
       if (!has_subtype) continue;
-      variants[index].lower_case_names.insert(ConvertToLowerCase(token.GetUnquotedText()));
-      variants[index].expression.append(std::exchange(position, token.text.end()),
-                                        token.text.begin());
-      variants[index].expression += fmt::format(
+      variants[index].append(std::exchange(position, token.text.end()), token.text.begin());
+      variants[index] += fmt::format(
           "(CASE WHEN typeof({0}) = 'text' AND json_valid({0}) THEN json({0}) ELSE {0} END)",
           token.text);
     }
-    variants[index].expression.append(position, expression.end());
+    variants[index].append(position, expression.end());
   }
   return variants;
 }
@@ -285,8 +278,8 @@ std::string FormatStaleValueCondition(const DeclaredColumn& column,
   condition = fmt::format(fmt::runtime(condition), name, column.expression);
   if (!ReadsJsonSubtype(column.expression)) return condition;
   // A value that is derived from such JSON, such as its length, differs in more than quotes.
-  for (const SubtypeVariant& variant : ListSubtypeVariants(column.expression, lower_case_names)) {
-    condition += fmt::format(" AND {} COLLATE BINARY IS NOT +({})", name, variant.expression);
+  for (const std::string& variant : ListSubtypeVariants(column.expression, lower_case_names)) {
+    condition += fmt::format(" AND {} COLLATE BINARY IS NOT +({})", name, variant);
   }
   return condition;
 }
@@ -671,33 +664,8 @@ std::string FormatStoredColumnUpdate(const SchemaEntry& table,
   const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table.sql);
   const auto ordinary = std::ranges::find(columns, std::string_view(), &DeclaredColumn::expression);
   if (ordinary == columns.end()) return "";
-  std::set<std::string> ordinary_names;
-  for (const DeclaredColumn& column : columns) {
-    if (column.expression.empty()) ordinary_names.insert(ConvertToLowerCase(column.name));
-  }
-  // An input gets the JSON subtype again if a STORED value shows that it had it.
-  std::map<std::string, std::string> subtype_cases{{ConvertToLowerCase(ordinary->name), ""}};
-  for (const DeclaredColumn& column : columns) {
-    if (!column.is_stored || !ReadsJsonSubtype(column.expression)) continue;
-    for (const SubtypeVariant& variant : ListSubtypeVariants(column.expression, ordinary_names)) {
-      for (const std::string& name : variant.lower_case_names) {
-        subtype_cases[name] += fmt::format(
-            " WHEN typeof({0}) = 'text' AND json_valid({0}) AND json({0}) = {0} COLLATE BINARY AND "
-            "{1} COLLATE BINARY IS NOT +({2}) AND {1} COLLATE BINARY IS +({3}) THEN json({0})",
-            QuoteIdentifier(name), QuoteIdentifier(column.name), column.expression,
-            variant.expression);
-      }
-    }
-  }
-  std::vector<std::string> assignments;
-  assignments.reserve(subtype_cases.size());
-  for (const auto& [name, cases] : subtype_cases) {
-    assignments.push_back(
-        fmt::format(fmt::runtime(cases.empty() ? "{0} = {0}" : "{0} = CASE{1} ELSE {0} END"),
-                    QuoteIdentifier(name), cases));
-  }
-  return fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {} WHERE {};", QuoteIdentifier(table.name),
-                     fmt::join(assignments, ", "),
+  return fmt::format("UPDATE OR ABORT {0} NOT INDEXED SET {1} = {1} WHERE {2};",
+                     QuoteIdentifier(table.name), QuoteIdentifier(ordinary->name),
                      FormatStoredColumnConditions(table.sql, column_names).is_stale);
 }
 
