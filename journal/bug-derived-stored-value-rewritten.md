@@ -19,3 +19,7 @@ that the computed sets do not cover.
 (`test_recomputed_row_changes_derived_value`).
 
 **Tests:** `test_derived_stored_value_is_kept`, and `test_stale_value_of_json_inputs_is_recomputed` for the limits of the tolerance.
+
+A model testing this fix found two more cases, in `test_correct_derived_value_counts_as_stale`. A keyword after `||` now also counts as a column.
+The cases `nested_length` are **open**, and expected to fail: an outermost JSON constructor is assumed to differ only in quotes, although its argument can be
+derived from over four inputs. No fix was tried: without that assumption, stale values in ordinary constructed JSON would be kept.

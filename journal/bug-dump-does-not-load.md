@@ -42,3 +42,6 @@ A model testing that fix found `dump_fixes_column_count_of_view`: the list also 
 Only a view with an escaped column name now gets one. That test's case `[string]` is expected to fail: omitting the list renames the column, omitting the escape changes its
 values in the shell, and an alias needs a parser of result columns. It also saw that the alias `materialized` made a string pass for a name list, which
 `test_dump_escapes_string_before_keyword_alias` shows. A parenthesis must now follow that word.
+
+A model testing these fixes found that the comment before a lone `/` also renames a view's column without an alias, since only a view with CRLF gets a column list.
+`test_dump_renames_division_column[own_line]` is expected to fail. No fix was tried: a list would make more views with `*` fail after `ADD COLUMN`.

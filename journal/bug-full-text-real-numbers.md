@@ -81,3 +81,12 @@ Import again checks every table whose content has a rounding call, so a differin
 `test_trigger_call_hides_rounded_full_text[other_column]` is such a case, and is expected to fail.
 
 **Cost:** a discarded rebuild of each correct index of rounded content, and a warning for a formatted one.
+
+A model testing that change found two more, each with the test `test_NAME`:
+
+| Report | Cause | Fix |
+|---|---|---|
+| `unrelated_rounding_call_rebuilds_full_text` | `round` in a `CHECK` selected the table, and a custom index that agreed with the content in 8 digits was rebuilt | A rebuild is kept only if the indexed text is rounded or depends on the digit count. Otherwise import warns |
+| `import_ignores_differing_tokens` | With colliding checksums, an index that differed in other tokens than numbers counted as current | Import warns, as it does without a collision |
+
+**Cost:** two more scans of a rebuilt table's content.

@@ -12,3 +12,7 @@ cache, or in an attached database already verified for that transaction.
 **Cost:** that connection's commits clear the version, also those to other tables.
 
 **Test:** `test_function_replaced_after_index_read`.
+
+**Remaining:** a model testing this fix found that the VFS never reads the root page of an index that the connection has created, so a later replacement
+still keeps the version (`test_function_replaced_after_index_creation[same_connection]`). A lookup through a cached root page is not refused either, and misses rows
+(`test_lookup_ignores_replaced_function[cached_root_page]`). Both are expected to fail. No fix was tried.

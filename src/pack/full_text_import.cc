@@ -291,6 +291,11 @@ Status RebuildFullTextIndex(sqlite3* connection, const SchemaEntry& table, int r
   return is_rebuilt ? Status() : MakeFullTextError(connection, table);
 }
 
+Status MakeContentMismatchError(const SchemaEntry& table) {
+  return MakeError(StatusCode::kUnsupported, "full-text table {:?} differs from its content table",
+                   table.name);
+}
+
 // Returns false if the index needs no rebuild, and kUnsupported if the changes must be discarded.
 Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table, bool is_rounded) {
   ASSIGN_OR_RETURN(const bool is_current,
@@ -301,8 +306,8 @@ Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table, bo
     ASSIGN_OR_RETURN(const TokenHashes stored, HashTokens(connection, table));
     RETURN_IF_ERROR(RebuildFullTextIndex(connection, table, kRealDigitCount));
     ASSIGN_OR_RETURN(const TokenHashes rebuilt, HashTokens(connection, table));
-    return stored.without_digits == rebuilt.without_digits &&
-           stored.without_padding != rebuilt.without_padding;
+    if (stored.without_digits != rebuilt.without_digits) return MakeContentMismatchError(table);
+    return stored.without_padding != rebuilt.without_padding;
   }
   // An application can index only some rows of external content, or other text.
   if (FindContentOption(VirtualTableDefinition(table))) {
@@ -315,8 +320,7 @@ Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table, bo
     // fts4aux lists only the tokens of language 0.
     if ((stored.with_digits != complete.with_digits && !differs_by_rounding) ||
         ConvertToLowerCase(table.sql).find("languageid=") != std::string::npos) {
-      return MakeError(StatusCode::kUnsupported,
-                       "full-text table {:?} differs from its content table", table.name);
+      return MakeContentMismatchError(table);
     }
   }
   RETURN_IF_ERROR(RebuildFullTextIndex(connection, table, kRealDigitCount));
@@ -383,7 +387,7 @@ bool IsCheckImpossible(const Status& status) {
 
 // Omits the unindexed columns, whose values can be large.
 std::string FormatIndexedColumnQuery(sqlite3* connection, const SchemaEntry& table) {
-  const std::string from_clause = " FROM " + QuoteIdentifier(table.name);
+  const std::string from_clause = " FROM main." + QuoteIdentifier(table.name);
   sqlite3_stmt* statement = nullptr;
   sqlite3_prepare_v2(connection, ("SELECT *" + from_clause).c_str(), -1, &statement, nullptr);
   const StatementHandle handle(statement);
@@ -397,6 +401,20 @@ std::string FormatIndexedColumnQuery(sqlite3* connection, const SchemaEntry& tab
   }
   if (columns.empty()) columns.emplace_back("*");
   return fmt::format("SELECT {}{}", fmt::join(columns, ", "), from_clause);
+}
+
+// Like RebuildIfComplete, but also returns kUnsupported for a differing index whose content has the
+// same text in each version of SQLite.
+Result<bool> RebuildIfVersionDependent(sqlite3* connection, const SchemaEntry& table,
+                                       bool is_rounded) {
+  ASSIGN_OR_RETURN(const bool is_rebuilt, RebuildIfComplete(connection, table, is_rounded));
+  if (!is_rebuilt || is_rounded) return is_rebuilt;
+  const std::string query = FormatIndexedColumnQuery(connection, table);
+  ASSIGN_OR_RETURN(const uint64_t old_hash,
+                   HashIndexedText(connection, table, query, kOldRealDigitCount));
+  ASSIGN_OR_RETURN(const uint64_t hash, HashIndexedText(connection, table, query, kRealDigitCount));
+  if (hash == old_hash) return MakeContentMismatchError(table);
+  return true;
 }
 
 std::string DescribeUncheckedIndex(std::string_view cause) {
@@ -470,7 +488,7 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     Result<bool> is_rebuilt = false;
     auto copy = CreateModifiedCopy(*pages, [&](sqlite3* connection) -> Status {
       RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_cpu_time, [&] {
-        is_rebuilt = RebuildIfComplete(connection, table, HasRoundedContent(table, schema));
+        is_rebuilt = RebuildIfVersionDependent(connection, table, HasRoundedContent(table, schema));
       }));
       // Bounds the total time of the tables that reach the limit.
       if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time /= 2;

@@ -147,7 +147,7 @@ std::vector<SqlToken> ListColumnTokens(std::string_view expression,
     // A keyword is a name where an operand must begin, unless it can begin an operand itself.
     const bool is_keyword =
         sqlite3_keyword_check(token.text.data(), static_cast<int>(token.text.size())) != 0 &&
-        ((previous && !previous.MatchesAny({"(", ",", "+", "THEN", "ELSE"})) ||
+        ((previous && !previous.MatchesAny({"(", ",", "+", "||", "THEN", "ELSE"})) ||
          token.MatchesAny({"ALL", "CASE", "DISTINCT", "NOT", "NULL"}));
     previous = token;
     is_in_type = token.Matches("AS") || (is_in_type && !token.Matches(")"));
