@@ -22,6 +22,7 @@ void ChangeLog::RecordChange(const std::string& database_name) {
 }
 
 Status ChangeLog::StoreChanges() {
+  const FifoSemaphore::Permit permit = write_lock_.Acquire(Duration::max());
   MutexLock lock(mutex_);
   std::set<std::string> names = std::exchange(unstored_names_, {});
   if (names.empty()) return {};

@@ -21,6 +21,7 @@ class ChangeLog {
   // Call it after the manifest is saved.
   void RecordChange(const std::string& database_name);
   // Sends no request if nothing was recorded. After an error, the next call stores the names.
+  // Waits for a concurrent call, so that the process can exit afterwards.
   Status StoreChanges();
   // Returns kNotFound if no node has created the log. After a success, StoreChanges takes one
   // round.
@@ -36,6 +37,7 @@ class ChangeLog {
   FetchScheduler& scheduler_;
   NameLog log_;
   std::atomic<bool> has_log_ = false;
+  FifoSemaphore write_lock_{scheduler_.GetRuntime(), 1};
   Mutex mutex_;
   std::set<std::string> unstored_names_ GUARDED_BY(mutex_);
 };

@@ -356,6 +356,22 @@ TEST_F(IndexPreloaderTest, FleetListsNamesOnceAndFollowsMembership) {
   }
 }
 
+TEST_F(IndexPreloaderTest, ShutdownWaitsForPeriodicChangeReport) {
+  WaitForPreload(StartPreloadingNode("a"));
+  tool_->store->SetFaultHook([](const StoreRequest& request) {
+    return request.key == "preload/changes" ? StoreFault{.reply_delay = 500ms} : StoreFault();
+  });
+  tool_->store->ResetCounters();
+  tool_->engine->GetContext().change_log.RecordChange(kTenant);
+  const TimePoint deadline = runtime_.GetTime() + 1min;
+  while (tool_->CountRequests(StoreMethod::kGet, "preload/changes") == 0) {
+    ASSERT_LT(runtime_.GetTime(), deadline);
+    runtime_.SleepFor(10ms);
+  }
+  ASSERT_OK(tool_->engine->Shutdown());
+  EXPECT_EQ(tool_->CountRequests(StoreMethod::kPut, "preload/pending/"), 1);
+}
+
 TEST_F(IndexPreloaderTest, FindsMoreNewDatabasesThanTheChangeLogHolds) {
   const TestProcess& node = StartPreloadingNode("a");
   WaitForPreload(node);
