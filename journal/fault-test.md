@@ -690,6 +690,17 @@ Seed 1 on e340ee7 ran beside `.ci/run`, with 781,991 operations, 460,267 commits
 failed: two first writes after a SIGTERM [took 6.3 and 8.2 s](bug-write-waits-for-draining-queue.md). Three runs of 9e35d30 have no
 result, because their records were lost before they were read.
 
+## Runs of cedec16 and 5fdaf59
+
+Each ran on 8 cores of one machine, beside other tests. None had a violation.
+
+| Run | Operations | Commits | Faults | Slowest write during overlapping faults |
+|---|---|---|---|---|
+| cedec16, seed 1 | 781,116 | 462,282 | 317 | 32.5 s |
+| 5fdaf59, seed 2 | 777,817 | 456,257 | 317 | 55.9 s |
+| 5fdaf59, seed 1, upgrade and rollback, a23bdae | 747,992 | 412,672 | 335 | 30.8 s |
+| 5fdaf59, seed 1, upgrade and rollback, 68d8f78 | 989,293 | 563,213 | 335 | 30.7 s |
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and

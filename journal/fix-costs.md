@@ -39,3 +39,15 @@ These measures omit the costs for commands, imports and a process's first write.
 
 The first four replays also ran for bb44531: cold p99 217, 227, 219 against 318, 224, 224 for 68d8f78, and 512, 302, 303 against
 547, 305, 303 for 2 GB tenants. The host was busy during the first pair.
+
+## Commit 5fdaf59
+
+Three of those commands ran at the same time, on separate cores. The replays had no wrong answer and no failed request.
+
+| Measure | 68d8f78 | 5fdaf59 |
+|---|---|---|
+| Cold p99, ms | 218, 217, 218 | 229, 214, 217 |
+| Slowest of 2,000 wakes, ms | 271, 281, 286 | 285, 290, 309 |
+| Commits a second of one client, 80 MB tenant | 9.9, 9.7, 10.3 | 10.5, 9.8, 9.8 |
+| Warm reads a second and core | 10,614, 9,210, 11,247 | 10,135, 11,016, 10,102 |
+| Peak memory of that node, MB | 171, 161, 163 | 195, 189, 175 |
