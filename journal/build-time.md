@@ -17,5 +17,11 @@ CPU time of one full build with tests, without ccache, with 8 jobs on a shared m
 
 The unity build needed 17 file-local names to become unique. Two files stay outside it, because test
 programs replace them at link time: `test_main.cc` and `checksum.cc`. clang-tidy and the mutants need
-a compile command for each file, so they use the `incremental` preset. The sanitizer builds also
-compile each file by itself, so CI still detects a missing include.
+a compile command for each file, so they use the `incremental` preset.
+
+## CI time
+
+With the regression tests, CI took 35 minutes on 32 cores without a compiler cache. The sanitizer
+builds compiled each file by itself to detect a missing include. clang-tidy detects that too, so they
+became unity builds. The MinIO tests now follow the ASan tests instead of the longest sequence of
+stages. No check was removed, and as before at most four test stages run at once.
