@@ -256,7 +256,9 @@ Status Engine::ReleaseDatabase(const std::string& database_name, ReleaseConditio
   if (condition == ReleaseCondition::kIfClosed && registry_.Find(database_name)) return {};
   ASSIGN_OR_RETURN(const auto database, OpenHandle(database_name));
   database->RecordUse();
-  return database->GetOwnership().Release(/*is_requested=*/condition == ReleaseCondition::kAlways);
+  return database->GetOwnership().Release(
+      /*is_requested=*/condition != ReleaseCondition::kIfClosed,
+      /*has_waiting_writer=*/condition == ReleaseCondition::kAlways);
 }
 
 Status Engine::VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit) {

@@ -76,6 +76,7 @@ void Ownership::SetState(OwnershipState state, std::string_view reason) {
       "database {}: {} -> {}: {}", reader_->GetTracker().GetLatest()->manifest.database_name(),
       kNames.at(static_cast<size_t>(state_)), kNames.at(static_cast<size_t>(state)), reason);
   state_ = state;
+  is_releasing_for_writer_ &= state == OwnershipState::kReleasing;
   state_changed_->NotifyAll();
 }
 
@@ -159,7 +160,7 @@ Status Ownership::PreemptAndRelease() {
   const std::shared_ptr<void> preemption = StartPreemption();
   // Release returns at once while an earlier one waits for this lock.
   RETURN_IF_ERROR(LockWriter(kReleaseLockTimeout, /*is_background=*/false));
-  return Release(/*is_requested=*/true);
+  return Release(/*is_requested=*/true, /*has_waiting_writer=*/true);
 }
 
 Duration Ownership::GetTakeoverTimeout(const AccessRequest& request) const {
@@ -347,6 +348,10 @@ Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& man
   requested_epoch_ = manifest.epoch();
   ReleaseCondition condition =
       is_conditional ? ReleaseCondition::kIfClosed : ReleaseCondition::kAlways;
+  // A client's request that takes no transaction permit is a read.
+  if (request.is_background && request.live_owner_action == LiveOwnerAction::kRouteToNode) {
+    condition = ReleaseCondition::kForReader;
+  }
   if (CanPreempt(request) && engine_.runtime.GetTime() >= start_time + kPreemptionDelay) {
     condition = ReleaseCondition::kPreempt;
   }
@@ -405,7 +410,12 @@ Result<WriteAccess> Ownership::AcquireForRelease() {
   }
 }
 
-Status Ownership::Release(bool is_requested) {
+bool Ownership::IsReleasingForWriter() const {
+  const MutexLock lock(mutex_);
+  return is_releasing_for_writer_;
+}
+
+Status Ownership::Release(bool is_requested, bool has_waiting_writer) {
   ManifestPointer latest = reader_->GetTracker().GetLatest();
   const std::shared_ptr<CommitQueue> queue = GetQueue();
   if (!latest || (!IsOwner(latest->manifest) && !(queue && queue->HasUnresolvedWrite()))) {
@@ -413,6 +423,7 @@ Status Ownership::Release(bool is_requested) {
     if (!IsOwner(latest->manifest)) return {};
   }
   MutexLock lock(mutex_);
+  is_releasing_for_writer_ |= has_waiting_writer;
   if (state_ == OwnershipState::kReleasing) return {};
   SetState(OwnershipState::kReleasing,
            is_requested ? "another process requested it" : "it is idle, and placed elsewhere");

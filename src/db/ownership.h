@@ -83,7 +83,9 @@ class Ownership {
   bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
   // Writes `owner = none` if this process is the owner, after a bounded wait for the running
   // requests. `is_requested` reserves the database for the process that asked for it. Blocks.
-  Status Release(bool is_requested);
+  Status Release(bool is_requested, bool has_waiting_writer = false);
+  // Returns whether a call with `has_waiting_writer` has started or overlapped the running release.
+  bool IsReleasingForWriter() const;
   // As a requested Release, during which IsPreempted is true.
   Status PreemptAndRelease();
   // Returns whether an operator's change, which starts a new epoch, has waited for too long. A node
@@ -138,6 +140,7 @@ class Ownership {
   const std::unique_ptr<Condition> state_changed_;
   OwnershipState state_ GUARDED_BY(mutex_) = OwnershipState::kNotOwner;
   bool is_transition_routine_ GUARDED_BY(mutex_) = false;  // No other lease holder is involved.
+  bool is_releasing_for_writer_ GUARDED_BY(mutex_) = false;
   size_t running_request_count_ GUARDED_BY(mutex_) = 0;
   std::shared_ptr<CommitQueue> queue_ GUARDED_BY(mutex_);
   // Equals `queue_`, except in kAcquiring before the takeover is prepared.

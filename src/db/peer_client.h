@@ -9,13 +9,17 @@ namespace coldpage {
 
 // Background work requests only the release of a database that its owner does not have open.
 // kPreempt also ends the transactions that delay the release. See Ownership::IsPreempted.
-enum class ReleaseCondition { kAlways, kIfClosed, kPreempt };
+// kForReader is as kAlways, but does not count as a waiting writer, so it ends no idle transaction.
+enum class ReleaseCondition { kAlways, kIfClosed, kPreempt, kForReader };
+
+// The query parameter that turns kAlways into kForReader. Earlier releases ignore it.
+inline constexpr std::string_view kForReaderParameter = "for_reader";
 
 // Returns the path of a release request, without the database's name.
 constexpr std::string_view GetReleasePathPrefix(ReleaseCondition condition) {
   if (condition == ReleaseCondition::kPreempt) return "/internal/preempt/";
-  return condition == ReleaseCondition::kAlways ? "/internal/release/"
-                                                : "/internal/release-closed/";
+  return condition == ReleaseCondition::kIfClosed ? "/internal/release-closed/"
+                                                  : "/internal/release/";
 }
 
 // Followed by <node id>/<database name>.

@@ -43,7 +43,8 @@ Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
   if (!holder.IsPolled()) request = engine.revoker.StartRequest(GetHolder(holder), "");
   Status send_status;
   // A request in the store has no condition.
-  const bool is_unconditional = condition != ReleaseCondition::kIfClosed;
+  const bool is_unconditional =
+      condition == ReleaseCondition::kAlways || condition == ReleaseCondition::kPreempt;
   if (!holder.url.empty() || (is_unconditional && !holder.IsPolled())) {
     send_status = SendDirectRequest(engine, holder, database_name, condition);
     if (send_status.ok()) return {};

@@ -19,6 +19,7 @@ KnownOwner FindKnownOwner(Engine& engine, const std::string& database_name);
 void ForgetOwner(Engine& engine, const std::string& database_name, uint64_t manifest_version);
 // Returns zero while this process has no incarnation.
 uint64_t GetLocalIncarnation(Engine& engine);
+// Returns false for a release that no other process's writer waits for.
 bool IsReleasing(Engine& engine, const std::string& database_name);
 
 // Calls Ownership::PreemptAndRelease. Blocks.

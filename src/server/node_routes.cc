@@ -290,6 +290,8 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
     if (!path.starts_with(prefix)) continue;
     const std::string database_name(path.substr(prefix.size()));
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));
+    ASSIGN_OR_RETURN(const bool is_for_reader, exchange.GetQueryFlag(kForReaderParameter));
+    if (is_for_reader) return engine_->ReleaseDatabase(database_name, ReleaseCondition::kForReader);
     return condition == ReleaseCondition::kPreempt
                ? PreemptAndRelease(*engine_, database_name)
                : engine_->ReleaseDatabase(database_name, condition);

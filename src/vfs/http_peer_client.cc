@@ -33,7 +33,10 @@ class HttpPeerClient final : public PeerClient {
   Status RequestRelease(const std::string& node_url, const std::string& database_name,
                         ReleaseCondition condition, Duration timeout) override {
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-    const std::string path = std::string(GetReleasePathPrefix(condition)) + database_name;
+    std::string path = std::string(GetReleasePathPrefix(condition)) + database_name;
+    if (condition == ReleaseCondition::kForReader) {
+      path += fmt::format("?{}=true", kForReaderParameter);
+    }
     return SendPost(node_url, path, timeout).status();
   }
 

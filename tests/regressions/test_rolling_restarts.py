@@ -196,6 +196,31 @@ def test_first_read_follows_write_that_waited_for_release(deployment: Deployment
     assert [write_reply.result().error_code, deferred_error_code.result()] == [None, None]
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("has_waiting_writer", [False, True])
+def test_reader_expires_transaction_of_draining_owner(deployment: Deployment,
+                                                      has_waiting_writer: bool) -> None:
+    """Only a waiting writer may reduce the idle timeout of a write transaction to 2 s."""
+    owner, entry_node = deployment.start_nodes(2, "--transaction-idle-timeout", "60s",
+                                               "--drain-timeout", "60s")
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+    idle_stream = entry_node.open_stream(name)
+    idle_stream.run_sql("BEGIN", "INSERT INTO items VALUES ('idle')")
+    owner.process.terminate()
+    wait_until(lambda: entry_node.get_member_ids() == {entry_node.node_id})
+    with ThreadPoolExecutor() as executor:
+        read_error_code = executor.submit(entry_node.open_stream(name).run_each, "BEGIN",
+                                          "SELECT * FROM items", "COMMIT")
+        time.sleep(3)
+        if has_waiting_writer:
+            entry_node.run_sql(name, "INSERT INTO items VALUES ('waiting')")
+        assert idle_stream.run_each("COMMIT") == ("STREAM_EXPIRED" if has_waiting_writer else None)
+    assert read_error_code.result() is None
+    expected_value = "waiting" if has_waiting_writer else "idle"
+    assert entry_node.run_sql(name, "SELECT * FROM items") == [(expected_value,)]
+
+
 @pytest.mark.load
 def test_sigterm_fails_admin_requests(deployment: Deployment, nodes: list[Node]) -> None:
     path = deployment.create_file("acme.db", "CREATE TABLE notes AS SELECT randomblob(100000)")
