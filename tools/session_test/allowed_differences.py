@@ -44,10 +44,13 @@ class AllowedDifferences:
 
     def begin_request(self) -> None:
         # Difference: current version.
-        if self.connection.is_autocommit():
-            # If SQLite cannot load a schema, the request's statements report that.
-            with suppress(SqlError):
+        # If SQLite cannot load a schema, the request's statements report that.
+        with suppress(SqlError):
+            if self.connection.is_autocommit():
                 self.connection.query_rows("SELECT 1 FROM sqlite_schema LIMIT 0")
+            elif not self.connection.has_snapshot():
+                # An unknown name makes SQLite verify its schema, and takes no snapshot.
+                self.connection.query_rows("SELECT unknown_column FROM sqlite_schema")
 
     def execute_sequence(self, statements: Sequence[Statement]) -> Outcome:
         pending = [Statement(statement.sql, returns_rows=False) for statement in statements]
