@@ -16,6 +16,7 @@
 #include "btree/sqlite_coding.h"
 #include "btree/text_encoding.h"
 #include "pack/full_text_import.h"
+#include "pack/partial_tree_source.h"
 #include "pack/replaced_functions.h"
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
@@ -365,6 +366,23 @@ StatementHandle PrepareStatement(sqlite3* connection, const std::string& sql) {
   return StatementHandle(statement);
 }
 
+// Returns the pages of a tree that have rows or index entries.
+Result<std::vector<PageNumber>> ListRecordPages(PageSource& pages, const DatabaseHeader& header,
+                                                PageNumber root_page) {
+  ASSIGN_OR_RETURN(TreePages tree, ListTreePages(pages, header.usable_size, root_page));
+  std::vector<PageNumber> page_numbers;
+  if (!tree.is_table) page_numbers = std::move(tree.interior_pages);
+  for (const TreeLeaf& leaf : tree.leaves) page_numbers.push_back(leaf.page_number);
+  return page_numbers;
+}
+
+// An index of one database version, with the pages whose cells the other version can lack.
+struct ChangedIndex {
+  ComputedIndex index;
+  std::vector<PageNumber> index_pages;
+  std::vector<PageNumber> table_pages;
+};
+
 class IndexChecker {
  public:
   IndexChecker(PageSource& pages, const DatabaseHeader& header, std::vector<SchemaEntry> schema,
@@ -401,7 +419,30 @@ class IndexChecker {
     return mismatch;
   }
 
+  // Returns the sum of the key hashes in `change.index_pages`, less that of the rows in
+  // `change.table_pages`. Returns kInvalidArgument if a row is stale or cannot be checked. `source`
+  // is this checker's page source.
+  Result<uint64_t> ComputeKeyDifference(PartialTreeSource& source, const ChangedIndex& change) {
+    source.SelectPages(schema_[change.index.table_entry_index].root_page, change.table_pages);
+    PartialScan scan{source, change.index_pages};
+    IndexMismatch mismatch{change.index};
+    partial_scan_ = &scan;
+    const Status status = FindMismatch(mismatch, /*checks_order=*/false);
+    partial_scan_ = nullptr;
+    RETURN_IF_ERROR(status);
+    if (mismatch.has_other_keys || mismatch.has_stale_column) {
+      return MakeError(StatusCode::kInvalidArgument, "index {:?} is mismatched", mismatch.name);
+    }
+    return scan.key_difference;
+  }
+
  private:
+  struct PartialScan {
+    PartialTreeSource& source;
+    const std::vector<PageNumber>& index_pages;
+    uint64_t key_difference = 0;
+  };
+
   struct KeyOrder {
     Collation collation = Collation::kBinary;
     bool is_descending = false;
@@ -493,7 +534,7 @@ class IndexChecker {
     has_called_placeholder_ = false;
     bool has_stale_column = false;
     std::vector<bool> is_suspect_by_row;
-    while (rows && !has_called_placeholder_ && sqlite3_step(rows.get()) == SQLITE_ROW) {
+    while (rows && !has_called_placeholder_ && StepTableScan(rows.get()) == SQLITE_ROW) {
       has_stale_column |= sqlite3_column_int(rows.get(), kIsStale) != 0;
       is_suspect_by_row.push_back(sqlite3_column_int(rows.get(), kHasReplacedFunction) != 0);
     }
@@ -506,7 +547,7 @@ class IndexChecker {
     while (!is_suspect_by_row.empty() && !is_suspect_by_row.back()) is_suspect_by_row.pop_back();
     SetRealDigitCount(connection_.get(), kOldRealDigitCount);
     for (const bool is_suspect : is_suspect_by_row) {
-      if (index.needs_application || sqlite3_step(rows.get()) != SQLITE_ROW) break;
+      if (index.needs_application || StepTableScan(rows.get()) != SQLITE_ROW) break;
       index.needs_application =
           is_suspect && sqlite3_column_int(rows.get(), kHasReplacedFunction) != 0;
     }
@@ -516,6 +557,10 @@ class IndexChecker {
 
   StatementHandle Prepare(const std::string& sql) {
     return PrepareStatement(connection_.get(), sql);
+  }
+
+  int StepTableScan(sqlite3_stmt* rows) const {
+    return partial_scan_ != nullptr ? partial_scan_->source.StepScan(rows) : sqlite3_step(rows);
   }
 
   // The second message is that for a function in a generated column.
@@ -540,6 +585,10 @@ class IndexChecker {
     if (has_called_placeholder_) return false;
     if (sqlite3_reset(rows.get()) != SQLITE_OK) return MakeCheckError(index);
     const Result<KeyHashes> stored = SumStoredKeyHashes(index.root_page, query);
+    if (partial_scan_ != nullptr && stored.ok()) {
+      partial_scan_->key_difference += stored->key_sum - computed.key_sum;
+      return true;
+    }
     index.has_other_keys |= !stored.ok() || stored->key_sum != computed.key_sum;
     if (stored.ok() && stored->key_sum != computed.key_sum && !index.needs_application) {
       ASSIGN_OR_RETURN(index.needs_application,
@@ -551,7 +600,7 @@ class IndexChecker {
   KeyHashes SumComputedKeyHashes(sqlite3_stmt* rows) const {
     const int column_count = sqlite3_column_count(rows);
     KeyHashes hashes(column_count);
-    while (!has_called_placeholder_ && sqlite3_step(rows) == SQLITE_ROW) {
+    while (!has_called_placeholder_ && StepTableScan(rows) == SQLITE_ROW) {
       for (int column = 0; column < column_count; ++column) {
         hashes.AddValue(column, GetResultValue(rows, column, /*keeps_encoding=*/true),
                         header_.encoding);
@@ -614,9 +663,9 @@ class IndexChecker {
   }
 
   Result<KeyHashes> SumStoredKeyHashes(PageNumber root_page, const KeyQuery& query) {
-    ASSIGN_OR_RETURN(TreePages tree, ListTreePages(pages_, header_.usable_size, root_page));
-    std::vector<PageNumber> page_numbers = std::move(tree.interior_pages);
-    for (const TreeLeaf& leaf : tree.leaves) page_numbers.push_back(leaf.page_number);
+    ASSIGN_OR_RETURN(const std::vector<PageNumber> page_numbers,
+                     partial_scan_ != nullptr ? partial_scan_->index_pages
+                                              : ListRecordPages(pages_, header_, root_page));
     Status malformed_error(StatusCode::kCorrupt, "malformed index page");
     // Bounds the work if cells share an overflow chain.
     uint64_t remaining_bytes = uint64_t{pages_.GetPageCount()} * pages_.GetPageSize();
@@ -656,7 +705,111 @@ class IndexChecker {
   const SqliteHandle connection_;
   HostFunctionProxy host_functions_;
   bool has_called_placeholder_ = false;
+  PartialScan* partial_scan_ = nullptr;  // Null in a check of whole trees.
 };
+
+// The database before or after a transaction.
+struct ComparedVersion {
+  PageSource& pages;
+  DatabaseHeader header;
+  std::vector<SchemaEntry> schema;
+  std::vector<ChangedIndex> indexes;
+};
+
+Result<ComparedVersion> ReadComparedVersion(PageSource& pages) {
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
+  ASSIGN_OR_RETURN(std::vector<SchemaEntry> schema, ReadSchema(pages, header));
+  return ComparedVersion{pages, header, std::move(schema)};
+}
+
+struct TreeDifference {
+  std::vector<PageNumber> old_pages;
+  std::vector<PageNumber> new_pages;
+};
+
+// Returns the ListRecordPages of two versions of a tree, without the unchanged pages of both.
+Result<TreeDifference> CompareTrees(const ComparedVersion& old_version, PageNumber old_root_page,
+                                    const ComparedVersion& new_version, PageNumber new_root_page,
+                                    std::span<const PageNumber> changed_pages) {
+  ASSIGN_OR_RETURN(auto old_pages,
+                   ListRecordPages(old_version.pages, old_version.header, old_root_page));
+  ASSIGN_OR_RETURN(auto new_pages,
+                   ListRecordPages(new_version.pages, new_version.header, new_root_page));
+  const size_t page_count =
+      std::max(old_version.pages.GetPageCount(), new_version.pages.GetPageCount());
+  std::vector<bool> is_unchanged_old_page(page_count + 1);
+  for (const PageNumber page : old_pages) is_unchanged_old_page[page] = true;
+  for (const PageNumber page : changed_pages) is_unchanged_old_page[page] = false;
+  std::vector<bool> is_shared(page_count + 1);
+  for (const PageNumber page : new_pages) is_shared[page] = is_unchanged_old_page[page];
+  for (std::vector<PageNumber>* pages : {&old_pages, &new_pages}) {
+    std::erase_if(*pages, [&](PageNumber page) -> bool { return is_shared[page]; });
+  }
+  return TreeDifference{std::move(old_pages), std::move(new_pages)};
+}
+
+// Adds the members of `indexes` that have changed pages to both versions. Returns false if one has
+// another definition in `old_version`.
+Result<bool> AddChangedIndexes(ComparedVersion& old_version, ComparedVersion& new_version,
+                               std::span<const ComputedIndex> indexes,
+                               std::span<const PageNumber> changed_pages) {
+  std::map<std::string, ComputedIndex> old_indexes;
+  for (const ComputedIndex& index : ListComputedIndexes(old_version.schema)) {
+    old_indexes[index.name] = index;
+  }
+  std::map<size_t, TreeDifference> differences;  // By the entry's index in the new schema.
+  for (const ComputedIndex& index : indexes) {
+    if (!old_indexes.contains(index.name)) return false;
+    const ComputedIndex& old_index = old_indexes[index.name];
+    for (const auto& [old_entry_index, entry_index] :
+         {std::pair(old_index.entry_index, index.entry_index),
+          std::pair(old_index.table_entry_index, index.table_entry_index)}) {
+      const SchemaEntry& old_entry = old_version.schema[old_entry_index];
+      const SchemaEntry& entry = new_version.schema[entry_index];
+      if (entry.sql != old_entry.sql) return false;
+      if (differences.contains(entry_index)) continue;
+      ASSIGN_OR_RETURN(differences[entry_index],
+                       CompareTrees(old_version, old_entry.root_page, new_version, entry.root_page,
+                                    changed_pages));
+    }
+    const TreeDifference& keys = differences[index.entry_index];
+    const TreeDifference& rows = differences[index.table_entry_index];
+    old_version.indexes.push_back({old_index, keys.old_pages, rows.old_pages});
+    new_version.indexes.push_back({index, keys.new_pages, rows.new_pages});
+  }
+  return true;
+}
+
+// Returns the ComputeKeyDifference of each index of `version`.
+Result<std::vector<uint64_t>> ListKeyDifferences(const ComparedVersion& version, sqlite3* host) {
+  PartialTreeSource source(version.pages);
+  std::optional<IndexChecker> checker;
+  std::vector<uint64_t> differences;
+  for (const ChangedIndex& index : version.indexes) {
+    uint64_t& difference = differences.emplace_back();
+    if (index.index_pages.empty() && index.table_pages.empty()) continue;
+    if (!checker) {
+      ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(source));
+      checker.emplace(source, version.header, version.schema, std::move(connection), host);
+    }
+    ASSIGN_OR_RETURN(difference, checker->ComputeKeyDifference(source, index));
+  }
+  return differences;
+}
+
+// The pages that both versions share contribute equally to their sums of key hashes.
+Result<bool> HasEqualKeyDifferences(PageSource& old_pages, PageSource& new_pages,
+                                    std::span<const PageNumber> changed_pages,
+                                    std::span<const ComputedIndex> indexes, sqlite3* host) {
+  ASSIGN_OR_RETURN(ComparedVersion old_version, ReadComparedVersion(old_pages));
+  ASSIGN_OR_RETURN(ComparedVersion new_version, ReadComparedVersion(new_pages));
+  ASSIGN_OR_RETURN(const bool has_same_definitions,
+                   AddChangedIndexes(old_version, new_version, indexes, changed_pages));
+  if (!has_same_definitions) return false;
+  ASSIGN_OR_RETURN(const auto old_differences, ListKeyDifferences(old_version, host));
+  ASSIGN_OR_RETURN(const auto new_differences, ListKeyDifferences(new_version, host));
+  return old_differences == new_differences;
+}
 
 // An UPDATE of any ordinary column recomputes every STORED column of its row.
 std::string FormatStoredColumnUpdate(const SchemaEntry& table,
@@ -883,6 +1036,20 @@ Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
     if (result->has_other_keys || result->has_stale_column) mismatched_indexes.push_back(*result);
   }
   return mismatched_indexes;
+}
+
+Result<bool> HasConsistentIndexChanges(PageSource& base, PageChanges& changes,
+                                       std::span<const ComputedIndex> indexes, sqlite3* host) {
+  ErrorRecordingSource old_pages(base);
+  ErrorRecordingSource new_pages(changes);
+  Result<bool> result =
+      HasEqualKeyDifferences(old_pages, new_pages, changes.ListChangedPages(), indexes, host);
+  RETURN_IF_ERROR(old_pages.GetReadStatus());
+  RETURN_IF_ERROR(new_pages.GetReadStatus());
+  // The database's contents prevent the check.
+  const StatusCode code = result.status().code();
+  if (code == StatusCode::kInvalidArgument || code == StatusCode::kCorrupt) return false;
+  return result;
 }
 
 Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pages) {

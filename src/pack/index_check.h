@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "btree/computed_index.h"
+#include "pack/page_changes.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {
@@ -38,6 +39,13 @@ struct IndexMismatch : ComputedIndex {
 Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
                                                          std::span<const ComputedIndex> indexes,
                                                          sqlite3* host = nullptr);
+
+// Returns whether `changes` adds to and removes from its `indexes` exactly the keys of the rows
+// that it adds and removes, and has no stale STORED value beside them. The result is false if such
+// an index or its table has another definition in `base`. It skips the same keys as
+// ListMismatchedIndexes, but scans only interior and changed pages.
+Result<bool> HasConsistentIndexChanges(PageSource& base, PageChanges& changes,
+                                       std::span<const ComputedIndex> indexes, sqlite3* host);
 
 // Returns the first index that is not computed, and differs from its table or has keys out of order
 // in a page. It skips those that cannot be checked. Scans each index and its table.

@@ -95,7 +95,6 @@ void DatabaseFile::AdoptConnection(const DatabaseFile& previous) {
 
 std::unique_ptr<File> DatabaseFile::CreateJournal() {
   return ExclusiveModeGuard::CreateJournal(temporary_space_, host_, [this] {
-    index_guard_.PreparePageChange(host_.GetHandle());
     const int result_code = CheckTransaction();
     return result_code != SQLITE_OK ? result_code : ReportWriteStatus(CheckPageChange());
   });
@@ -241,7 +240,6 @@ int DatabaseFile::Unlock(int level) {
   }
   is_commit_saved_ = false;
   write_buffer_.reset();
-  index_guard_.EndWrite();
   if (has_unchecked_page) invalidator_.InvalidatePageCache();
   if (level == SQLITE_LOCK_NONE) {
     session_.EndTransaction();
@@ -257,7 +255,6 @@ int DatabaseFile::Unlock(int level) {
 int DatabaseFile::RestartTransaction() {
   host_.ResetLockingMode();
   write_buffer_.reset();
-  index_guard_.EndWrite();
   session_.EndTransaction();
   transaction_error_ = {};
   is_commit_saved_ = false;

@@ -9,7 +9,6 @@
 #include "sql/analysis.h"
 #include "sql/statement_target.h"
 #include "sql/tokenizer.h"
-#include "vfs/host_connection.h"
 #include "vfs/index_overlay.h"
 #include "vfs/last_error.h"
 #include "vfs/running_statement.h"
@@ -50,32 +49,15 @@ SqlToken GetRunningKeyword(sqlite3* connection) {
   return statement == nullptr ? SqlToken() : SqlTokenizer(sqlite3_sql(statement)).ReadToken();
 }
 
-// INSERT ... SELECT * copies index entries without computing them. VACUUM attaches a database too,
-// but that has only this one's entries.
-bool MayHaveCopiedEntries(sqlite3* connection, bool trusts_temporary_tables,
-                          const std::set<std::string>& unindexed_schemas) {
+// VACUUM attaches a database too, but that has only this one's entries.
+bool HasLockedOtherDatabase(sqlite3* connection, bool trusts_temporary_tables) {
   constexpr int kTemporarySchemaIndex = 1;
   int transaction_count = 0;
   for (int index = 0; const char* name = sqlite3_db_name(connection, index); ++index) {
     if (index == kTemporarySchemaIndex && trusts_temporary_tables) continue;
-    if (unindexed_schemas.contains(name)) continue;
     if (sqlite3_txn_state(connection, name) != SQLITE_TXN_NONE) ++transaction_count;
   }
   return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
-}
-
-// Returns whether a temporary or in-memory database, which must be locked, has never had a table.
-// This runs inside a page change. Unlike a query, the pragma resets no schema, and its program
-// allocates and reads nothing whose failure would roll the transaction back.
-bool IsUnusedDatabase(sqlite3* connection, const char* schema_name) {
-  const char* path = sqlite3_db_filename(connection, schema_name);
-  if (path != nullptr && *path != '\0') return false;
-  const std::string sql = FormatSql("PRAGMA \"%w\".schema_version", schema_name);
-  sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
-  const StatementHandle handle(statement);
-  return statement != nullptr && sqlite3_step(statement) == SQLITE_ROW &&
-         sqlite3_column_int(statement, 0) == 0;
 }
 
 Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session& session,
@@ -226,7 +208,7 @@ Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
   if (std::exchange(own_version_, version_number) != version_number) {
     mismatches_.reset();
     // A write can have used a root page that was verified for the previous functions.
-    has_opened_index_ |= has_opened_verified_index_;
+    has_opened_index_ |= !opened_root_pages_.empty();
   }
   return {};
 }
@@ -298,9 +280,9 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   if (!verified_root_pages_.contains(page_number)) {
     RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
   }
+  opened_root_pages_.insert(page_number);
   if (IsVerified()) {
     verified_root_pages_.insert(page_number);
-    has_opened_verified_index_ = true;
     return {};
   }
   has_opened_index_ = true;
@@ -318,24 +300,25 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   return has_repairs_ && has_correct_keys ? Status() : MakeMismatchError(*index);
 }
 
-// BEGIN IMMEDIATE locks every database. One without a table can get copied entries only from a
-// third one, which is then locked too.
-void IndexGuard::PreparePageChange(sqlite3* connection) {
-  if (unindexed_schemas_) return;
-  std::set<std::string>& names = unindexed_schemas_.emplace();
-  // Under these statements, a nested query neither loads this database's schema nor commits.
-  if (indexes_.empty() || GetHost(connection) == nullptr ||
-      sqlite3_stmt_readonly(FindRunningStatement(connection)) != 0 ||
-      !GetRunningKeyword(connection)
-           .MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"})) {
-    return;
+// INSERT ... SELECT * copies the index entries of another database without computing them. A VFS
+// cannot tell whether a locked database was read, and BEGIN IMMEDIATE locks all of them.
+Result<bool> IndexGuard::MayHaveCopiedEntries(Session& session, sqlite3* connection,
+                                              PageChanges& changes,
+                                              std::vector<ComputedIndex> indexes) const {
+  std::erase_if(indexes, [this](const ComputedIndex& index) {
+    return !opened_root_pages_.contains(index.root_page);
+  });
+  if (indexes.empty() ||
+      !HasLockedOtherDatabase(connection, /*trusts_temporary_tables=*/has_repairs_)) {
+    return false;
   }
-  for (int index = 0; const char* name = sqlite3_db_name(connection, index); ++index) {
-    if (sqlite3_txn_state(connection, name) != SQLITE_TXN_NONE &&
-        FindSchemaFile(connection, name) == nullptr && IsUnusedDatabase(connection, name)) {
-      names.insert(name);
-    }
-  }
+  if (indexes_.empty()) return true;
+  const std::unique_ptr<PageSource> base = CreatePageSource(session.GetVersion().snapshot, {});
+  const bool has_replaced_function = std::cmp_not_equal(own_version_, sqlite3_libversion_number());
+  ASSIGN_OR_RETURN(const bool is_consistent,
+                   HasConsistentIndexChanges(*base, changes, indexes,
+                                             has_replaced_function ? connection : nullptr));
+  return !is_consistent;
 }
 
 // CREATE INDEX copies the values of a STORED column, which nothing checks while it has no index.
@@ -405,17 +388,23 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
     ASSIGN_OR_RETURN(indexes, ReadComputedIndexes(changes));
     needs_version = !is_copy && !indexes.empty();
     has_unchecked_page_ |= is_copy && !indexes.empty();
+  } else {
+    for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
   }
   uint32_t version_number = 0;
   if (needs_version) {
     RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
+    for (const ComputedIndex& index : indexes) {
+      if (!indexes_.contains(index.root_page)) opened_root_pages_.insert(index.root_page);
+    }
     ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, connection, has_schema_changed));
     if (has_schema_changed && version_number == own_version_) {
-      RETURN_IF_ERROR(CheckNewStoredColumnIndexes(changes, connection, std::move(indexes)));
+      RETURN_IF_ERROR(CheckNewStoredColumnIndexes(changes, connection, indexes));
       ASSIGN_OR_RETURN(version_number, ComputeIndexVersion(changes, GetHost(connection)));
     }
-    if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_,
-                             unindexed_schemas_.value_or(std::set<std::string>()))) {
+    ASSIGN_OR_RETURN(const bool may_have_copied_entries,
+                     MayHaveCopiedEntries(session, connection, changes, std::move(indexes)));
+    if (may_have_copied_entries) {
       version_number = 0;
       has_unchecked_page_ = true;
     }

@@ -34,9 +34,6 @@ class IndexGuard {
 
   // Called before `connection` reads the page at `offset`.
   Status CheckRead(Session& session, sqlite3* connection, uint64_t offset);
-  // Called before `connection` changes a page, and when its write transaction ends.
-  void PreparePageChange(sqlite3* connection);
-  void EndWrite() { unindexed_schemas_.reset(); }
   // Stores the index version in `changes`, or refuses the commit. Requires WriteBuffer::Finish.
   Status UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes);
   // Returns whether SQLite must discard its page cache, which has an unchecked root page or those
@@ -89,6 +86,10 @@ class IndexGuard {
                                      std::vector<ComputedIndex> indexes) const;
   Result<uint32_t> ChooseIndexVersion(Session& session, sqlite3* connection,
                                       bool has_schema_changed);
+  // Returns whether `changes` can have entries in its computed `indexes` that this connection does
+  // not compute.
+  Result<bool> MayHaveCopiedEntries(Session& session, sqlite3* connection, PageChanges& changes,
+                                    std::vector<ComputedIndex> indexes) const;
 
   std::optional<uint64_t> state_id_;
   uint32_t index_version_ = 0;
@@ -106,12 +107,12 @@ class IndexGuard {
   std::optional<uint32_t> schema_cookie_;
   IndexesByRootPage indexes_;
 
-  // The connection's other databases that were locked and had no table at the first page change.
-  std::optional<std::set<std::string>> unindexed_schemas_;
+  // The root pages of computed indexes that the connection has read or created. SQLite can change
+  // no other index without a call of CheckRead.
+  std::set<PageNumber> opened_root_pages_;
   // Those that the transaction has read. Without a page cache, each statement reads them again.
   std::set<PageNumber> verified_root_pages_;
   bool has_opened_index_ = false;  // An unverified one. SQLite can still have its root page.
-  bool has_opened_verified_index_ = false;
   bool has_unchecked_page_ = false;
 };
 

@@ -404,9 +404,10 @@ def test_stored_value_of_json_subtype_is_kept(deployment: Deployment, writer: st
         deployment.run_command("import", path, "acme")
     else:
         deployment.create_database("acme", script)
-    # A transaction that reads a temporary table clears the index version.
+    # A transaction that creates a computed index and reads a temporary table clears the version.
     deployment.run_python("""connect("acme").executescript(
-        "CREATE TEMP TABLE staged AS SELECT 1; CREATE TABLE events AS SELECT * FROM staged")""")
+        "CREATE TEMP TABLE staged AS SELECT 1 AS a; BEGIN; CREATE TABLE events AS "
+        "SELECT * FROM staged; CREATE INDEX j ON events(round(a)); COMMIT")""")
     assert deployment.run_sql("acme", """DELETE FROM events;
         SELECT count(*) FROM t NATURAL JOIN expected""") == "1"
 
@@ -481,14 +482,15 @@ def test_copied_stored_value_is_checked(deployment: Deployment, schema_name: str
 
 
 @pytest.mark.parametrize("setup_sql, first_sql", [
-    ("ATTACH 'file:other?vfs=coldpage' AS other", ""),
-    ("ATTACH '{directory}/local.db' AS local", ""),
+    ("ATTACH 'file:other?vfs=coldpage&mode=ro' AS other", ""),
+    ("ATTACH '{directory}/local.db' AS local; PRAGMA local.journal_mode=WAL", ""),
     ("CREATE TEMP TABLE staged(a UNIQUE)", ""),
     ("PRAGMA quick_check", "CREATE TABLE events(id);")],
     ids=["coldpage", "file", "index", "schema_change"])
 def test_locked_database_clears_index_version(deployment: Deployment, setup_sql: str,
                                               first_sql: str) -> None:
     """A check of the index calls the host's function for each row."""
+    deployment.create_database("other", "CREATE TABLE settings(a)")
     script = f"{SCRIPT}; {setup_sql.format(directory=deployment.work_directory)}"
     assert deployment.run_python(f"""
         connection, arguments = connect("acme"), []
