@@ -21,12 +21,29 @@ node scan the index again, and take the database over to record the result.
 
 A model testing the extension found that `BEGIN IMMEDIATE` locks every database, also the empty `temp` that `ALTER TABLE` or
 `PRAGMA quick_check` opens. So each commit cleared the version and the page cache: the next insert scanned its table, and a stepwise
-backup never ended. A temporary or in-memory database that has never had a table when a row change first writes a page now does not count. That costs one
-pragma. The first fix exempted every local database without an index, by a [query that was unsafe](bug-query-in-page-change.md).
-Tests: `test_unindexed_database_keeps_index_version`, `test_entries_of_dropped_temporary_table_are_checked`.
+backup never ended. Two fixes exempted databases without an index or table, by [statements that were unsafe](bug-query-in-page-change.md).
 
-**Remaining.** A transaction that locks any other database, or an unused one and begins with a schema change, still clears the version. The VFS cannot
-tell whether a locked database was read. `test_locked_database_clears_index_version` and the first test's case `temporary_table` are expected failures.
+**Fix.** A VFS cannot tell whether a locked database was read, so such a commit now checks its result. For each computed index that the connection has opened,
+it lists the pages of the index and its table that the old and new version do not share. In both versions, it subtracts the key hashes of those rows from
+those of the entries. If the two differences are equal, and no such row has a stale `STORED` value, the version stays.
+
+**Rejected by argument.** Recognizing `INSERT ... SELECT` in a journal write misses a statement that changes only dirty pages. A full scan in the commit only moves the delay.
+
+**Cost.** The commit reads the interior pages and first leaf of those trees, and calls a host's replaced functions for the rows in changed pages. One `BEGIN IMMEDIATE` insert into
+a million rows of 170 bytes, as the median CPU time of nine in one run:
+
+| Second database | Before | After |
+|---|---|---|
+| None | 0.9 ms | 1.1 ms |
+| An empty `temp` | 0.8 ms | 9.6 ms |
+| A temporary table | 954 ms | 9.5 ms |
+
+**Tests.** `test_copied_index_entries.py`, `test_unindexed_database_keeps_index_version`, `test_locked_database_clears_index_version`,
+`test_entries_of_dropped_temporary_table_are_checked`. In 1,079 random transactions on 3.40.1 and 3.54.1, the version was cleared 12 times, and never kept
+for a mismatched index.
+
+**Remaining.** Such a transaction still clears the version if it creates a computed index or alters its table, or overwrites a key's input only in an
+overflow page, whose leaf is unknown. `test_unchecked_change_clears_index_version` is an expected failure.
 
 ## A new index on an old `STORED` column
 

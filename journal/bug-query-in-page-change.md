@@ -13,11 +13,8 @@ To [keep the index version](bug-index-version-unproven.md), 2cac44d queried each
 
 **Failed attempt:** omitting the query beside a second file, and counting `STORED` columns like indexes, left the SIGSEGV.
 
-**Fix:** the query is removed. Only a temporary or in-memory database whose `PRAGMA schema_version` is 0 is exempt. That program verifies no schema,
-and needs no allocation or read in a locked database.
+**Second attempt:** only a temporary or in-memory database whose `PRAGMA schema_version` was 0 was exempt. That program verifies no schema,
+and needs no allocation or read in a locked database. But for a statement trace callback, SQLite allocates a copy of the pragma's text. If exactly that
+allocation failed, the host still crashed (the second test's case `traced`).
 
-**Cost:** `BEGIN IMMEDIATE` beside an unindexed table or any attached file clears the index version again.
-
-**Remaining:** for a statement trace callback, SQLite allocates a copy of the pragma's text, about 35 bytes. If exactly that allocation fails, the rollback still occurs. The
-second test's case `traced` is an expected failure. SQLite has no call that returns the callback for restoring it. Without the pragma, every `BEGIN IMMEDIATE`
-after an `ALTER TABLE ... RENAME` would cause a table scan, so it stays.
+**Fix:** the index guard runs nothing inside a page change. The commit [checks its changed pages](bug-index-version-unproven.md) instead, at the cost that is recorded there.

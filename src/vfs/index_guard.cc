@@ -49,6 +49,32 @@ SqlToken GetRunningKeyword(sqlite3* connection) {
   return statement == nullptr ? SqlToken() : SqlTokenizer(sqlite3_sql(statement)).ReadToken();
 }
 
+// Returns whether the running statement is a REINDEX or DROP that uses no index entry. With foreign
+// keys, the DROP of a parent table first deletes its rows, which can also change its child tables.
+Result<bool> IgnoresIndexEntries(Session& session, sqlite3* connection) {
+  sqlite3_stmt* statement = FindRunningStatement(connection);
+  if (statement == nullptr) return false;
+  SqlTokenizer statement_tokenizer(sqlite3_sql(statement));
+  if (!statement_tokenizer.SkipToken("DROP")) return statement_tokenizer.SkipToken("REINDEX");
+  const SchemaTarget target = ReadSchemaTarget(statement_tokenizer);
+  int has_foreign_keys = 0;
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FKEY, -1, &has_foreign_keys);
+  if (has_foreign_keys == 0 || target.is_index_or_trigger) return true;
+  const std::unique_ptr<PageSource> pages = CreatePageSource(session.GetVersion().snapshot, {});
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(*pages));
+  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(*pages, header));
+  for (const SchemaEntry& entry : schema) {
+    SqlTokenizer tokenizer(entry.sql);
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      if (token.Matches("REFERENCES") &&
+          ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText()) == target.name) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 // VACUUM attaches a database too, but that has only this one's entries.
 bool HasLockedOtherDatabase(sqlite3* connection, bool trusts_temporary_tables) {
   constexpr int kTemporarySchemaIndex = 1;
@@ -286,9 +312,9 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
     return {};
   }
   has_opened_index_ = true;
-  // These use no entry. Inside a transaction, a rollback would leave the old root page cached.
-  if (sqlite3_get_autocommit(connection) != 0 &&
-      GetRunningKeyword(connection).MatchesAny({"DROP", "REINDEX"})) {
+  ASSIGN_OR_RETURN(const bool ignores_entries, IgnoresIndexEntries(session, connection));
+  // Inside a transaction, a rollback would leave the old root page cached.
+  if (ignores_entries && sqlite3_get_autocommit(connection) != 0) {
     has_unchecked_page_ = true;
     return {};
   }

@@ -1,6 +1,7 @@
 """A commit that has locked a second database checks its changes of computed indexes."""
 
 import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -10,11 +11,13 @@ from support.host_process import open_database, run_in_host_process
 INDEX_VERSION_BYTES = slice(80, 84)
 TABLE_SQL = "CREATE TABLE t(id INTEGER PRIMARY KEY, net, note, total AS (round(net, 2)) STORED)"
 FILL_SQL = """WITH ids(id) AS (VALUES (1) UNION ALL SELECT id + 1 FROM ids LIMIT 3000)
-    INSERT OR REPLACE INTO t SELECT id * {0}, id / 8.0, zeroblob(iif(id % 97, 100, 5000)) FROM ids"""
+    INSERT OR REPLACE INTO t
+    SELECT id * {0}, id / 8.0, zeroblob(iif(id % 97, 100, 5000)) FROM ids"""
 
 
-def has_index_version(connection: sqlite3.Connection) -> bool:
-    return any(connection.serialize()[INDEX_VERSION_BYTES])
+def has_index_version() -> bool:
+    with closing(open_database("acme")) as connection:
+        return any(connection.serialize()[INDEX_VERSION_BYTES])
 
 
 @pytest.mark.parametrize("index_sql", ["(round(net, 2))", "(note, total)", "(id) WHERE total > 99"])
@@ -28,7 +31,7 @@ def test_computed_entries_keep_index_version(deployment: Deployment, table_optio
     for sql in (FILL_SQL.format(2), FILL_SQL.format(3), "UPDATE t SET net = 1 WHERE id % 500 = 0",
                 "DELETE FROM t WHERE id BETWEEN 900 AND 2000", "DROP TABLE first", "DELETE FROM t"):
         connection.executescript(f"BEGIN IMMEDIATE; {sql}; COMMIT")
-        assert has_index_version(connection), sql
+        assert has_index_version(), sql
 
 
 @pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
@@ -37,14 +40,15 @@ def test_computed_entries_keep_index_version(deployment: Deployment, table_optio
 @pytest.mark.parametrize("table_option", ["", "WITHOUT ROWID"])
 def test_entry_copied_to_changed_page_is_checked(deployment: Deployment, table_option: str,
                                                  index_sql: str) -> None:
-    """The connection has created the index, and the copy causes no call of the VFS."""
+    """The connection has created the index, and has changed its pages before the copy."""
     schema_sql = f"{TABLE_SQL} {table_option}; CREATE INDEX i ON t{index_sql};"
     path = deployment.create_file(
         "source.db", f"PRAGMA journal_mode=WAL; {schema_sql} INSERT INTO t VALUES (3001, 2.675, 0)")
     deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    # SQLite copies the entries of a WITHOUT ROWID table only into an empty one.
+    condition = "1" if table_option else "id IN (3000, 3002)"
     script = f"""{schema_sql} {FILL_SQL.format(2)}; ATTACH '{path}' AS source; BEGIN IMMEDIATE;
-        DELETE FROM main.t WHERE id IN (3000, 3002); INSERT INTO main.t SELECT * FROM source.t;
-        COMMIT"""
+        DELETE FROM main.t WHERE {condition}; INSERT INTO main.t SELECT * FROM source.t; COMMIT"""
     deployment.run_python(f"connect('acme').executescript({script!r})")
     assert deployment.run_sql("acme", "UPDATE t SET note = 1; PRAGMA integrity_check") == "ok"
 
@@ -57,4 +61,4 @@ def test_unchecked_change_clears_index_version(deployment: Deployment, sql: str)
     connection.executescript(f"""CREATE TABLE t(note, net); CREATE INDEX i ON t(round(net, 2));
         INSERT INTO t VALUES (zeroblob(9000), 1.5); CREATE TEMP TABLE staged(a);
         BEGIN IMMEDIATE; {sql}; COMMIT""")
-    assert has_index_version(connection)
+    assert has_index_version()
