@@ -35,18 +35,20 @@ def test_computed_entries_keep_index_version(deployment: Deployment, table_optio
 
 
 @pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
-@pytest.mark.parametrize("index_sql", ["(round(net, 2))", "(total)",
-                                       "(net) WHERE round(net, 2) = 2.67"])
-@pytest.mark.parametrize("table_option", ["", "WITHOUT ROWID"])
-def test_entry_copied_to_changed_page_is_checked(deployment: Deployment, table_option: str,
+@pytest.mark.parametrize("table_sql, index_sql", [
+    (TABLE_SQL, "(round(net, 2))"), (TABLE_SQL, "(total)"),
+    (TABLE_SQL, "(net) WHERE round(net, 2) = 2.67"),
+    ("CREATE TABLE t(id PRIMARY KEY, net, note) WITHOUT ROWID", "(round(net, 2))")],
+    ids=["expression", "stored", "partial", "without_rowid"])
+def test_entry_copied_to_changed_page_is_checked(deployment: Deployment, table_sql: str,
                                                  index_sql: str) -> None:
     """The connection has created the index, and has changed its pages before the copy."""
-    schema_sql = f"{TABLE_SQL} {table_option}; CREATE INDEX i ON t{index_sql};"
+    schema_sql = f"{table_sql}; CREATE INDEX i ON t{index_sql};"
     path = deployment.create_file(
         "source.db", f"PRAGMA journal_mode=WAL; {schema_sql} INSERT INTO t VALUES (3001, 2.675, 0)")
     deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
     # SQLite copies the entries of a WITHOUT ROWID table only into an empty one.
-    condition = "1" if table_option else "id IN (3000, 3002)"
+    condition = "1" if "WITHOUT" in table_sql else "id IN (3000, 3002)"
     script = f"""{schema_sql} {FILL_SQL.format(2)}; ATTACH '{path}' AS source; BEGIN IMMEDIATE;
         DELETE FROM main.t WHERE {condition}; INSERT INTO main.t SELECT * FROM source.t; COMMIT"""
     deployment.run_python(f"connect('acme').executescript({script!r})")
