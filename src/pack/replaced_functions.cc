@@ -48,6 +48,8 @@ std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) 
       }
     }
   }
+  // A failed allocation also fails the host's running statement, so its commit must not be saved.
+  if (sqlite3_reset(statement) == SQLITE_NOMEM) throw std::bad_alloc();
   std::erase_if(functions,
                 [&](const auto& entry) { return !built_in_names.contains(entry.first); });
   return functions;

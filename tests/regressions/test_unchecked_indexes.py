@@ -552,3 +552,25 @@ def test_failed_allocation_in_page_change_crashes_host(deployment: Deployment, h
     deployment.environment["GLIBC_TUNABLES"] = "glibc.malloc.tcache_count=0:glibc.malloc.perturb=85"
     deployment.run_process([path, deployment.extension, *([host] if host == "traced" else [])])
     assert deployment.run_sql("acme", "SELECT count(*) FROM t; PRAGMA integrity_check") == "1\nok"
+
+
+@pytest.mark.slow
+def test_failed_allocation_fails_saved_commit(deployment: Deployment) -> None:
+    source = "#include <stdio.h>" + FAILING_ALLOCATOR_SOURCE.split("  for (")[0] + """
+      int commit_count = 0;
+      for (int index = 0, is_complete = 0; !is_complete; ++index) {
+        const char* sql = "PRAGMA temp.user_version; BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)";
+        assert(sqlite3_exec(connection, sql, 0, 0, 0) == SQLITE_OK);
+        remaining_count = index;
+        commit_count += sqlite3_exec(connection, "COMMIT", 0, 0, 0) == SQLITE_OK;
+        is_complete = remaining_count >= 0;
+        remaining_count = -1;
+        sqlite3_exec(connection, "ROLLBACK", 0, 0, 0);
+      }
+      printf("%d", commit_count);
+    }"""
+    path = deployment.work_directory / "host"
+    deployment.run_process(["cc", "-xc", "-", "-o", path, "-lsqlite3"], source)
+    deployment.run_python(f"connect('acme').executescript({SCHEMA!r})")
+    commit_count = deployment.run_process([path, deployment.extension]).stdout
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t") == commit_count
