@@ -30,3 +30,8 @@ table or view always targets `main` (`test_creation_beside_temporary_namesake_ru
 That rule also took a trigger with the name of its temporary table for a table, so the script got a record and printed no rows on its
 second run (`temporary_trigger_records_migration`, found by a model testing it). The rule now reads the object's type. The test is a case of
 `test_query_that_drops_temporary_table_repeats`.
+
+A model testing the CLI suspected renames, and both directions reproduced. `DROP TABLE IF EXISTS` of a temporary table's new name got a
+record, so the query printed rows only once. That of its former name got none, and a later run dropped a table of `main`. The temporary
+names now follow `RENAME TO`. A record that exists stays.
+**Tests:** `test_query_with_renamed_temporary_table_repeats`, `test_drop_of_former_temporary_name_runs_once`.

@@ -76,8 +76,19 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
   return hashes;
 }
 
+// `tokenizer` is behind the keyword ALTER. Applies a RENAME TO to `table_names`.
+void ApplyTableRename(SqlTokenizer tokenizer, std::set<std::string>& table_names) {
+  tokenizer.SkipToken("TABLE");
+  SqlToken old_name = tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) old_name = tokenizer.ReadToken();
+  if (!tokenizer.SkipToken("RENAME") || !tokenizer.SkipToken("TO")) return;
+  table_names.erase(ConvertToLowerCase(old_name.GetUnquotedText()));
+  table_names.insert(ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText()));
+}
+
 // `sql` has run without writing the main schema. Returns whether it has a statement that can write
-// it in a later run. An unqualified name is temporary if `sql` creates such a temporary object.
+// it in a later run. An unqualified name is temporary if a temporary object has it, or if `sql`
+// creates one later.
 bool CanWriteMainSchemaLater(std::string_view sql) {
   std::set<std::string> temporary_names;
   std::set<std::string> conditional_names;
@@ -85,6 +96,7 @@ bool CanWriteMainSchemaLater(std::string_view sql) {
     SqlTokenizer tokenizer(ConsumeStatement(sql).text);
     const SqlToken keyword = tokenizer.ReadToken();
     if (keyword.Matches("REINDEX")) return true;
+    if (keyword.Matches("ALTER")) ApplyTableRename(tokenizer, temporary_names);
     if (!keyword.MatchesAny({"CREATE", "DROP"})) continue;
     const SchemaTarget target = ReadSchemaTarget(tokenizer);
     if (target.schema_name == "main") return true;
@@ -94,10 +106,14 @@ bool CanWriteMainSchemaLater(std::string_view sql) {
     if (keyword.Matches("CREATE") &&
         (!target.schema_name.empty() || temporary_names.contains(target.table_name))) {
       temporary_names.insert(target.name);
+      conditional_names.erase(target.name);
     }
-    if (target.is_conditional && target.schema_name.empty()) conditional_names.insert(target.name);
+    if (target.is_conditional && target.schema_name.empty() &&
+        !temporary_names.contains(target.name)) {
+      conditional_names.insert(target.name);
+    }
   }
-  return !std::ranges::includes(temporary_names, conditional_names);
+  return !conditional_names.empty();
 }
 
 // Without an explicit id, SQL that can write only temporary objects is a query.

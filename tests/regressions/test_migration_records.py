@@ -72,3 +72,19 @@ def test_query_that_drops_temporary_table_repeats(deployment: Deployment, script
     for _ in range(2):
         result = deployment.run_command("sql", "--all", f"{script}; SELECT count(*) FROM t")
         assert result.stdout == "acme|0\n"
+
+
+@pytest.mark.parametrize("script", [
+    "ALTER TABLE r RENAME TO s; DROP TABLE IF EXISTS s",
+    "ALTER TABLE temp.[R] RENAME TO 'S'; CREATE INDEX IF NOT EXISTS i ON s(x)",
+    "ALTER TABLE r RENAME x TO y; DROP TABLE IF EXISTS r"], ids=["drop", "index", "column"])
+def test_query_with_renamed_temporary_table_repeats(deployment: Deployment, script: str) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    script = f"DROP TABLE IF EXISTS r; CREATE TEMP TABLE r(x); {script}; SELECT count(*) FROM t"
+    for _ in range(2):
+        assert deployment.run_command("sql", "--all", script).stdout == "acme|0\n"
+
+
+def test_drop_of_former_temporary_name_runs_once(deployment: Deployment) -> None:
+    test_script_with_temporary_table_runs_once(deployment, """
+        CREATE TEMP TABLE drafts(x); ALTER TABLE drafts RENAME TO r; DROP TABLE IF EXISTS drafts""")
