@@ -99,6 +99,7 @@ class DirectoryLister {
                    "the name does not end in .db, .sqlite or .sqlite3; if the file is not a "
                    "tenant, delete the database of that name");
     }
+    if (entry.is_symlink()) RETURN_IF_ERROR(CheckHasNoAlias(file_name));
     return AddFile(name, file_name);
   }
 
@@ -136,9 +137,30 @@ class DirectoryLister {
                        "subdirectory {:?} has {} SQLite files, such as {:?} and {:?}; expected one",
                        name, paths.size(), paths[0], paths[1]);
     }
-    if (paths.size() == 1) return AddFile(name, paths[0]);
+    if (paths.size() == 1) {
+      RETURN_IF_ERROR(CheckHasNoAlias(paths[0]));
+      return AddFile(name, paths[0]);
+    }
     ReportOmission(subdirectory, "the directory has no readable SQLite file");
     return {};
+  }
+
+  // Two names of one file share their writes, which two databases do not. `path` is a symbolic
+  // link, or is in a subdirectory.
+  Status CheckHasNoAlias(const std::string& path) {
+    std::error_code error;
+    const fs::path target = fs::canonical(directory_ / path, error);
+    if (error || !fs::is_regular_file(target, error)) return {};  // Only its own import fails.
+    const std::string target_name = target.filename();
+    const bool is_target_listed =
+        !target_name.starts_with('.') && fs::equivalent(target.parent_path(), directory_);
+    const std::string& first_path =
+        paths_by_target_.emplace(target, is_target_listed ? target_name : path).first->second;
+    if (first_path == path) return {};
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{:?} and {:?} are one file, but would be two databases; remove a symbolic "
+                     "link, or import another directory that has one link to each file",
+                     first_path, path);
   }
 
   Status AddFile(const std::string& name, const std::string& path) {
@@ -160,6 +182,7 @@ class DirectoryLister {
   const BulkShard shard_;
   bool has_database_file_ = false;  // In any shard.
   std::map<std::string, std::string> paths_by_name_;
+  std::map<std::string, std::string> paths_by_target_;  // In any shard.
   size_t omitted_count_ = 0;
 };
 

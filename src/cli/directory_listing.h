@@ -12,7 +12,8 @@ namespace coldpage {
 // subdirectory.
 //
 // Prints a warning for every entry that may hold rows and is omitted, and for every file that may
-// not be a tenant. Fails if two files have the same name, or if nothing but omitted rows is found.
+// not be a tenant. Fails if two files have the same name, if symbolic links give one file two
+// names, or if nothing but omitted rows is found.
 Result<std::map<std::string, std::string>> ListDatabaseFiles(const std::string& directory,
                                                              bool includes_subdirectories,
                                                              const BulkShard& shard);
