@@ -32,24 +32,29 @@ into free pages above a limit of 1 MiB. The net growth is now at most 16 times t
 the same allowance, and many such commits can still fill the free pages. **Test:** `test_any_delete_bypasses_size_limit`.
 
 The allowance now needs a trigger on a table that has shrunk, or on a view. Without one, such commits stop at the limit. **Cost:** the
-inserts of a temporary trigger get no allowance.
-
-**Open:** with such a trigger, they still fill the free pages. A trigger can insert the same rows as a statement, so no comparison of
-pages separates them. **Test:** `test_repeated_deletes_fill_free_pages`, whose case `trigger` is an expected failure.
+inserts of a temporary trigger get no allowance. **Test:** `test_repeated_deletes_fill_free_pages`.
 
 ## A delete whose foreign key updates child rows
 
 A model testing the clients found `size_limit_refuses_set_null_delete`: with `ON DELETE SET NULL`, the trigger is on the child table, which
 grows. `SET DEFAULT` can grow it without any trigger. The allowance now also applies if a changed table has such a key to one that has shrunk.
-**Cost:** the open case above includes those tables. **Test:** `test_size_limit_refuses_set_null_delete`.
+**Cost:** the open case below includes those tables. **Test:** `test_size_limit_refuses_set_null_delete`.
 
 A model testing that change found `update_grows_above_size_limit`: in a table that references itself, an `UPDATE` that shortened an index
 entry got the allowance. The parent's own tree must now shrink. **Test:** `test_update_grows_above_size_limit`.
 
-**Open:** the same model found that a delete is still refused if parent and child are one table, and the updated rows gain more than the
-deleted ones free. No tree shrinks then. Comparing row counts instead was not tried.
-**Test:** `test_size_limit_refuses_self_referencing_delete`, an expected failure.
+## Which tables get the allowance
 
-**Open:** a model testing that fix found that an `UPDATE` that shrinks only an index still gets the allowance if its table has any trigger,
-since `shrunk_table_names` counts indexes. No fix was tried.
-**Test:** `test_update_of_table_with_trigger_exceeds_size_limit`, whose case `trigger` is an expected failure.
+Models testing those fixes found three more cases, each with the test `test_NAME`.
+
+| Report | Cause | Fix |
+|---|---|---|
+| `size_limit_refuses_self_referencing_delete` | Parent and child were one tree, which grew, so nothing counted as removed | Rows are counted by size. A tree with N fewer rows has removed the N largest that it lost |
+| `update_of_table_with_trigger_exceeds_size_limit` | A shorter index entry counted as a removal from its table | Only the table's own tree counts |
+| `repeated_deletes_fill_free_pages[trigger]` | Any trigger admitted the growth of any table | Only tables that triggers and foreign key actions reach from a shrunk one get the allowance |
+
+**Cost:** above the limit, such a commit tokenizes the schema once for each level of triggers. Its other writes must fit in the removed
+bytes, as without triggers. `test_indirect_writes_of_delete_use_free_pages` covers views, cascades and virtual tables.
+
+**Open:** statements can still enlarge those same tables, until the free pages are full. A trigger can write the same rows as a statement, so no
+comparison of pages separates them. **Test:** `test_inserts_into_trigger_target_fill_free_pages`, an expected failure.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "btree/virtual_table_definition.h"
+#include "sql/statement_target.h"
 #include "sql/tokenizer.h"
 #include "util/text.h"
 
@@ -17,7 +18,38 @@ constexpr int64_t kTriggerGrowthFactor = 16;
 
 using RowPage = std::pair<PageNumber, PageNumber>;  // A page and the root of its tree.
 using RowPages = std::vector<RowPage>;
-using PayloadIncreases = std::map<PageNumber, int64_t>;  // In bytes, by the root of the tree.
+using TableNames = std::set<std::string>;  // In lower case.
+
+// The difference between two versions of a tree.
+class TreeChange {
+ public:
+  void AddRows(uint32_t payload_size, int64_t row_count) {
+    row_increases_by_size_[payload_size] += row_count;
+    row_increase_ += row_count;
+    byte_increase_ += row_count * payload_size;
+  }
+
+  int64_t GetByteIncrease() const { return byte_increase_; }
+
+  // A tree can lose rows and grow. Its deleted rows then count as the largest that it has lost.
+  int64_t EstimateRemovedBytes() const {
+    int64_t removed_bytes = 0;
+    int64_t remaining_count = -row_increase_;
+    for (const auto& [payload_size, row_increase] : row_increases_by_size_) {
+      const int64_t row_count = std::max<int64_t>(0, std::min(remaining_count, -row_increase));
+      removed_bytes += row_count * payload_size;
+      remaining_count -= row_count;
+    }
+    return std::max(removed_bytes, -byte_increase_);
+  }
+
+ private:
+  std::map<uint32_t, int64_t, std::greater<>> row_increases_by_size_;
+  int64_t row_increase_ = 0;
+  int64_t byte_increase_ = 0;
+};
+
+using TreeChanges = std::map<PageNumber, TreeChange>;  // By the root of the tree.
 
 uint64_t GetFileBytes(const PageSource& pages) {
   return uint64_t{pages.GetPageCount()} * pages.GetPageSize();
@@ -62,12 +94,12 @@ Result<RowPages> ListRowPages(PageSource& pages) {
   return page_numbers;
 }
 
-// Adds the payload bytes of `row_pages`, times `sign`, to `increases`. Omits the pages that are in
+// Adds the rows of `row_pages`, times `sign`, to `trees`. Omits the pages that are in
 // `other_row_pages` too and not in `changed_page_numbers`.
 Status AddDifferingPayloadBytes(PageSource& pages, const RowPages& row_pages,
                                 const RowPages& other_row_pages,
                                 const std::vector<PageNumber>& changed_page_numbers, int64_t sign,
-                                PayloadIncreases& increases) {
+                                TreeChanges& trees) {
   std::vector<PageNumber> page_numbers;
   for (const RowPage& row_page : row_pages) {
     if (!std::ranges::binary_search(other_row_pages, row_page) ||
@@ -78,68 +110,101 @@ Status AddDifferingPayloadBytes(PageSource& pages, const RowPages& row_pages,
   if (page_numbers.empty()) return {};
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   return pages.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) {
-    int64_t& increase =
-        increases[std::ranges::lower_bound(row_pages, RowPage(page_number, 0))->second];
+    TreeChange& tree = trees[std::ranges::lower_bound(row_pages, RowPage(page_number, 0))->second];
     const auto page = BtreePage::Parse(image.view(), page_number, header.usable_size);
     for (size_t index = 0; page && index < page->GetCellCount(); ++index) {
-      increase += sign * static_cast<int64_t>(page->GetCell(index).value_or(Cell()).payload_size);
+      const uint32_t payload_size = page->GetCell(index).value_or(Cell()).payload_size;
+      if (payload_size != 0) tree.AddRows(payload_size, sign);  // Zero in a table's interior page.
     }
     return Status();
   });
 }
 
-Result<PayloadIncreases> MeasurePayloadIncreases(PageSource& base, PageChanges& changes) {
+Result<TreeChanges> MeasureTreeChanges(PageSource& base, PageChanges& changes) {
   ASSIGN_OR_RETURN(const RowPages base_pages, ListRowPages(base));
   ASSIGN_OR_RETURN(const RowPages new_pages, ListRowPages(changes));
   const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
-  PayloadIncreases increases;
+  TreeChanges trees;
+  RETURN_IF_ERROR(AddDifferingPayloadBytes(base, base_pages, new_pages, changed_pages, -1, trees));
   RETURN_IF_ERROR(
-      AddDifferingPayloadBytes(base, base_pages, new_pages, changed_pages, -1, increases));
-  RETURN_IF_ERROR(
-      AddDifferingPayloadBytes(changes, new_pages, base_pages, changed_pages, 1, increases));
-  return increases;
+      AddDifferingPayloadBytes(changes, new_pages, base_pages, changed_pages, 1, trees));
+  return trees;
 }
 
-// Returns whether `table_sql` has a foreign key with ON DELETE SET NULL or SET DEFAULT, whose
-// parent is in `parent_names`.
-bool IsUpdatedByParentDelete(std::string_view table_sql,
-                             const std::set<std::string>& parent_names) {
+// Returns whether a foreign key action updates the table of `table_sql` after a delete from one of
+// `deleted_names`, or after an update of one of `updated_names`.
+bool IsUpdatedByParent(std::string_view table_sql, const TableNames& deleted_names,
+                       const TableNames& updated_names) {
   SqlTokenizer tokenizer(table_sql);
-  bool is_parent_selected = false;
+  std::string parent_name;
   while (const SqlToken token = tokenizer.ReadToken()) {
     if (token.Matches("REFERENCES")) {
-      is_parent_selected =
-          parent_names.contains(ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText()));
+      parent_name = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
     }
-    if (is_parent_selected && token.Matches("DELETE") && tokenizer.SkipToken("SET")) return true;
+    if ((token.Matches("DELETE") && tokenizer.SkipToken("SET") &&
+         deleted_names.contains(parent_name)) ||
+        (token.Matches("UPDATE") && tokenizer.PeekToken().MatchesAny({"SET", "CASCADE"}) &&
+         updated_names.contains(parent_name))) {
+      return true;
+    }
   }
   return false;
 }
 
-// Returns whether a table that has lost payload bytes has a trigger, or a foreign key action that
-// updates its child rows.
-Result<bool> HasTriggerOnShrunkTable(PageSource& base, const PayloadIncreases& increases) {
+void AddTriggerTargets(std::string_view trigger_sql, TableNames& target_names) {
+  SqlTokenizer tokenizer(trigger_sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"BEGIN", ";"})) target_names.insert(ReadRowChangeTarget(tokenizer).name);
+  }
+}
+
+// Returns the tables that triggers and foreign key actions can write after a change of
+// `changed_names`, directly or through others.
+TableNames ListTriggeredTables(const std::vector<SchemaEntry>& schema, TableNames changed_names) {
+  TableNames triggered_names = {"sqlite_sequence"};
+  for (size_t previous_count = 0; previous_count != triggered_names.size();) {
+    previous_count = triggered_names.size();
+    for (const SchemaEntry& entry : schema) {
+      const std::string name = ConvertToLowerCase(entry.table_name);
+      if (entry.type == "trigger") {
+        if (changed_names.contains(name)) AddTriggerTargets(entry.sql, triggered_names);
+      } else if (IsVirtualTable(entry) && triggered_names.contains(name)) {
+        for (const SchemaEntry& other : schema) {
+          const std::string shadow_name = ConvertToLowerCase(other.table_name);
+          if (shadow_name.starts_with(name + '_')) triggered_names.insert(shadow_name);
+        }
+      } else if (entry.type == "table" &&
+                 IsUpdatedByParent(entry.sql, changed_names, triggered_names)) {
+        triggered_names.insert(name);
+      }
+    }
+    changed_names.insert(triggered_names.begin(), triggered_names.end());
+  }
+  return triggered_names;
+}
+
+// Returns the bytes that the triggers and foreign key actions of a delete can have added.
+Result<int64_t> MeasureTriggeredGrowth(PageSource& base, const TreeChanges& trees) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(base));
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(base, header));
-  std::set<std::string> shrunk_table_names;
-  std::set<std::string> parent_names;  // Omits tables of which only an index has shrunk.
+  TableNames shrunk_names;
   for (const SchemaEntry& entry : schema) {
-    const auto increase = increases.find(entry.root_page);
+    if (entry.type != "table" && entry.type != "view") continue;
+    const auto tree = trees.find(entry.root_page);
     // The rows of a view or virtual table are in other trees.
-    if (entry.root_page == 0 ? entry.type != "trigger"
-                             : increase != increases.end() && increase->second < 0) {
-      shrunk_table_names.insert(ConvertToLowerCase(entry.table_name));
-      if (entry.type == "table") parent_names.insert(ConvertToLowerCase(entry.table_name));
+    if (entry.root_page == 0 || (tree != trees.end() && tree->second.EstimateRemovedBytes() > 0)) {
+      shrunk_names.insert(ConvertToLowerCase(entry.table_name));
     }
   }
-  return std::ranges::any_of(schema, [&](const SchemaEntry& entry) {
-    if (entry.type == "table") {
-      return increases.contains(entry.root_page) &&
-             IsUpdatedByParentDelete(entry.sql, parent_names);
+  const TableNames triggered_names = ListTriggeredTables(schema, std::move(shrunk_names));
+  int64_t added_bytes = 0;
+  for (const SchemaEntry& entry : schema) {
+    const auto tree = trees.find(entry.root_page);
+    if (tree != trees.end() && triggered_names.contains(ConvertToLowerCase(entry.table_name))) {
+      added_bytes += std::max<int64_t>(0, tree->second.GetByteIncrease());
     }
-    return entry.type == "trigger" &&
-           shrunk_table_names.contains(ConvertToLowerCase(entry.table_name));
-  });
+  }
+  return added_bytes;
 }
 
 }  // namespace
@@ -154,19 +219,19 @@ Status CheckSizeLimit(const std::string& database_name, uint64_t max_bytes, Page
   if (!grows_file && used_bytes <= std::max(base_used_bytes, max_bytes)) return {};
   if (!grows_file || file_bytes <= kDeleteAllowanceFactor * max_bytes) {
     if (used_bytes < base_used_bytes) return {};
-    ASSIGN_OR_RETURN(const PayloadIncreases increases, MeasurePayloadIncreases(base, changes));
+    ASSIGN_OR_RETURN(const TreeChanges trees, MeasureTreeChanges(base, changes));
     int64_t total_increase = 0;
     int64_t removed_bytes = 0;
-    for (const auto& [root_page, increase] : increases) {
-      if (increase < 0) removed_bytes -= increase;
-      total_increase += increase;
+    for (const auto& [root_page, tree] : trees) {
+      removed_bytes += tree.EstimateRemovedBytes();
+      total_increase += tree.GetByteIncrease();
     }
     if (total_increase < 0) return {};
     // The triggers of a delete may use free pages.
     if (!grows_file && removed_bytes > 0 &&
         total_increase <= kTriggerGrowthFactor * removed_bytes + int64_t{changes.GetPageSize()}) {
-      ASSIGN_OR_RETURN(const bool has_trigger, HasTriggerOnShrunkTable(base, increases));
-      if (has_trigger) return {};
+      ASSIGN_OR_RETURN(const int64_t triggered_bytes, MeasureTriggeredGrowth(base, trees));
+      if (triggered_bytes > 0 && total_increase <= triggered_bytes) return {};
     }
   }
   return MakeError(StatusCode::kLimitExceeded,

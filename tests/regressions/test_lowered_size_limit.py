@@ -116,3 +116,48 @@ def test_update_of_table_with_trigger_exceeds_size_limit(deployment: Deployment,
         node.send_sql(
             "acme", f"UPDATE tasks SET state = 'done', result = zeroblob(4000) WHERE id = {row_id}")
     assert node.run_sql("acme", "SELECT total(length(result)) FROM tasks")[0][0] < 32768
+
+
+@pytest.mark.parametrize("table_name, script", [
+    ("notes", """CREATE TRIGGER first AFTER DELETE ON Notes WHEN old.begin NOT NULL BEGIN
+        SELECT CASE WHEN 1 THEN ';' END; INSERT OR IGNORE INTO "AUDIT"(body) VALUES ({0}); END"""),
+    ("notes", """CREATE VIEW events AS SELECT 1 AS body;
+        CREATE TRIGGER second INSTEAD OF INSERT ON events BEGIN
+          REPLACE INTO audit(body) VALUES (new.body); END;
+        CREATE TRIGGER first AFTER DELETE ON notes BEGIN INSERT INTO events VALUES ({0}); END"""),
+    ("notes", """CREATE VIRTUAL TABLE Search USING fts5(body);
+        CREATE TRIGGER first AFTER DELETE ON notes BEGIN INSERT INTO search VALUES ({0}); END"""),
+    ("notes", """CREATE TABLE tags(id INTEGER PRIMARY KEY REFERENCES notes ON DELETE CASCADE);
+        INSERT INTO tags SELECT id FROM notes;
+        CREATE TRIGGER first DELETE ON tags BEGIN INSERT INTO audit(body) VALUES ({0}); END"""),
+    ("notes", """CREATE TABLE names(id INTEGER PRIMARY KEY, name UNIQUE);
+        CREATE TABLE tags(name REFERENCES names(name) ON UPDATE CASCADE);
+        INSERT INTO names SELECT id, id FROM notes; INSERT INTO tags SELECT id FROM notes;
+        CREATE TRIGGER first DELETE ON notes BEGIN
+          UPDATE names SET name = {0} WHERE id = old.id; END"""),
+    ("visible", """CREATE VIEW visible AS SELECT * FROM notes;
+        CREATE TRIGGER first INSTEAD OF DELETE ON visible BEGIN
+          DELETE FROM notes WHERE id = old.id; INSERT INTO audit(body) VALUES ({0}); END"""),
+    ("tasks", """CREATE TABLE tasks(id PRIMARY KEY, parent REFERENCES tasks ON DELETE SET NULL,
+                                    body) WITHOUT ROWID;
+        INSERT INTO tasks SELECT id, iif(id > 500, id - 500, NULL), begin FROM notes;
+        CREATE TRIGGER first AFTER UPDATE OF parent ON tasks BEGIN
+          UPDATE tasks SET body = {0} WHERE id = new.id; END""")],
+    ids=["indexed_table", "nested_trigger", "virtual_table", "delete_cascade", "update_cascade",
+         "view", "own_table"])
+def test_indirect_writes_of_delete_use_free_pages(deployment: Deployment, table_name: str,
+                                                  script: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE notes(id INTEGER PRIMARY KEY, begin);
+        CREATE TABLE audit(id INTEGER PRIMARY KEY AUTOINCREMENT, body UNIQUE);
+        INSERT INTO notes {make_series(1000)} SELECT n, zeroblob(50) FROM series;
+        {script.format("hex(randomblob(100))")};
+        CREATE TABLE padding AS SELECT zeroblob(2000000); DROP TABLE padding""")
+    node.call_admin("POST", "acme/settings?max_bytes=32768")
+    assert node.send_sql("acme", f"DELETE FROM {table_name} WHERE id <= 500").error is None
+
+
+def test_inserts_into_trigger_target_fill_free_pages(deployment: Deployment) -> None:
+    test_repeated_deletes_fill_free_pages(deployment, """
+        CREATE TRIGGER log_job AFTER DELETE ON jobs BEGIN INSERT INTO files VALUES (1); END""")
