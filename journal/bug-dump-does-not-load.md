@@ -28,6 +28,7 @@ was not alone on its line. They now apply only where an expression is expected, 
 **Attempt.** The script ended with an `UPDATE` of `sqlite_schema` that restored the names and `RAISE` messages, and a `REINDEX`.
 The shell then loaded them whole, but nodes refused the dump with `SQLITE_AUTH`. They had loaded it correctly before, so the
 change was undone. Doubling the carriage return would be right for the shell and silently wrong for every other program.
+The shell's own `.dump` of such a table loads without the carriage return too, in 3.40.1 and 3.53.4.
 
 **Tests:** `test_shell_loads_carriage_return_in_dumped_name`, an expected failure. `test_dump_escape_changes_names` fails
 with the attempt.
@@ -35,13 +36,13 @@ with the attempt.
 ## Escapes that changed names
 
 A model testing the operator's tools found `dump_keeps_column_names`. A single-quoted name with CRLF in a constraint, `UPDATE OF` or a column list became an expression, which did
-not load. These lists are now recognized. A view's column without an alias got the escaped expression as its name, so such a view now gets a column list, for one more
+not load. These lists are now recognized. A view's column without an alias got the escaped expression as its name, so such a view got a column list, for one more
 statement. The test of that name shows both.
 
 A model testing that fix found `dump_fixes_column_count_of_view`: the list also fixes the column count of `SELECT *`, so a later `ADD COLUMN` broke the loaded view.
-Only a view with an escaped column name now gets one. That test's case `[string]` is expected to fail: omitting the list renames the column, omitting the escape changes its
-values in the shell, and an alias needs a parser of result columns. It also saw that the alias `materialized` made a string pass for a name list, which
+Limiting the list to views with an escaped column name left that test's case `[string]`. It also saw that the alias `materialized` made a string pass for a name list, which
 `test_dump_escapes_string_before_keyword_alias` shows. A parenthesis must now follow that word.
 
-A model testing these fixes found that the comment before a lone `/` also renames a view's column without an alias, since only a view with CRLF gets a column list.
-`test_dump_renames_division_column[own_line]` is expected to fail. No fix was tried: a list would make more views with `*` fail after `ADD COLUMN`.
+A model testing these fixes found `dump_renames_division_column`: the comment before a lone `/` also renames a column. The column list is now gone.
+A result column whose text equals an escaped name of the view gets that name as its alias, also in a subquery. That fixes both reports, and
+`test_dumped_view_keeps_names_after_added_column` covers other forms. A view that the node cannot prepare has no known names, and gets no alias.

@@ -15,3 +15,25 @@ def test_dump_renames_division_column(deployment: Deployment, expression: str) -
     with closing(sqlite3.connect(":memory:")) as connection:
         connection.executescript(dump)
         assert connection.execute("SELECT * FROM v").description[0][0] == expression
+
+
+@pytest.mark.parametrize("expression", [
+    "4\n/\n2", "max(a, '\r\n') IS NOT DISTINCT FROM \"a\" /* comment */", "(SELECT a\n/\n2) -- c\n",
+    "1 +\ngo\n"], ids=["division", "string", "subquery", "last_line"])
+def test_dumped_view_keeps_names_after_added_column(deployment: Deployment,
+                                                    expression: str) -> None:
+    queries = [query.format(expression) for query in (
+        "SELECT DISTINCT {0}, *, {0} AS named, {0}, 1 + {0} FROM t ORDER BY a, {0}",
+        "SELECT * FROM (SELECT ALL t.*, {0} FROM t)",
+        "WITH c AS (SELECT {0} FROM t UNION SELECT {0} FROM t) SELECT * FROM c, t",
+        "SELECT (SELECT {0} WHERE 1), coalesce(NULL, {0}), {0} FROM t GROUP BY a, {0}")]
+    path = deployment.import_database("acme", "CREATE TABLE t AS SELECT 6 AS a, 1 AS go;" + "".join(
+        f"CREATE VIEW v{index} AS {query};" for index, query in enumerate(queries)))
+    dump = deployment.start_node().send_request("GET", "/db/acme/dump").body.decode()
+    deployment.run_process(["sqlite3", "-bail"], dump)
+    with closing(sqlite3.connect(path)) as source, closing(sqlite3.connect(":memory:")) as copy:
+        source.execute("ALTER TABLE t ADD COLUMN b")
+        copy.executescript(dump + "ALTER TABLE t ADD COLUMN b")
+        for index in range(len(queries)):
+            expected, actual = (item.execute(f"SELECT * FROM v{index}") for item in (source, copy))
+            assert (actual.description, list(actual)) == (expected.description, list(expected))

@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <cmath>
 
 #include "server/api/statement_codec.h"
@@ -123,28 +124,52 @@ std::string EscapeForShell(std::string_view sql) {
   return escaped;
 }
 
-// The text of a column's expression is its default name, and EscapeForShell can change that text.
-// Returns the definition `sql` of such a view with a column list, and any other one unchanged.
-std::string AddViewColumnList(sqlite3* connection, const std::string& view_name, std::string sql) {
+// Returns the column names of a view that EscapeForShell would change as expressions.
+std::set<std::string> ListEscapedColumnNames(sqlite3* connection, const std::string& view_name) {
   const std::string query = "SELECT * FROM " + QuoteIdentifier(view_name);
   std::string_view query_text = query;
   const StatementHandle statement = PrepareFirstStatement(connection, query_text).statement;
-  std::string names;
-  bool has_escaped_name = false;
+  std::set<std::string> names;
   for (int column = 0; column < sqlite3_column_count(statement.get()); ++column) {
     const char* name = sqlite3_column_name(statement.get(), column);
-    if (name == nullptr) return sql;
-    names += (column == 0 ? "(" : ",") + QuoteIdentifier(name);
-    const std::string body = fmt::format("AS SELECT {}", name);
-    has_escaped_name |= EscapeForShell(body) != body;
+    if (name == nullptr) continue;
+    // The rest of the expression's last line can be blank.
+    const std::string body = fmt::format("AS SELECT {}\n;", name);
+    if (EscapeForShell(body) != body) names.insert(name);
   }
+  return names;
+}
+
+// The default name of a result column is its text, with any comments that follow it. Returns the
+// view definition `sql` with an alias for each result column whose text is in `names`.
+std::string AddColumnAliases(std::string_view sql, const std::set<std::string>& names) {
+  std::string result;
+  const char* copied_end = sql.data();
+  // For each level of parentheses, the start of the current result column, or null outside one.
+  std::vector<const char*> column_starts = {nullptr};
   SqlTokenizer tokenizer(sql);
-  SqlToken token = tokenizer.ReadToken();
-  while (token && !token.MatchesAny({"(", "AS"})) token = tokenizer.ReadToken();
-  if (token.Matches("AS") && has_escaped_name && EscapeForShell(sql) != sql) {
-    sql.insert(token.text.data() - sql.data(), names + ") ");
+  for (SqlToken previous = tokenizer.ReadToken(), token; previous; previous = token) {
+    token = tokenizer.ReadToken();
+    const char*& start = column_starts.back();
+    if (start != nullptr && (!token || (token.Matches("FROM") && !previous.Matches("DISTINCT")) ||
+                             token.MatchesAny({",", ")", "WHERE", "GROUP", "HAVING", "ORDER",
+                                               "LIMIT", "UNION", "INTERSECT", "EXCEPT"}))) {
+      const std::string name =
+          boost::trim_right_copy(std::string(start, token ? token.text.begin() : sql.end()));
+      if (names.contains(name)) {
+        result.append(copied_end, previous.text.end()) += " AS " + QuoteIdentifier(name);
+        copied_end = previous.text.end();
+      }
+      start = token.Matches(",") ? tokenizer.PeekToken().text.begin() : nullptr;
+    }
+    if (token.Matches("SELECT") ||
+        (previous.Matches("SELECT") && token.MatchesAny({"DISTINCT", "ALL"}))) {
+      start = tokenizer.PeekToken().text.begin();
+    }
+    if (token.Matches("(")) column_starts.push_back(nullptr);
+    if (token.Matches(")") && column_starts.size() > 1) column_starts.pop_back();
   }
-  return sql;
+  return result.append(copied_end, sql.end());
 }
 
 bool HasAutoincrement(std::string_view sql) {
@@ -208,9 +233,10 @@ class SqlDump {
     for (const std::vector<std::string>& object : objects) {
       const std::string& name = object[1];
       const std::string& sql = object[2];
-      if (object[0] == "view" && sql.find("\r\n") != std::string::npos) {
+      if (object[0] == "view" && EscapeForShell(sql) != sql) {
         RETURN_IF_ERROR(RunStatement("SELECT 1", [&](sqlite3_stmt* row) {
-          WriteDefinition(AddViewColumnList(sqlite3_db_handle(row), name, sql));
+          WriteDefinition(
+              AddColumnAliases(sql, ListEscapedColumnNames(sqlite3_db_handle(row), name)));
           return Status();
         }));
       } else if (object[0] != "table") {
