@@ -29,6 +29,7 @@ Those comparisons missed a lost label or delete, and a lost commit whose number 
 
 **Open:** over 32 takeovers, or only those of an earlier release, and the expiry of that version, all before the next run. A bounded manifest then equals that of an ordinary database with a
 monthly backup. Refusing both would stop such backups, and keeping the copy would not follow expiry. A record of each run in the source would break the promise that a backup writes only `store-id` there.
-A backup by an earlier release ignores the recorded refusal.
+A backup by an earlier release ignores the recorded refusal: in a run, 68d8f78 exited with 0 and replaced the copy. That has no test, since the tests
+build only a23bdae, which has no `backup`.
 
 **Tests:** `test_backup_replaces_rolled_back_change`, whose last case is expected to fail, and `test_backup_follows_writers_of_both_releases`.

@@ -39,6 +39,7 @@ unchanged manifest, and then requires a repeated run to succeed.
 
 The earlier release's case is the expected failure `test_cleanup_of_old_release_damages_forced_backup`. No change of this release can stop that process.
 Keeping the key list after a failed DELETE would miss one whose retry succeeded, so it was not built.
+`test_late_delete_damages_forced_backup` and `test_purge_paused_for_a_day_damages_forced_backup` are the expected failures of the other two cases.
 
 A model testing that fix found two more, each with the test `test_NAME`:
 
@@ -47,4 +48,6 @@ A model testing that fix found two more, each with the test `test_NAME`:
 | `failback_of_unchanged_database`: every forced run failed if the destination had a dead object | Both manifests had one `commit_id`, so the run took its own marker for another's | The marker also records whether a backup owns the replaced manifest |
 | `cleanup_deletes_new_preserved_copy`: `gc` beside an unforced run lost one past version, or 64 after a merge | The copy has sequence 0, so it is sealed before it is published | Cleanup leaves such copies to the backup while that owns the manifest. A takeover fails the run's conditional write |
 
-Neither costs a request. It also saw that nothing deletes a killed process's key list, which has only object names and no effect after a day.
+Neither costs a request. It also saw that nothing deleted a killed process's key list, which has only object names and no effect after a day.
+`gc --all`, and each scheduled cleanup pass with a due marker, now delete the expired lists, for one more listing
+(`test_key_list_of_killed_process_is_deleted`). A repeated purge cannot delete a list earlier, since its process can be paused.

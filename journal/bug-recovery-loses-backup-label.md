@@ -39,4 +39,5 @@ The first implementation skipped a leaf that ended at the later copy's version, 
 remains for about 32 separate losses in both stores within one restore window. The case `[66]` of that test and `test_merged_copies_keep_every_version` show the fix.
 
 A model testing the merge saw that 68d8f78, which reads only the listed version of each copy, then reads fewer unlabelled versions. This release reads all.
+`test_old_release_reads_merged_copy` shows the same with a23bdae, and is expected to fail.
 The limit of separate losses has no test: one with a recovery for each loss ran for 147 s, and first reached the limit of imports in a reader grace period.

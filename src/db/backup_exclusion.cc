@@ -11,12 +11,13 @@ namespace {
 
 // A key list is a checksummed payload of length-prefixed keys.
 constexpr uint64_t kKeyListFormatVersion = 1;
+constexpr std::string_view kKeyListDirectory = "deleting/";
 constexpr Duration kExclusionLifetime = std::chrono::hours(24);
 constexpr Duration kDeletionWaitTimeout = std::chrono::seconds(10);
 constexpr Duration kKeyListPollInterval = std::chrono::milliseconds(250);
 
 std::string GetKeyListPrefix(const std::string& database_name) {
-  return fmt::format("deleting/{}-", database_name);
+  return fmt::format("{}{}-", kKeyListDirectory, database_name);
 }
 
 FetchOptions MakeExclusionFetchOptions(const std::string& database_name, Priority priority) {
@@ -107,6 +108,19 @@ Status WaitForDeletions(FetchScheduler& scheduler, const std::string& database_n
     return {};
   };
   return scheduler.ListAll({.key = GetKeyListPrefix(database_name)}, options, wait_for_lists);
+}
+
+Status DeleteExpiredKeyLists(FetchScheduler& scheduler) {
+  const FetchOptions options = MakeExclusionFetchOptions("", Priority::kBackground);
+  const auto delete_lists = [&](const StoreResponse& page) -> Status {
+    for (const ListedObject& list : page.objects) {
+      if (!HasExclusionExpired(scheduler, list.last_modified)) continue;
+      RETURN_IF_ERROR(
+          scheduler.Execute({.method = StoreMethod::kDelete, .key = list.key}, options));
+    }
+    return {};
+  };
+  return scheduler.ListAll({.key = std::string(kKeyListDirectory)}, options, delete_lists);
 }
 
 Result<bool> DeleteDatabaseObjects(FetchScheduler& scheduler, const Manifest& manifest,

@@ -25,6 +25,9 @@ Status WriteReplacementMarker(FetchScheduler& scheduler, const Manifest& replace
 Status WaitForDeletions(FetchScheduler& scheduler, const std::string& database_name,
                         const std::function<bool(std::string_view)>& is_needed);
 
+// Deletes the expired key lists of all databases.
+Status DeleteExpiredKeyLists(FetchScheduler& scheduler);
+
 // Requires that each of `objects` is a hint, or dead in `manifest`. Returns false if invariant 1
 // prevented the deletion.
 Result<bool> DeleteDatabaseObjects(FetchScheduler& scheduler, const Manifest& manifest,

@@ -412,7 +412,10 @@ Status CollectAllGarbage(
     Engine& engine, bool is_dry_run,
     const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit) {
   // A store without nodes has no other process that does this. The next run repeats a failure.
-  if (!is_dry_run) std::ignore = engine.GetContext().deletion_log.AppendPendingNames();
+  if (!is_dry_run) {
+    std::ignore = engine.GetContext().deletion_log.AppendPendingNames();
+    std::ignore = DeleteExpiredKeyLists(engine.GetScheduler());
+  }
   FifoSemaphore visit_lock(engine.GetRuntime(), 1);
   return ListDatabasePrefixes(engine.GetScheduler(), [&](const std::vector<std::string>& names) {
     RETURN_IF_ERROR(

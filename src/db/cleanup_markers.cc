@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "db/backup_exclusion.h"
 #include "format/keys.h"
 #include "util/log.h"
 
@@ -96,6 +97,7 @@ Status ProcessCleanupMarkers(
   };
   FetchOptions list_options = GetMarkerFetchOptions();
   if (selection.is_brief) list_options.timeout = kBriefRequestTimeout;
+  bool has_selected_marker = false;
   const Status status = engine.scheduler.ListAll(
       {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, list_options,
       [&](const StoreResponse& page) -> Status {
@@ -110,6 +112,7 @@ Status ProcessCleanupMarkers(
           const std::chrono::milliseconds overdue_time(now - marker->due_time);
           if (selection.is_selected(marker->database_name, overdue_time)) {
             markers.push_back(*marker);
+            has_selected_marker = true;
           }
         }
         RETURN_IF_ERROR(
@@ -128,6 +131,9 @@ Status ProcessCleanupMarkers(
                    ? Status(StatusCode::kCancelled, "no more due markers")
                    : Status();
       });
+  if (has_selected_marker && !selection.is_brief && !engine.shutdown.IsSet()) {
+    std::ignore = DeleteExpiredKeyLists(engine.scheduler);  // The next call repeats a failure.
+  }
   return status.code() == StatusCode::kCancelled ? Status() : status;
 }
 

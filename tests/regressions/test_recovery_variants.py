@@ -1,6 +1,7 @@
 """Lost databases, incomplete backups, and deletes beside other commands."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -9,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.deployment import Deployment
+from support.http_mock import MockRequest, MockResponse, forward_request
 from support.processes import wait_until
 from support.programs import Programs
 from support.rig import BACKUP_URL, STORE_URL
@@ -463,6 +465,66 @@ def test_forced_backup_names_key_list_of_killed_cleanup(deployment: Deployment) 
     assert query_backup(deployment) == "1"
 
 
+def backdate_listed_objects(deployment: Deployment, key_fragment: str) -> None:
+    """For later processes, listings date the objects with `key_fragment` to the year 2020."""
+    pattern = rf"(?s)(<Key>[^<]*{key_fragment}.*?<LastModified>)\d+".encode()
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        response = forward_request(request, deployment.rig.url)
+        if "list-type" in request.target:
+            response.body = re.sub(pattern, rb"\g<1>2020", response.body)
+        return response
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+
+
+@pytest.mark.parametrize("uses_node", [False, True], ids=["command", "node"])
+def test_key_list_of_killed_process_is_deleted(deployment: Deployment, uses_node: bool) -> None:
+    for name in ("expired", "recent"):
+        deployment.import_database(name, CREATE_TABLE)
+        pause_command_at(deployment, "DELETE", "*/objects/*", "delete", name, "--purge").kill()
+    backdate_listed_objects(deployment, "deleting/expired-")
+    deployment.run_command("gc", "--all", "--dry-run")
+    assert deployment.rig.list_objects("deleting/expired-")
+    if uses_node:
+        node = deployment.start_node("--cleanup-interval", "100ms", "--reader-grace-period", "1s")
+        node.create_database("acme", CREATE_TABLE)
+        node.call_admin("DELETE", "acme")
+    else:
+        deployment.run_command("gc", "--all")
+    wait_until(lambda: not deployment.rig.list_objects("deleting/expired-"))
+    assert deployment.rig.list_objects("deleting/recent-")
+
+
+def test_purge_paused_for_a_day_damages_forced_backup(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    purge = pause_command_at(deployment, "DELETE", "*/objects/*",
+                             "delete", "acme", "--purge", "--store", BACKUP_URL)
+    backdate_listed_objects(deployment, "deleting/")
+    check_forced_backup_survives(deployment, purge, can_be_busy=True)
+
+
+def test_late_delete_damages_forced_backup(deployment: Deployment) -> None:
+    """A DELETE gets a gateway's timeout, and reaches the store after its retry and a backup."""
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    delayed_requests: dict[str, MockRequest] = {}
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if (request.method == "DELETE" and "/objects/" in request.target
+                and delayed_requests.setdefault(request.target, request) is request):
+            return MockResponse(504)
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    deployment.run_command("delete", "acme", "--purge", "--store", BACKUP_URL)
+    if deployment.try_command("backup", BACKUP_URL, "--force").returncode == 0:
+        for request in delayed_requests.values():
+            forward_request(request, deployment.rig.url)
+        deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
 def test_recovery_loses_older_unlabelled_versions(deployment: Deployment) -> None:
     path = deployment.import_database("acme", CREATE_TABLE)
     first_version = int(deployment.run_command("snapshot", "acme", "first").stdout.split()[-1])
@@ -588,6 +650,19 @@ def test_merged_copies_keep_every_version(deployment: Deployment) -> None:
         result = deployment.run_command("sql", "acme", query, "--store", BACKUP_URL,
                                         "--at", selector)
         assert result.stdout.strip() == expected
+
+
+@pytest.mark.slow
+def test_old_release_reads_merged_copy(deployment: Deployment, previous_release: Programs) -> None:
+    previous_release.create_database("first")  # The store keeps format 2.
+    lose_leaf_in_both_stores(deployment)
+    version = str(deployment.query_json("inspect", "acme")["version"])
+    for _ in range(66):
+        deployment.run_sql("acme", "UPDATE t SET x = x + 1")
+        deployment.run_command("compact", "acme")
+        deployment.try_command("backup", BACKUP_URL)
+    assert previous_release.run_command("sql", "acme", "SELECT x FROM t", "--store", BACKUP_URL,
+                                        "--at", version).stdout == "3\n"
 
 
 @pytest.mark.parametrize("run_count", [3, pytest.param(66, marks=pytest.mark.slow)])
