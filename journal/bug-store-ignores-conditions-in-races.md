@@ -17,4 +17,4 @@ undetected.
 **Cost.** Six PUTs and a DELETE for each process that writes, concurrent with the existing probe. A backup
 waits three more round trips.
 
-**Test.** `test_store_ignores_condition_in_races`.
+**Test.** `test_store_ignores_condition_in_races`. `test_undetected_store_race_loses_commit` shows the limit, and is expected to fail.

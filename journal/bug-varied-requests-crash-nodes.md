@@ -26,6 +26,7 @@ ignore both.
 
 **What remains.** Each database can end two nodes, and then one an hour. Not attributed: crashes in threads that
 databases share, memory in other threads, most crashes of admin requests, and a kill below 75% of `--memory-limit` or within about 100 ms of reaching it.
+`test_unattributed_crashes_quarantine_database` is the expected failure for shared threads and admin requests.
 
 **Test.** `test_varied_requests_end_two_nodes` in `tests/cluster/test_crash_containment.py`. It emulates the kernel: an
 injected function fills memory and then sends SIGKILL.
@@ -48,7 +49,7 @@ timeouts would fail reads that meet two paused nodes. The injector now closes it
 logged timeout, the test reports an expected failure.
 
 A real kill of a large process can be as slow, and its request then reaches further nodes. Probing a node that has timed out before
-the next resend could count it, and was not built.
+the next resend could count it, and was not built. `test_slow_kill_ends_over_two_nodes` is expected to fail.
 
 `test_varied_requests_end_two_nodes[memory]` timed out once, and not in 24 such runs. It sent a fixed number of requests and ignored their
 errors, so any temporary refusal left it waiting for a second kill. It now sends until two nodes have ended, and then once more through each node.

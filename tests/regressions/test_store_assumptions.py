@@ -10,6 +10,7 @@ import pytest
 from support.deployment import Deployment
 from support.http_mock import MockRequest, MockResponse, forward_request
 from support.processes import wait_until
+from support.programs import Programs
 from support.rig import STORE_URL
 
 NOTES_SCHEMA = "CREATE TABLE notes(body); INSERT INTO notes VALUES (1)"
@@ -33,6 +34,30 @@ def test_store_ignores_condition_in_races(deployment: Deployment, condition: str
     deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
     assert "when writes race" in deployment.run_command("create", "acme", exit_code=1).stderr
     assert not deployment.rig.list_objects("manifest")
+
+
+def test_undetected_store_race_loses_commit(deployment: Deployment) -> None:
+    """The store is atomic in the probe's races. It once applies another commit between the check
+    of a manifest's condition and its write."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    competitor = Programs(deployment.build_directory, {})
+    # The processes of one machine would share a writer lock.
+    directory = str(deployment.write_files("other_machine", {"empty": ""}))
+    competitor.environment = deployment.environment | {"HOME": directory, "TMPDIR": directory}
+    is_first_write = threading.Lock()
+    results = []
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if (request.method == "PUT" and request.target.endswith("/manifest")
+                and is_first_write.acquire(blocking=False)):
+            results.append(competitor.try_command("sql", "acme", "INSERT INTO notes VALUES (2)"))
+            del request.headers["if-match"]
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    results.append(deployment.try_command("sql", "acme", "INSERT INTO notes VALUES (3)"))
+    commit_count = sum(result.returncode == 0 for result in results)
+    assert deployment.run_sql("acme", "SELECT count(*) - 1 FROM notes") == str(commit_count)
 
 
 def test_small_clock_error_includes_later_commit(deployment: Deployment) -> None:
