@@ -95,3 +95,31 @@ def test_native_rollback_before_cached_noop_write(deployment: Deployment, cached
         """, f"{node.url}/db/acme/", cached_sql)
     assert output == "failed"
     assert node.run_sql("acme", "SELECT id FROM items") == []
+
+
+@pytest.mark.parametrize("sql", [
+    "INSERT OR ROLLBACK INTO items VALUES (0)", "INSERT INTO items VALUES (zeroblob(200000))"],
+    ids=["earlier_rollback", "refused_commit"])
+@pytest.mark.parametrize("end_call", [
+    "database.exec('ROLLBACK')", "database.prepare('ROLLBACK').get()"], ids=["exec", "get"])
+def test_native_cursor_misses_failed_commit(deployment: Deployment, sql: str,
+                                            end_call: str) -> None:
+    """inTransaction is true after the COMMIT, as after a deferred violation in SQLite."""
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(id CHECK (id > 0))")
+    deployment.run_command("configure", name, "--max-size", "128KiB")
+    output = deployment.run_javascript("""
+        import Database from "libsql";
+        const database = new Database(process.argv[2]);
+        const runQuery = (sql) => {
+          try { database.prepare(sql).get(); return "ok"; } catch { return "failed"; }
+        };
+        database.exec("BEGIN; INSERT INTO items VALUES (1)");
+        runQuery(process.argv[3]);
+        console.log(...["COMMIT", "INSERT INTO items VALUES (2)", "COMMIT"].map(runQuery));
+        try { END_CALL; } catch {}
+        database.exec("INSERT INTO items VALUES (3)");
+        """.replace("END_CALL", end_call), f"{entry_node.url}/db/{name}/", sql)
+    assert output == "failed failed failed"
+    assert owner.run_sql(name, "SELECT id FROM items") == [(3,)]

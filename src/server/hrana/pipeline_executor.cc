@@ -53,6 +53,11 @@ bool AllowsLaterWrites(StatusCode code, bool is_read) {
          (is_read && (code == StatusCode::kLimitExceeded || code == StatusCode::kUnsupported));
 }
 
+// False for a cursor of the native client, whose inTransaction stays true after a failed COMMIT.
+bool DetectsCommitRollback(const Pipeline& pipeline) {
+  return pipeline.client_detects_rollback || !pipeline.is_cursor;
+}
+
 class PipelineRun {
  public:
   PipelineRun(const Pipeline& pipeline, SqlSession& session, const ExecutionOptions& options)
@@ -158,6 +163,7 @@ class PipelineRun {
     StatementCall call{.index = index,
                        .precedes_write = precedes_write_[index],
                        .client_detects_rollback = pipeline_.client_detects_rollback,
+                       .client_detects_commit_rollback = DetectsCommitRollback(pipeline_),
                        .defers_commit = index < last_write_index_};
     call.reserve_bytes = [this](size_t size) { return ReserveResultBytes(result_bytes_ + size); };
     const auto record_result = [&](StatementResult result) {
@@ -295,7 +301,8 @@ class PipelineRun {
     // The stream closes after an interruption, whatever the statement has returned.
     is_transaction_failed_ |= session_.IsInterrupted() && !session_.IsAutocommit();
     // An interrupted session prepares nothing, and its stream closes with either form of reply.
-    if (session_.IsInterrupted() ? pipeline_.settings[index].analysis.ends_transaction
+    if (session_.IsInterrupted() ? pipeline_.settings[index].analysis.ends_transaction &&
+                                       DetectsCommitRollback(pipeline_)
                                  : result.ends_transaction && session_.IsAutocommit()) {
       is_transaction_failed_ = false;
     }

@@ -471,7 +471,12 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   const bool is_explain = sqlite3_stmt_isexplain(statement) != 0;
   const bool is_write = !sqlite3_stmt_readonly(statement) && !is_explain &&
                         (prepared.is_dml || !IsReadOnlyPragma(sqlite3_sql(statement)));
-  if (!is_explain && (prepared.actions.begins_transaction || prepared.actions.ends_transaction)) {
+  // Whether the client considers its transaction ended, whatever the result.
+  const bool ends_transaction =
+      prepared.actions.ends_transaction && !is_explain &&
+      (call.client_detects_commit_rollback ||
+       TokenizeFirstStatement(sqlite3_sql(statement)).ReadToken().Matches("ROLLBACK"));
+  if (ends_transaction || (prepared.actions.begins_transaction && !is_explain)) {
     has_undetected_rollback_ = false;
   }
   // SAVEPOINT would begin a new transaction, and the client's COMMIT would then succeed.
@@ -515,7 +520,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
     statement_cache_.InvalidateStatements();
   }
   has_uncommitted_ddl_ &= !IsAutocommit();
-  result.ends_transaction = prepared.actions.ends_transaction && !is_explain;
+  result.ends_transaction = ends_transaction;
   is_read_only_transaction_ |=
       prepared.begins_read_only_transaction && !result.error && !is_explain;
   is_read_only_transaction_ &= !IsAutocommit();

@@ -36,9 +36,11 @@ struct StatementCall {
   size_t index = 0;                     // In RequestOptions::statements.
   bool precedes_write = false;          // This or a later statement of the transaction writes.
   bool client_detects_rollback = true;  // See Pipeline.
-  bool defers_commit = false;           // See Connection::SetDefersNextCommit.
-  RowConsumer consume_row;              // Optional.
-  SizeReserver reserve_bytes;           // Optional. For the JSON of the columns.
+  // If false, the client considers its transaction open after a failed COMMIT.
+  bool client_detects_commit_rollback = true;
+  bool defers_commit = false;  // See Connection::SetDefersNextCommit.
+  RowConsumer consume_row;     // Optional.
+  SizeReserver reserve_bytes;  // Optional. For the JSON of the columns.
 };
 
 struct StatementSummary {
