@@ -224,6 +224,8 @@ void Socket::ShutdownSending() const { shutdown(descriptor_, SHUT_WR); }
 
 bool Socket::HasBufferedInput() const { return tls_ != nullptr && SSL_pending(tls_) > 0; }
 
+bool Socket::HasPartialTlsRecord() const { return tls_ != nullptr && SSL_has_pending(tls_) != 0; }
+
 bool Socket::HasUnsentTlsOutput() const { return tls_ != nullptr && SSL_want_write(tls_); }
 
 bool Socket::IsInTlsHandshake() const { return tls_ != nullptr && SSL_is_init_finished(tls_) == 0; }

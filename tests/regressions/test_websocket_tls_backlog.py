@@ -36,7 +36,8 @@ def open_throttled_socket(deployment: Deployment, port: int) -> socket.socket:
 
 
 @pytest.mark.slow
-def test_commit_behind_tls_backlog(deployment: Deployment) -> None:
+@pytest.mark.parametrize("padding_bytes", [10_000, 500])
+def test_commit_behind_tls_backlog(deployment: Deployment, padding_bytes: int) -> None:
     """700 KB of another stream's requests precede the COMMIT."""
     deployment.create_database("acme", "CREATE TABLE items(value)")
     options = create_certificate(deployment.work_directory, "127.0.0.1")
@@ -50,7 +51,7 @@ def test_commit_behind_tls_backlog(deployment: Deployment) -> None:
             suppress_origin=True)) as connection:
         connection.send(json.dumps({"type": "hello", "jwt": None}))
         connection.recv()
-        upload_request = {**make_execute_request(f"SELECT{' ' * 10_000}1"), "stream_id": 2}
+        upload_request = {**make_execute_request(f"SELECT{' ' * padding_bytes}1"), "stream_id": 2}
         message_count = 700_000 // len(encode_websocket_request(upload_request))
         for requests in ([{"type": "open_stream"}, {"type": "open_stream", "stream_id": 2},
                           make_execute_request("BEGIN IMMEDIATE")],

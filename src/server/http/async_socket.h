@@ -19,8 +19,11 @@ class AsyncSocket {
   using executor_type = boost::asio::io_context::executor_type;
   using ErrorCode = boost::system::error_code;
 
-  AsyncSocket(executor_type executor, std::shared_ptr<Socket> socket)
-      : socket_(std::move(socket)), descriptor_(executor, socket_->GetDescriptor()) {
+  // `handle_partial_record` is called whenever a read waits for the rest of a TLS record.
+  AsyncSocket(executor_type executor, std::shared_ptr<Socket> socket, Task handle_partial_record)
+      : socket_(std::move(socket)),
+        handle_partial_record_(std::move(handle_partial_record)),
+        descriptor_(executor, socket_->GetDescriptor()) {
     socket_->SetBlocking(false);
   }
   ~AsyncSocket() { descriptor_.release(); }
@@ -84,6 +87,9 @@ class AsyncSocket {
   void ContinueTransfer(Descriptor::wait_type direction, Handler handler) {
     const Result<size_t> size = direction == Descriptor::wait_read ? TryReceive() : TrySend();
     if (size.status().code() == StatusCode::kUnavailable) {
+      if (direction == Descriptor::wait_read && socket_->HasPartialTlsRecord()) {
+        handle_partial_record_();
+      }
       return descriptor_.async_wait(
           direction, [this, direction, handler = std::move(handler)](ErrorCode error) mutable {
             if (error) return handler(error, size_t{0});
@@ -107,6 +113,7 @@ class AsyncSocket {
   }
 
   const std::shared_ptr<Socket> socket_;
+  const Task handle_partial_record_;
   Descriptor descriptor_;
   std::span<char> input_;
   std::string output_;

@@ -42,7 +42,8 @@ class WebSocketHandler {
   virtual ~WebSocketHandler() = default;
 
   virtual void HandleMessage(std::string message) = 0;
-  // Called whenever `byte_count` more bytes of an incomplete message have arrived.
+  // Called whenever input ends inside a message or a TLS record. `byte_count` bytes of messages
+  // have arrived since the last call.
   virtual void HandlePartialMessage(size_t byte_count) = 0;
   // Called periodically while the client is receiving a backlog of messages, of which the oldest
   // was queued at `queue_time`. Unless `is_reading`, its requests can be unread in the socket.

@@ -71,7 +71,8 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
          const WebSocketHandlerFactory& create_handler)
       : loop_(loop),
         connection_id_(connection_id),
-        stream_(loop.context.get_executor(), std::move(socket)),
+        stream_(loop.context.get_executor(), std::move(socket),
+                [this] { LogExceptions([this] { ReportPartialMessage(); }); }),
         handler_(create_handler(*this)) {
     ++loop_.server_.connection_count_;
   }
@@ -241,13 +242,18 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   void AddInput(size_t byte_count) {
     is_reading_ = false;
     input_size_ += byte_count;
+    unreported_input_bytes_ += byte_count;
     if (close_reason_) return;
-    if (!stream_.is_message_done()) return handler_->HandlePartialMessage(byte_count);
+    if (!stream_.is_message_done()) return ReportPartialMessage();
     if (!stream_.got_text()) return Close(CloseCode::kUnsupportedData, "a message is not text");
     last_message_time_ = GetSystemRuntime().GetTime();
     if (account_) account_->Subtract(input_.size());
     input_.resize(std::exchange(input_size_, 0));
     handler_->HandleMessage(std::exchange(input_, {}));
+  }
+
+  void ReportPartialMessage() {
+    handler_->HandlePartialMessage(std::exchange(unreported_input_bytes_, 0));
   }
 
   void ContinueWriting() {
@@ -298,7 +304,8 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   std::string tenant_;
   std::optional<MemoryAccount> account_;
   std::string input_;
-  size_t input_size_ = 0;  // The received part of `input_`.
+  size_t input_size_ = 0;              // The received part of `input_`.
+  size_t unreported_input_bytes_ = 0;  // Since the last call of ReportPartialMessage.
   std::list<OutgoingMessage> output_;
   size_t output_bytes_ = 0;
   size_t uncounted_output_bytes_ = 0;
