@@ -20,7 +20,7 @@ back. The child tables then reference the copy, and follow the client's rename. 
 ## The dialect `turso` (open)
 
 It sends libSQL's `ALTER COLUMN ... TO`. The node refuses that and names the remedy, and drizzle-kit prints the error, but exits
-with 0. Only that new SQL statement would change the result, and it was not built.
+with 0: its `push` command catches every exception. Only that new SQL statement would change the result, and it was not built.
 
 **Test.** `test_drizzle_push_skips_column_change[turso]`, an expected failure.
 
@@ -29,6 +29,8 @@ with 0. Only that new SQL statement would change the result, and it was not buil
 `push` exits with 1, and leaves `__new_NAME`. Its rename fails, because SQLite checks those objects while `NAME` is missing.
 A local file gave the same error in all six cases that were run: a trigger, a view, and a view of the Drizzle schema, each with and
 without child rows. It always lost `NAME`, and had the rows in the copy. So does a node without child rows; with them it keeps both tables.
-The defect is drizzle-kit's, and nodes would have to accept a rename that SQLite refuses. That was not built.
+The defect is drizzle-kit's, and nodes would have to accept a rename that SQLite refuses, although they promise its errors.
+A trial in the `sqlite3` shell ran the rename under `legacy_alter_table`. It succeeded although a trigger named a dropped column, so
+that later deletes failed, and it refused a table with a qualified column in a `CHECK`. So it was not built.
 
 **Test.** `test_drizzle_push_skips_column_change[trigger]`, an expected failure.
