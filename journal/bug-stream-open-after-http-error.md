@@ -25,7 +25,7 @@ a thread, until the baton or the body's end has arrived. A 403 for another datab
 
 **Cost.** `STREAM_EXPIRED` for a transaction on a failed node takes as long as a write's failover, and 10 s if two
 nodes reach only the store. A read transaction ends when its node's lease is revoked. The peer endpoint
-`/internal/close-stream/` is new; a holder of an earlier build behaves as before.
+`/internal/close-stream/` is new.
 
 A refused JSON object without a baton is read to its end. After 30 s, its connection closes without a reply.
 
@@ -50,7 +50,9 @@ A model testing the clients also found `escaped_baton_survives_refusal`. The sca
 `"baton"` that can be nested. It tracks no strings, so that it still works after an unbalanced quotation mark. The test has that name.
 
 **Open.** A proxy's own error never reaches a node, and a baton that malformed framing splits or delays cannot be read.
-`test_baton_split_by_malformed_framing_keeps_stream` is an expected failure.
+`test_baton_split_by_malformed_framing_keeps_stream` is an expected failure. Its readable part, `node-0:acm`, is the same for all streams
+of that database on that node. Rejected by argument: closing all of them, which lets any client end others' transactions; guessing
+where the body continues, which handles only the guessed kinds of damage; and sending no reply, after which the baton is as valid.
 
 **Tests.** `test_invalid_http_message_closes_stream`, `test_refusal_waits_for_stream_on_unreachable_node`.
 
@@ -68,7 +70,43 @@ with 500 ms of latency (`lease_wait_expires_queue_lease`), and ended forwarded t
 (`short_store_stall_ends_transaction`). Other statements now run at once. A stream records the node's count of lost leases, so a loss
 during a request ends it too.
 
-**Cost.** On a store that takes over 195 ms a request, a commit and the request after a lone `BEGIN` can wait for a poll. If one of them is
+**Cost.** On a store that takes over 195 ms a request, a commit and the request after a lone `BEGIN` can wait for a poll, as below. If one of them is
 forwarded while the holder alone cannot reach the store, it gets `STREAM_EXPIRED`.
 
 **Tests.** `test_expired_stream_continues`, `test_statements_wait_for_no_lease_poll`.
+
+## The wait for a poll failed queued transactions
+
+A model that tested that fix on a store with 800 ms of latency saw more failed transactions than on 68d8f78.
+
+**Cause.** Each commit waited about 0.9 s for a poll. Its lease in the transaction queue could expire meanwhile, and fewer
+transactions fitted into the queue's 10 s.
+
+**Fix.** The wait renews that lease. An entry node that cannot close a stream sends its error at least 500 ms after the request
+arrived. So a transaction that has returned each baton within 450 ms has had no error, and waits for no poll.
+
+Failed and total transactions in one run of 35 s, with three nodes and four databases. Each reads a row, updates it and commits.
+
+| Clients of each database | 68d8f78 | Before | With the renewal | With both |
+|---|---|---|---|---|
+| 3, two requests a transaction | 0 of 96 | 71 of 144 | 0 of 64 | 0 of 96 |
+| 8, four requests | 12 of 124 | 36 of 112 | 37 of 113 | 10 of 125 |
+| 3, four requests, `IMMEDIATE` | 0 of 180 | 0 of 88 | 0 of 88 | 0 of 180 |
+| 3, a mix of these | 0 of 101 | 25 of 96 | 0 of 68 | 1 of 100 |
+
+**Cost.** The error of a transaction on a node that failed earlier takes 500 ms.
+
+**Tests.** `test_lease_poll_keeps_transactions_queued` and `test_commit_without_idle_time_waits_for_no_lease_poll`.
+`test_stream_continues_after_earlier_revocation` fails without the 500 ms.
+
+## A holder of an earlier release
+
+A model that tested upgrades once saw a `COMMIT` succeed after an HTTP error, and save nothing, beside a node of a23bdae. It repeats
+whenever this release refuses a request whose stream is on that node.
+
+**Cause.** The holder lacks `/internal/close-stream/`, and its 404 counted as a close.
+
+**Fix.** The entry node then sends it a pipeline with a `close` request. An entry node of an earlier release still closes no
+stream for a request that it refuses itself, which this release cannot change.
+
+**Test.** `test_refused_request_keeps_stream_on_old_node`.

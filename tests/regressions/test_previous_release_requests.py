@@ -5,9 +5,12 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
+
 from support.deployment import Deployment
 from support.processes import wait_until
 from support.programs import Programs
+from support.streams import encode_pipeline
 
 
 def test_old_node_repeats_first_idempotency_key(deployment: Deployment,
@@ -61,3 +64,18 @@ def test_old_baton_after_foreign_keys_off_and_on(deployment: Deployment,
     old_node.terminate()
     stream.node_url = deployment.start_node().url
     assert stream.run_sql("PRAGMA foreign_keys") == [(1,)]
+
+
+@pytest.mark.parametrize("endpoint, expected_status", [("v3/pipeline", 400), ("v3/absent", 404)])
+def test_refused_request_keeps_stream_on_old_node(deployment: Deployment,
+                                                  previous_release: Programs, endpoint: str,
+                                                  expected_status: int) -> None:
+    old_node = deployment.start_node("--transaction-idle-timeout", "60s",
+                                     executable=previous_release.executable)
+    old_node.create_database("acme", "CREATE TABLE t(a)")
+    stream = old_node.open_stream("acme")
+    stream.run_sql("BEGIN IMMEDIATE")
+    entry_node = deployment.start_node()
+    body = encode_pipeline("INSERT INTO t VALUES (1)", {"type": "execute"}, baton=stream.baton)
+    assert entry_node.send_request("POST", f"/db/acme/{endpoint}", body).status == expected_status
+    assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"

@@ -262,6 +262,56 @@ def test_statements_wait_for_no_lease_poll(deployment: Deployment) -> None:
     assert node.run_sql("acme", "SELECT count(*) FROM entries") == [(11,)]
 
 
+@pytest.mark.slow
+def test_lease_poll_keeps_transactions_queued(deployment: Deployment) -> None:
+    """The first transaction's COMMIT waits for a poll that outlasts its lease in the queue."""
+    node = deployment.start_node("--transaction-idle-timeout", "60s",
+                                 "--transaction-lease-time", "3s")
+    node.create_database("acme", SCHEMA_SQL)
+    first_stream, second_stream = node.open_stream("acme"), node.open_stream("acme")
+    deployment.rig.add_fault("delay", method="GET", key="*nodes/*", delay_ms=2800)
+    time.sleep(1)
+    read_statements = ["BEGIN", "SELECT count(*) FROM entries"]
+    first_stream.run_sql(*read_statements)
+    with ThreadPoolExecutor() as executor:
+        rows = executor.submit(second_stream.run_sql, *read_statements)
+        time.sleep(0.5)
+        first_stream.run_sql(INSERT_SQL, "COMMIT")
+        assert rows.result() == [(1,)]
+    second_stream.run_sql(INSERT_SQL, "COMMIT")
+
+
+def test_commit_without_idle_time_waits_for_no_lease_poll(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA_SQL)
+    deployment.rig.add_fault("delay", method="GET", key="*nodes/*", delay_ms=1500)
+    time.sleep(1)
+    stream = node.open_stream("acme")
+    assert min(measure_seconds(stream.run_each, "BEGIN", INSERT_SQL, "COMMIT")
+               for _ in range(3)) < 1.5
+    assert node.run_sql("acme", "SELECT count(*) FROM entries") == [(3,)]
+
+
+@pytest.mark.slow
+def test_stream_continues_after_earlier_revocation(deployment: Deployment) -> None:
+    """The entry node knows of the revocation before the request arrives; the holder does not."""
+    proxy = deployment.start_proxy()
+    holder = deployment.start_node("--advertise", proxy.url)
+    proxy.server_port = holder.port
+    entry_node, _ = deployment.start_nodes(2)
+    name = holder.find_placed_name()
+    holder.create_database(name, SCHEMA_SQL)
+    first_stream, stream = holder.open_stream(name), holder.open_stream(name)
+    first_stream.run_sql("BEGIN")
+    deployment.rig.add_fault("delay", user_agent=f"coldpage/{holder.node_id}", key="*nodes/*",
+                             delay_ms=5000)
+    proxy.is_closing_connections = True
+    assert entry_node.send_sql(name, "SELECT 1", baton=first_stream.baton).status == 400
+    stream.run_sql("BEGIN")
+    assert entry_node.send_sql(name, {"type": "execute"}, baton=stream.baton).status == 400
+    assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"
+
+
 def test_slow_websocket_reply_expires_transaction(deployment: Deployment) -> None:
     node = deployment.start_node("--transaction-idle-timeout", "3s")
     node.create_database("acme", SCHEMA_SQL)

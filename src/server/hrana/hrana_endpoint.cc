@@ -135,7 +135,7 @@ class RoutedQuery {
     if (response.ok() && !is_forwarded_ && IsStreamExpiredResponse(*response)) {
       if (auto reply = ResetExpiredBaton(exchange_.GetHead(), query_.pipeline)) {
         if (FindBatonNode(*query_.pipeline.baton, query_.database_name)) {
-          node_.stream_closer.CloseStream(*query_.pipeline.baton);
+          node_.stream_closer.CloseStream(*query_.pipeline.baton, query_.start_time);
         }
         response = *std::move(reply);
       }
@@ -339,6 +339,7 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   const bool is_dump = head.method == "GET" && endpoint == "/dump";
   RoutingHistory history = access.is_admin ? ParseRoutingHistory(head) : RoutingHistory();
   const bool is_forwarded = history.is_forwarded;  // Its sender can resend it with the same baton.
+  std::optional<TimePoint> request_time;           // Once the body has arrived.
   HttpResponse response = [&] {
     if (!is_query && !is_dump) return MakeUnknownPathResponse(endpoint);
     if (!access.is_admin && access.grant.database_name != database_name) {
@@ -349,13 +350,14 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
     Status status = is_dump ? exchange.ReadBody(kMaxRequestBodyBytes, discard_bytes) : Status();
     if (status.ok()) status = exchange.BufferBody(node_.budget, database_name);
     if (!status.ok()) return MakeErrorResponse(status);
+    request_time = GetSystemRuntime().GetTime();
     return is_dump ? StreamDump(node_.runner, exchange, access)
                    : HandleQuery(exchange, access, std::move(history));
   }();
   if (response.status_code == 200 || is_forwarded) return response;
   if (const std::string baton = FindHeldBaton(exchange.GetBody());
       FindBatonNode(baton, database_name)) {
-    node_.stream_closer.CloseStream(baton);
+    node_.stream_closer.CloseStream(baton, request_time.value_or(GetSystemRuntime().GetTime()));
   }
   return response;
 }

@@ -175,6 +175,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
   if (stream.session->IsAutocommit() || !query.pipeline.baton) {
     stream.is_dump = static_cast<bool>(query.consume_row);
+    stream.may_have_missed_close = false;
     stream.lease_loss_count = engine_.GetContext().lease->GetLossCount();
   }
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
@@ -288,7 +289,7 @@ void QueryRunner::CloseTransactionsAfterLeaseLoss() {
   handled_lease_loss_count_ = loss_count;
 }
 
-bool QueryRunner::WaitForLeaseConfirmation(const Query& query) {
+bool QueryRunner::WaitForLeaseConfirmation(const Query& query, const Stream& stream) {
   const NodeLease& lease = *engine_.GetContext().lease;
   Runtime& runtime = engine_.GetRuntime();
   const TimePoint start_time = runtime.GetTime();
@@ -299,6 +300,8 @@ bool QueryRunner::WaitForLeaseConfirmation(const Query& query) {
         runtime.GetTime() >= start_time + engine_.GetContext().options.limits.commit_timeout) {
       return false;
     }
+    // Otherwise the next queued transaction would read before this one commits.
+    if (stream.lease) transactions_.RenewWriterLease(*stream.lease);
     runtime.SleepFor(kLeaseConfirmationPollInterval);
   }
   return true;
@@ -307,7 +310,10 @@ bool QueryRunner::WaitForLeaseConfirmation(const Query& query) {
 bool QueryRunner::CanContinueStream(const Query& query, const Stream& stream,
                                     bool needs_confirmation) {
   if (stream.session->IsAutocommit() || stream.is_dump) return true;
-  if (needs_confirmation && query.allows_writes && !WaitForLeaseConfirmation(query)) return false;
+  if (needs_confirmation && stream.may_have_missed_close && query.allows_writes &&
+      !WaitForLeaseConfirmation(query, stream)) {
+    return false;
+  }
   return stream.lease_loss_count == engine_.GetContext().lease->GetLossCount();
 }
 

@@ -128,7 +128,7 @@ class QueryRunner {
   // Once this node's lease was revoked, other nodes report its transactions as rolled back.
   void CloseTransactionsAfterLeaseLoss();
   // Waits until the node knows whether that has happened. Returns false if the store does not tell.
-  bool WaitForLeaseConfirmation(const Query& query);
+  bool WaitForLeaseConfirmation(const Query& query, const Stream& stream);
   // Returns false if other nodes can have reported the stream's transaction as rolled back. Without
   // `needs_confirmation`, only a known loss of the lease counts.
   bool CanContinueStream(const Query& query, const Stream& stream, bool needs_confirmation);

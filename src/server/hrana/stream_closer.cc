@@ -18,6 +18,26 @@ bool MayHoldStreams(const ObservedLease& lease) {
   return lease.record->state != LeaseState::kEnded && !lease.record->url.empty();
 }
 
+// Returns zero without a reply.
+int GetStatusCode(const PeerReply& reply) {
+  return reply.outcome == PeerOutcome::kReplied ? reply.response.status_code : 0;
+}
+
+// Closes the stream as its client would. Returns whether `holder` no longer has it. No character of
+// a held stream's `baton` needs an escape.
+bool SendClosePipeline(PeerTransport& transport, const Member& holder, const std::string& baton) {
+  const size_t name_offset = baton.find(':') + 1;
+  const std::string target =
+      fmt::format("/db/{}/v3/pipeline", baton.substr(name_offset, baton.rfind(':') - name_offset));
+  const std::string body =
+      fmt::format(R"({{"baton":"{}","requests":[{{"type":"close"}}]}})", baton);
+  PeerRequest request = MakeProbeRequest(kProbeTimeout);
+  request.target = target;
+  request.body = body;
+  const int status_code = GetStatusCode(transport.Send(holder, request));
+  return status_code == 200 || status_code == 400;
+}
+
 }  // namespace
 
 bool StreamCloser::TryCloseStream(const std::string& baton) {
@@ -35,10 +55,17 @@ bool StreamCloser::TryCloseRefusedStream(const std::string& baton, Duration elap
          GetTransactionFingerprint(baton) == 0;
 }
 
-void StreamCloser::CloseStream(const std::string& baton) {
+void StreamCloser::CloseStream(const std::string& baton, TimePoint request_time) {
   Runtime& runtime = GetSystemRuntime();
   const TimePoint deadline = runtime.GetTime() + transaction_idle_timeout_;
   if (TryCloseStream(baton) || GetTransactionFingerprint(baton) == 0) return;
+  WaitForTransactionEnd(baton, deadline);
+  runtime.SleepFor(
+      std::max<Duration>(request_time + kUnconfirmedCloseDelay - runtime.GetTime(), {}));
+}
+
+void StreamCloser::WaitForTransactionEnd(const std::string& baton, TimePoint deadline) {
+  Runtime& runtime = GetSystemRuntime();
   EngineContext& context = engine_.GetContext();
   const std::string node_id = GetBatonNodeId(baton);
   while (runtime.GetTime() < deadline) {
@@ -74,13 +101,11 @@ bool StreamCloser::SendCloseRequests(const std::vector<Member>& peers, const std
   std::atomic<bool> is_closed = false;
   std::ignore =
       RunInParallel(GetSystemRuntime(), peers.size(), kBroadcastConcurrency, [&](size_t index) {
-        const PeerReply reply = transport_.Send(peers[index], request);
-        const int status_code =
-            reply.outcome == PeerOutcome::kReplied ? reply.response.status_code : 0;
-        // A holder of an earlier build lacks the endpoint, and closes only the streams that fail on
-        // it.
+        const int status_code = GetStatusCode(transport_.Send(peers[index], request));
+        // A holder of an earlier build lacks the endpoint.
         if (status_code == 200 ||
-            (status_code == 404 && peers[index].node_id == GetBatonNodeId(baton))) {
+            (status_code == 404 && peers[index].node_id == GetBatonNodeId(baton) &&
+             SendClosePipeline(transport_, peers[index], baton))) {
           is_closed = true;
         }
         return Status();

@@ -25,14 +25,17 @@ class StreamCloser {
   // request.
   bool TryCloseRefusedStream(const std::string& baton, Duration elapsed_time);
   // If the stream has a transaction, returns only once that has ended: its node has confirmed it,
-  // the node's lease has ended, or the idle timeout has passed.
-  void CloseStream(const std::string& baton);
+  // the node's lease has ended, or the idle timeout has passed. The client had `baton` at
+  // `request_time`.
+  void CloseStream(const std::string& baton, TimePoint request_time);
   // Handles a peer's request. Requires that `path` starts with kCloseStreamPathPrefix.
   HttpResponse HandleRequest(std::string_view path);
 
  private:
   // Sends at most one request, and none to a suspected node. Returns whether the stream has ended.
   bool TryCloseStream(const std::string& baton);
+  // For a stream whose node TryCloseStream has not reached.
+  void WaitForTransactionEnd(const std::string& baton, TimePoint deadline);
   // Returns whether one of `peers` has closed the stream. One that does not hold it relays.
   bool SendCloseRequests(const std::vector<Member>& peers, const std::string& baton);
 

@@ -69,6 +69,7 @@ Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission
       stream.session->IsInWriteTransaction() ? std::min(timeout, kContendedIdleTimeout) : timeout;
   const TimePoint now = GetSystemRuntime().GetTime();
   const uint64_t byte_count = stream.session->GetMemoryBytes() + stream.stored_sql.GetMemoryBytes();
+  stream.baton_issue_time = now;
   std::vector<Stream> evicted;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
   if (admission != Admission::kContinued) {
@@ -100,11 +101,13 @@ std::optional<Stream> StreamRegistry::TakeStream(
     const std::string& baton, const std::function<bool(const Stream&)>& condition) {
   const MutexLock lock(mutex_);
   const auto entry = entries_.find(baton);
+  const TimePoint now = GetSystemRuntime().GetTime();
   // After a pause, a request can run before CloseExpiredStreams.
-  if (entry == entries_.end() || entry->second.expiry_time <= GetSystemRuntime().GetTime()) {
-    return std::nullopt;
-  }
-  if (condition && !condition(entry->second.stream)) return std::nullopt;
+  if (entry == entries_.end() || entry->second.expiry_time <= now) return std::nullopt;
+  Stream& stream = entry->second.stream;
+  if (condition && !condition(stream)) return std::nullopt;
+  // As for leases, the rates of two clocks can differ by 10%.
+  stream.may_have_missed_close |= now - stream.baton_issue_time >= kUnconfirmedCloseDelay * 9 / 10;
   return RemoveEntry(entry);
 }
 

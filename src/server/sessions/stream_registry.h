@@ -8,6 +8,10 @@
 
 namespace coldpage {
 
+// A node that cannot close a transaction's stream sends its HTTP error no earlier than this after
+// the request. So a client that returns a baton sooner has had no error for it.
+inline constexpr Duration kUnconfirmedCloseDelay = std::chrono::milliseconds(500);
+
 // The state of a Hrana stream between requests.
 struct Stream {
   std::unique_ptr<SqlSession> session;
@@ -16,6 +20,9 @@ struct Stream {
   TransactionQueue::LeasePointer lease;  // Null outside a transaction.
   uint64_t lease_loss_count = 0;         // NodeLease::GetLossCount when the transaction began.
   bool is_dump = false;                  // It only reads its snapshot, which needs no lease.
+  TimePoint baton_issue_time;
+  // Its transaction has been idle for about kUnconfirmedCloseDelay at a time.
+  bool may_have_missed_close = false;
 };
 
 // The streams that hold a transaction, stored SQL or session state, and wait for their next
