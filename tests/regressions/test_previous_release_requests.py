@@ -79,3 +79,16 @@ def test_refused_request_keeps_stream_on_old_node(deployment: Deployment,
     body = encode_pipeline("INSERT INTO t VALUES (1)", {"type": "execute"}, baton=stream.baton)
     assert entry_node.send_request("POST", f"/db/acme/{endpoint}", body).status == expected_status
     assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"
+
+
+def test_refusal_by_old_node_keeps_stream(deployment: Deployment,
+                                          previous_release: Programs) -> None:
+    old_node = deployment.start_node(executable=previous_release.executable)
+    old_node.create_database("acme")
+    holder = deployment.start_node("--transaction-idle-timeout", "60s")
+    name = holder.find_placed_name()
+    holder.create_database(name)
+    stream = holder.open_stream(name)
+    stream.run_sql("BEGIN IMMEDIATE")
+    assert old_node.send_sql(name, {"type": "execute"}, baton=stream.baton).status == 400
+    assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"
