@@ -16,6 +16,7 @@ class Node(ServerProcess):
         super().__init__(arguments, environment, log_path)
         self.node_id = node_id
         self.token = environment.get("COLDPAGE_TOKEN")
+        self.store_endpoint_url = environment.get("AWS_ENDPOINT_URL")
 
     def connect(self, database_name: str) -> HranaClient:
         return HranaClient(self.url, database_name, self.token)

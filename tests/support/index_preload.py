@@ -1,5 +1,6 @@
 """A database with external join index sections, and control of a node's index preload."""
 
+import json
 import re
 from typing import Any
 
@@ -20,6 +21,9 @@ JOIN_SQL = ("SELECT length(name) FROM orders JOIN customers ON customers.id = cu
             "WHERE orders.id = 150000")
 UPDATE_SQL = ("UPDATE customers SET name = name || '+' "
               "WHERE id = (SELECT customer_id FROM orders WHERE id = 150000)")
+# A request that starts after any reply counts as a later round, even if it does not depend on that
+# reply. With a sanitizer and under load, planning can outlast the store's minimum delay of 40 ms.
+WAKE_DELAY_RULE = {"action": "delay", "delay_ms": 600}
 
 
 def get_preload_status(node: Node) -> Any:
@@ -35,5 +39,10 @@ def wait_for_preload(node: Node) -> None:
 
 def count_wake_rounds(node: Node, database_name: str = "shop", expected_length: int = 32) -> int:
     client = node.connect(database_name)
-    assert client.execute(JOIN_SQL) == [(expected_length,)]
+    faults_url = f"{node.store_endpoint_url}/_rig/faults"
+    rule = send_request("POST", faults_url, json.dumps(WAKE_DELAY_RULE).encode()).parse_json()
+    try:
+        assert client.execute(JOIN_SQL) == [(expected_length,)]
+    finally:
+        send_request("DELETE", f"{faults_url}/{rule['id']}")
     return int(re.findall(r"rounds;desc=(\d+)", client.last_headers["Server-Timing"])[0])
