@@ -1,1 +1,6 @@
 coldpage_add_module(cache DEPENDENCIES coldpage_util Boost::headers)
+
+# For tests/support/failing_allocator.h.
+if(TARGET cache_test)
+  target_link_options(cache_test PRIVATE LINKER:--wrap=_Znwm)
+endif()

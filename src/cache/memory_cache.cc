@@ -63,10 +63,17 @@ void MemoryCache::InsertItems(std::span<Item> items) {
     while (entries_.GetTotalBytes() + entry->charged_bytes > capacity_bytes_) {
       RemoveEntry(ChooseEvictedEntry(key.database_id).key, removed);
     }
-    entry->database = &databases_[key.database_id];
+    // The queues do not own the entry, so no allocation may fail after it is linked.
+    std::unique_ptr<Entry>& indexed_entry = index_[key];
+    try {
+      entry->database = &databases_[key.database_id];
+    } catch (const std::bad_alloc&) {
+      index_.erase(key);
+      throw;
+    }
     entry->database->Add(*entry);
     entries_.Add(*entry);
-    index_[key] = std::move(entry);
+    indexed_entry = std::move(entry);
   }
 }
 

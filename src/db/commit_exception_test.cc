@@ -82,6 +82,14 @@ TEST_F(CommitExceptionTest, FailedStartOfPublisherSavesNothing) {
   ExpectRecovery(1);
 }
 
+TEST_F(CommitExceptionTest, FailedStartOfProbeIsRetried) {
+  EngineContext& context = node_->engine->GetContext();
+  StoreProbe probe(context.scheduler, context.store_format, context.tasks);
+  throwing_runtime_.should_throw_on_spawn = true;
+  EXPECT_THROW(probe.Start(), std::bad_alloc);
+  EXPECT_TRUE(probe.Start().WaitUntil(runtime_.GetTime() + std::chrono::minutes(1)));
+}
+
 TEST_F(CommitExceptionTest, ExceptionAfterTheSendIsUnknown) {
   node_->store->SetFaultHook([this](const StoreRequest& request) {
     if (!IsManifestWrite(request)) return StoreFault();

@@ -19,10 +19,10 @@ class StoreProbe {
   Future<Status> Start() {
     const MutexLock lock(mutex_);
     if (!result_ || (result_->IsReady() && !result_->WaitForValue().ok())) {
-      result_.emplace(scheduler_.GetRuntime());
-      tasks_.Spawn([this, result = *result_] {
-        result.SetValue(CatchExceptions([&] { return RunChecks(); }));
-      });
+      const Future<Status> result(scheduler_.GetRuntime());
+      tasks_.Spawn(
+          [this, result] { result.SetValue(CatchExceptions([&] { return RunChecks(); })); });
+      result_ = result;  // If Spawn throws, the next call starts the probes.
     }
     return *result_;
   }

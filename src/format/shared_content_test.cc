@@ -2,22 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/failing_allocator.h"
+
 namespace coldpage {
-namespace {
-
-thread_local int allocation_countdown = 0;  // The allocation that makes it zero fails.
-
-}  // namespace
-
-// The linker's --wrap option redirects operator new(size_t).
-void* AllocateWithDefaultOperator(size_t size) asm("__real__Znwm");
-[[gnu::used]] void* AllocateWithCountdown(size_t size) asm("__wrap__Znwm");
-
-void* AllocateWithCountdown(size_t size) {
-  if (allocation_countdown > 0 && --allocation_countdown == 0) throw std::bad_alloc();
-  return AllocateWithDefaultOperator(size);
-}
-
 namespace {
 
 TEST(SharedContentTest, FailedAllocationKeepsRecordsOfBase) {

@@ -10,5 +10,5 @@ set_source_files_properties(checksum.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON
 
 # For compression_test.cc.
 if(TARGET util_test)
-  target_link_options(util_test PRIVATE LINKER:--wrap=ZSTD_compress2)
+  target_link_options(util_test PRIVATE LINKER:--wrap=ZSTD_compress2,--wrap=ZSTD_DCtx_refPrefix)
 endif()

@@ -48,7 +48,9 @@ Result<std::string> Decompress(std::string_view frame, size_t max_bytes, std::st
                      max_bytes);
   }
   ZSTD_DCtx_reset(context, ZSTD_reset_session_and_parameters);
-  if (!prefix.empty()) ZSTD_DCtx_refPrefix(context, prefix.data(), prefix.size());
+  if (!prefix.empty() && ZSTD_isError(ZSTD_DCtx_refPrefix(context, prefix.data(), prefix.size()))) {
+    throw std::bad_alloc();  // After the reset, only the allocation of a dictionary can fail.
+  }
   std::string content(content_size, '\0');
   const size_t result =
       ZSTD_decompressDCtx(context, content.data(), content.size(), frame.data(), frame.size());

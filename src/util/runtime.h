@@ -76,6 +76,13 @@ class Runtime {
     Spawn(std::move(task));
     return true;
   }
+  // Also returns false if an allocation fails, so a caller has one path that undoes its state.
+  template <typename Function>
+  bool TrySpawn(Function&& function) try {
+    return TrySpawn(Task(std::forward<Function>(function)));
+  } catch (const std::bad_alloc&) {
+    return false;
+  }
   // Keeps `thread_count` threads from TrySpawn, so that Spawn makes progress at a thread limit.
   virtual void ReserveThreads(size_t /*thread_count*/) {}
   // Returns the number of CPUs that no query is known to use, and that optional work may share.

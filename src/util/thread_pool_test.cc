@@ -52,6 +52,15 @@ TEST(ThreadPoolTest, FailedAllocationOfThreadIsRetried) {
   EXPECT_TRUE(SpawnSignal(*pool).WaitForValue());
 }
 
+TEST(RuntimeTest, TrySpawnReturnsFalseAfterFailedAllocation) {
+  struct UncopyableTask {
+    UncopyableTask() = default;
+    UncopyableTask(const UncopyableTask& /*other*/) { throw std::bad_alloc(); }
+    void operator()() const {}
+  };
+  EXPECT_FALSE(GetSystemRuntime().TrySpawn(UncopyableTask()));
+}
+
 TEST(RunInParallelTest, ReturnsAnExceptionAsAnError) {
   EXPECT_STATUS(
       RunInParallel(GetSystemRuntime(), 8, 4, [](size_t) -> Status { throw std::bad_alloc(); }),

@@ -39,6 +39,7 @@ Status ParseJsonObject(std::string& body, const std::function<void(json::object)
     Require(document.current_location().error() == simdjson::OUT_OF_BOUNDS,
             "the body has text after its JSON object");
   } catch (const simdjson::simdjson_error& error) {
+    if (error.error() == simdjson::MEMALLOC) return {StatusCode::kOverloaded, "out of memory"};
     if (error.error() == simdjson::STRING_ERROR && ReplaceUnpairedSurrogates(body)) {
       return ParseJsonObject(body, parse);
     }

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "server/admission/limits.h"
+#include "server/api/json_reader.h"
 #include "tests/support/assertions.h"
 
 namespace coldpage {
@@ -111,6 +112,12 @@ TEST(PipelineParserTest, MutatedBodyIsParsedOrRefused) {
     const Result<Pipeline> pipeline = Parse(body);
     ASSERT_TRUE(pipeline.ok() || pipeline.status().code() == StatusCode::kInvalidArgument) << body;
   }
+}
+
+TEST(JsonReaderTest, FailedAllocationIsRetryable) {
+  std::string body = "{}";
+  const auto throw_error = [](auto) { throw simdjson::simdjson_error(simdjson::MEMALLOC); };
+  EXPECT_STATUS(json_reader::ParseJsonObject(body, throw_error), kOverloaded);
 }
 
 }  // namespace
