@@ -72,6 +72,8 @@ def build_mutant(build: Build, sources: dict[Path, str], output_directory: Path)
         subprocess.run([*command, "-w"], cwd=build.directory, check=True)
     program = output_directory / TARGET
     linker, *arguments = replace_argument(build.link_command, "-o", program)
+    # The build's search path for the bundled SQLite is relative to its bin directory.
+    arguments.append(f"-Wl,-rpath,{build.directory / 'lib' / 'coldpage'}")
     # These objects precede the archives, so the linker leaves out the members that they replace.
     subprocess.run([linker, *object_paths, *arguments], cwd=build.directory, check=True)
     return program
@@ -86,12 +88,12 @@ def run_mutant(
         output = subprocess.run(
             [program, *arguments, "--count", str(schedule_count)], capture_output=True, text=True
         ).stdout
-    failure = FAILURE_PATTERN.search(output)
-    if not failure:
-        return None
-    # A seed that also fails without the edits proves nothing about them.
-    original = [str(build.directory / "bin" / TARGET), *arguments, "--seed", failure[1]]
-    subprocess.run(original, stdout=subprocess.DEVNULL, check=True)
+        failure = FAILURE_PATTERN.search(output)
+        if not failure:
+            return None
+        # A seed proves nothing about the edits if it also fails in the same link without them.
+        original = [str(build_mutant(build, {}, Path(directory))), *arguments, "--seed", failure[1]]
+        subprocess.run(original, stdout=subprocess.DEVNULL, check=True)
     return f"seed {failure[1]}: {failure[2] or 'crash'}"
 
 
