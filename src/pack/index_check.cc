@@ -206,6 +206,62 @@ bool IsJsonConstruction(std::string_view expression) {
   return !tokenizer.ReadToken();
 }
 
+// Returns whether each function of ReadsJsonSubtype is all of `expression`, or a whole argument of
+// another such function.
+bool HasOnlyNestedConstructions(std::string_view expression) {
+  SqlTokenizer tokenizer(expression);
+  std::vector<bool> is_construction_by_depth = {true};
+  for (SqlToken previous, token = tokenizer.ReadToken(); token;
+       previous = std::exchange(token, tokenizer.ReadToken())) {
+    if (ReadsJsonSubtype(token.text) &&
+        (!is_construction_by_depth.back() || (previous && !previous.MatchesAny({"(", ","})))) {
+      return false;
+    }
+    if (token.Matches("(")) is_construction_by_depth.push_back(ReadsJsonSubtype(previous.text));
+    if (!token.Matches(")") || is_construction_by_depth.size() == 1) continue;
+    const SqlToken next = tokenizer.PeekToken();
+    if (is_construction_by_depth.back() && next && !next.MatchesAny({")", ","})) return false;
+    is_construction_by_depth.pop_back();
+  }
+  return true;
+}
+
+// Returns `expression` with the definition of each VIRTUAL column that constructs JSON in place of
+// its name, where a part is extracted from it. Its affinity and collation have no effect there.
+std::string ExpandExtractedColumns(std::string_view expression,
+                                   std::span<const DeclaredColumn> columns) {
+  constexpr size_t kMaxExpandedSize = 4096;
+  std::set<std::string> names;
+  std::map<std::string, std::string_view> definitions;
+  for (const DeclaredColumn& column : columns) {
+    if (column.expression.empty() || column.is_stored || column.has_numeric_affinity) continue;
+    names.insert(ConvertToLowerCase(column.name));
+    definitions[ConvertToLowerCase(column.name)] = column.expression;
+  }
+  std::set<const char*> column_positions;
+  for (const SqlToken& token : ListColumnTokens(expression, names)) {
+    column_positions.insert(token.text.data());
+  }
+  std::string expanded;
+  const char* position = expression.begin();
+  SqlTokenizer tokenizer(expression);
+  while (SqlToken token = tokenizer.ReadToken()) {
+    const bool is_call = token.Matches("json_extract") && tokenizer.SkipToken("(");
+    if (is_call) token = tokenizer.ReadToken();
+    const SqlToken next = tokenizer.PeekToken();
+    if (!column_positions.contains(token.text.data()) ||
+        !(next.MatchesAny({"->", "->>"}) || (is_call && next.Matches(",")))) {
+      continue;
+    }
+    const std::string_view definition = definitions[ConvertToLowerCase(token.GetUnquotedText())];
+    if (expanded.size() + definition.size() > kMaxExpandedSize) break;
+    if (!IsJsonConstruction(definition)) continue;
+    expanded.append(std::exchange(position, token.text.end()), token.text.begin());
+    expanded += fmt::format(" {} ", definition);
+  }
+  return expanded.append(position, expression.end());
+}
+
 std::set<std::string> ListInputNames(std::string_view expression,
                                      const std::set<std::string>& lower_case_names) {
   std::set<std::string> names;
@@ -231,7 +287,7 @@ std::string FormatKnownSubtypeTerms(const DeclaredColumn& column,
                                     const std::set<std::string>& lower_case_names) {
   std::string terms;
   // Constructed JSON is compared without its quotes, whichever inputs had the subtype.
-  if (ReadsJsonSubtype(column.expression) && !IsJsonConstruction(column.expression)) {
+  if (!HasOnlyNestedConstructions(column.expression)) {
     const std::set<std::string> names = ListInputNames(column.expression, lower_case_names);
     if (names.size() > kMaxCombinedColumnCount) {
       terms = FormatJsonInputLimit(names, names.size() < kMaxVariantCount ? 2 : 1);
@@ -285,6 +341,12 @@ std::string FormatStaleValueCondition(const DeclaredColumn& column,
   return condition;
 }
 
+enum ValueState : char {
+  kComputedValue = 'c',  // It equals its expression.
+  kInsertedValue = 'i',  // It differs, but this SQLite can have computed it in an INSERT.
+  kStaleValue = 's',
+};
+
 struct StoredColumnConditions {
   // One of the given STORED columns of the row differs from its expression.
   std::string is_stale = "0";
@@ -293,6 +355,8 @@ struct StoredColumnConditions {
   // Such a column calls a text function, and only the text of a real number could make versions of
   // SQLite differ in that way. This needs RegisterNonAsciiComparison.
   std::string has_replaced_function = "0";
+  // An expression for a text with one ValueState for each STORED column of the row.
+  std::string value_states = "''";
 };
 
 StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
@@ -309,8 +373,17 @@ StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
   const std::vector<ExpressionTraits> traits = ClassifyExpressions(table_sql, names);
   StoredColumnConditions conditions;
   for (size_t index = 0; index < names.size(); ++index) {
-    const std::string term = " OR " + FormatStaleValueCondition(columns[index], lower_case_names) +
-                             FormatKnownSubtypeTerms(columns[index], all_columns, lower_case_names);
+    DeclaredColumn expanded_column = columns[index];
+    const std::string expression = ExpandExtractedColumns(columns[index].expression, all_columns);
+    expanded_column.expression = expression;
+    const std::string is_stale =
+        FormatStaleValueCondition(expanded_column, lower_case_names) +
+        FormatKnownSubtypeTerms(expanded_column, all_columns, lower_case_names);
+    conditions.value_states += fmt::format(
+        " || CASE WHEN {} COLLATE BINARY IS +({}) THEN '{}' WHEN {} THEN '{}' ELSE '{}' END",
+        names[index], expression, char{kComputedValue}, is_stale, char{kStaleValue},
+        char{kInsertedValue});
+    const std::string term = " OR " + is_stale;
     if (column_names.contains(columns[index].name)) conditions.is_stale += term;
     conditions.has_any_difference += term;
     if (!traits[index].calls_text_function ||
@@ -812,14 +885,12 @@ Result<bool> HasEqualKeyDifferences(PageSource& old_pages, PageSource& new_pages
 }
 
 // An UPDATE of any ordinary column recomputes every STORED column of its row.
-std::string FormatStoredColumnUpdate(const SchemaEntry& table,
-                                     const std::set<std::string>& column_names) {
+std::string FormatStoredColumnUpdate(const SchemaEntry& table, std::string_view condition) {
   const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table.sql);
   const auto ordinary = std::ranges::find(columns, std::string_view(), &DeclaredColumn::expression);
   if (ordinary == columns.end()) return "";
   return fmt::format("UPDATE OR ABORT {0} NOT INDEXED SET {1} = {1} WHERE {2};",
-                     QuoteIdentifier(table.name), QuoteIdentifier(ordinary->name),
-                     FormatStoredColumnConditions(table.sql, column_names).is_stale);
+                     QuoteIdentifier(table.name), QuoteIdentifier(ordinary->name), condition);
 }
 
 // Appends the text of `columns` in each row of `sql` to `rows`.
@@ -918,13 +989,76 @@ Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
   return hashes;
 }
 
+// Returns `table_sql` with ordinary columns in place of the STORED ones whose values an UPDATE must
+// keep in a row with `value_states`. Both kinds have the same position in a record.
+std::string FormatTableWithKeptColumns(std::string_view table_sql, std::string_view value_states) {
+  std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table_sql);
+  std::erase_if(columns, [](const DeclaredColumn& column) { return !column.is_stored; });
+  std::map<std::string, char> states;
+  for (size_t index = 0; index < std::min(columns.size(), value_states.size()); ++index) {
+    states[columns[index].name] = value_states[index];
+  }
+  const auto is_stale = [&](const std::string& name) { return states[name] == kStaleValue; };
+  std::string sql(table_sql);
+  for (const DeclaredColumn& column : columns) {
+    if (states[column.name] != kInsertedValue ||
+        std::ranges::any_of(ListStoredDependencies(table_sql, {column.expression}), is_stale)) {
+      continue;
+    }
+    // The constraint NULL has no effect, and can follow a constraint name.
+    const std::string_view clause = column.generation_clause;
+    sql.replace(clause.data() - table_sql.data(), clause.size(),
+                fmt::format("{:{}}", "NULL", clause.size()));
+  }
+  return sql;
+}
+
+// Changes the definition of the table of `index` without changing its rows.
+Status ReplaceTableSql(sqlite3* connection, const ComputedIndex& index, const std::string& old_sql,
+                       const std::string& sql) {
+  Status status = RunRebuildSql(
+      connection, index,
+      FormatSql("PRAGMA writable_schema=ON; UPDATE main.sqlite_schema SET sql = %Q WHERE sql = %Q",
+                sql.c_str(), old_sql.c_str()));
+  RETURN_IF_ERROR(RunRebuildSql(connection, index, "PRAGMA writable_schema=RESET"));
+  return status;
+}
+
+// Updates the rows in which one of `column_names` is stale. A saved input has lost its JSON
+// subtype, so the columns that depended on one are ordinary columns during that UPDATE.
+Status UpdateStoredValues(sqlite3* connection, const SchemaEntry& table, const ComputedIndex& index,
+                          const std::set<std::string>& column_names) {
+  const StoredColumnConditions conditions = FormatStoredColumnConditions(table.sql, column_names);
+  std::vector<std::vector<std::string>> rows;
+  if (ReadsJsonSubtype(table.sql)) {
+    const std::string query = fmt::format(
+        "SELECT DISTINCT {0} FROM main.{1} NOT INDEXED WHERE ({2}) AND instr({0}, '{3}')",
+        conditions.value_states, QuoteIdentifier(table.name), conditions.is_stale,
+        char{kInsertedValue});
+    RETURN_IF_ERROR(ReadTextRows(connection, index, query, {0}, rows));
+  }
+  for (const std::vector<std::string>& row : rows) {
+    const std::string table_sql = FormatTableWithKeptColumns(table.sql, row[0]);
+    const std::string condition =
+        fmt::format("({}) AND {} = '{}'", conditions.is_stale, conditions.value_states, row[0]);
+    RETURN_IF_ERROR(ReplaceTableSql(connection, index, table.sql, table_sql));
+    const Status status =
+        RunRebuildSql(connection, index, FormatStoredColumnUpdate(table, condition));
+    // Any other error is fatal to the transaction and its connection.
+    if (status.code() != StatusCode::kInvalidArgument) RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(ReplaceTableSql(connection, index, table_sql, table.sql));
+    RETURN_IF_ERROR(status);
+  }
+  return RunRebuildSql(connection, index, FormatStoredColumnUpdate(table, conditions.is_stale));
+}
+
 // Recomputes the rows in which one of `column_names` is stale. That UPDATE can change any STORED
 // column without updating its indexes, so each index that reads a changed column is rebuilt.
 Status UpdateStaleRows(sqlite3* connection, std::span<const SchemaEntry> schema,
                        const ComputedIndex& index, const std::set<std::string>& column_names) {
   const SchemaEntry& table = schema[index.table_entry_index];
   ASSIGN_OR_RETURN(const auto old_hashes, HashStoredColumns(connection, schema, index));
-  RETURN_IF_ERROR(RunRebuildSql(connection, index, FormatStoredColumnUpdate(table, column_names)));
+  RETURN_IF_ERROR(UpdateStoredValues(connection, table, index, column_names));
   ASSIGN_OR_RETURN(const auto hashes, HashStoredColumns(connection, schema, index));
   const auto is_changed = [&](const std::string& name) {
     return hashes.at(name) != old_hashes.at(name);

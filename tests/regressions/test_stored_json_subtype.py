@@ -71,9 +71,46 @@ def test_stale_value_of_json_inputs_is_recomputed(deployment: Deployment, column
 
 
 @pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
-def test_unknown_subtype_hides_stale_value(deployment: Deployment) -> None:
-    deployment.import_database("acme", """
+@pytest.mark.parametrize("extraction", [
+    "document ->> 1", "json_extract([Document], '$[1]')", "trim(document) ->> 1"],
+    ids=["operator", "function", "indirect"])
+def test_unknown_subtype_hides_stale_value(deployment: Deployment, extraction: str) -> None:
+    deployment.import_database("acme", f"""
         CREATE TABLE t(id, tags, net, document AS (json_array(tags, net)),
-                       total AS (round(document ->> 1, 2)) STORED UNIQUE);
+                       total AS (round({extraction}, 2)) STORED UNIQUE);
         INSERT INTO t VALUES (1, '[1]', 2.675)""")
     assert deployment.run_sql("acme", "UPDATE t SET id = 2; PRAGMA integrity_check") == "ok"
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
+@pytest.mark.parametrize("other_net, total", [(7, 2.67), (2.67, 2.68)], ids=["saved", "undone"])
+def test_first_write_keeps_json_and_schema(deployment: Deployment, other_net: float,
+                                           total: float) -> None:
+    script = "CREATE TABLE events(id);" + "".join(f"""
+        CREATE TABLE {name}(net, tags, total AS (round(net, 2)) STORED UNIQUE,
+            document TEXT CONSTRAINT c GENERATED ALWAYS AS (json_array(tags)) STORED NOT NULL,
+            summary AS (json_array(tags, total)) STORED);
+        INSERT INTO {name} VALUES (2.675, json_array(1)), (1.005, '[2]'), ({other_net}, NULL);
+        CREATE VIRTUAL TABLE {name}_text USING fts5(total, document, content={name});
+        INSERT INTO {name}_text({name}_text) VALUES ('rebuild');""" for name in "tu")
+    path = deployment.create_file("source.db", script)
+    deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
+    schema_query = "SELECT * FROM sqlite_schema; PRAGMA schema_version"
+    schema = deployment.run_sql("acme", schema_query)
+    node = deployment.start_node()
+    node.run_sql("acme", "INSERT INTO events VALUES (1)")
+    assert deployment.run_sql("acme", schema_query) == schema
+    for name in "tu":
+        assert node.run_sql("acme", f"SELECT document, summary ->> 1 FROM {name} LIMIT 1") == [
+            ("[[1]]", total)]
+        assert node.run_sql("acme", f"SELECT document FROM {name} LIMIT 1, 1") == [('["[2]"]',)]
+        node.run_sql("acme",
+                     f"INSERT INTO {name}_text({name}_text, rank) VALUES ('integrity-check', 1)")
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
+def test_stale_json_column_quotes_its_input(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE t(tags, net, document AS (json_array(tags, round(net, 2))) STORED UNIQUE);
+        INSERT INTO t VALUES (json_array(1), 2.675)""")
+    assert deployment.run_sql("acme", "SELECT document FROM t") == "[[1],2.67]"
