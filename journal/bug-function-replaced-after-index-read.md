@@ -13,6 +13,15 @@ cache, or in an attached database already verified for that transaction.
 
 **Test:** `test_function_replaced_after_index_read`.
 
-**Remaining:** a model testing this fix found that the VFS never reads the root page of an index that the connection has created, so a later replacement
-still keeps the version (`test_function_replaced_after_index_creation[same_connection]`). A lookup through a cached root page is not refused either, and misses rows
-(`test_lookup_ignores_replaced_function[cached_root_page]`). Both are expected to fail. No fix was tried.
+A model testing this fix found that the VFS never reads the root page of an index that the connection has created, so a later replacement
+still kept the version. The commit of a new index now records it as opened (`test_function_replaced_after_index_creation`).
+
+## A lookup through a cached root page (open)
+
+That model also found that such a lookup is not refused, and misses rows, as on a local file. `test_lookup_ignores_replaced_function[cached_root_page]` is expected to fail.
+
+**Failed attempt:** SQLite reports no registration of a function. So each transaction of a connection that had opened a computed index listed the functions, and
+discarded the page cache if they had changed. That passed the test. But over 3,000 lookups, one took 792 instead of 317 µs of CPU time, and with `lease=on`
+300 instead of 6 µs. It also cannot notice a replacement inside a transaction, where a lookup of cached pages calls no VFS. It was not kept.
+
+**Rejected by argument:** a retained statement expires at most replacements, but makes the host's `sqlite3_close` fail.
