@@ -105,3 +105,7 @@ On a virtual machine with 8 cores:
 Seed 1150306 also differs. Its transaction drops a parent table, and then fills a new table that references a missing one.
 The node refuses the `COMMIT`, which would save an orphan with foreign keys on. The reference accepts it, so the defect
 is in the reference's model of the check at commit. It is not fixed.
+
+After more than 32 node ids in a short time, 14 of 664 replacements took 1.8 to 12 s: the running nodes did not list the new one. From the code,
+it then assumes that many nodes are starting, and postpones its announcement. Once, a node named a replaced node as the placement, which
+stopped the test at seed 3002374. The inferred cause is an outdated member directory. The test now waits for a running placement node.

@@ -12,7 +12,7 @@ from typing import ContextManager, Iterator
 
 from support.cluster import Cluster, Node
 from support.hrana import REQUEST_TIMEOUT_SECONDS, HttpResponse, send_request
-from support.processes import ServerProcess, wait_until
+from support.processes import ServerProcess, repeat_for, wait_until
 
 NODE_COUNT = 3
 # No stream may expire on a slow machine, also on a node that is shutting down. One thread
@@ -74,7 +74,13 @@ class Testbed:
 
     def replace_placement_node(self, database_name: str) -> None:
         """The replaced node keeps running until its streams have moved or closed."""
-        old_node = self.cluster.find_placement_node(database_name, self.nodes[0])
+        # A node's member list can include a replaced node again, until it probes that one.
+        for _ in repeat_for(REQUEST_TIMEOUT_SECONDS, 0.05):
+            old_node = self.cluster.find_placement_node(database_name, self.nodes[0])
+            if old_node in self.nodes:
+                break
+        else:
+            raise TimeoutError(f"{database_name} is still placed on {old_node.node_id}")
         old_node.process.terminate()
         self.draining_nodes.append(old_node)
         self.nodes[self.nodes.index(old_node)] = self.cluster.start_node(*self.node_options)
