@@ -25,7 +25,7 @@ never pooled (`test_new_stream_defers_no_foreign_keys`).
 | Deleting an old orphan offsets a new one. | SQLite keeps one count. A trial build ran `OrphanCheck` on all keys in each explicit transaction that changes a row. It refused the commit, but a one-row insert beside 1,000,000 cached child rows took 175 ms instead of 10 ms (medians of 7, one run), and a cold one would fetch every child key. It cannot cover a statement outside a transaction, which commits inside `sqlite3_step`. It was discarded: any fix also refuses a commit that SQLite accepts, and a stream must answer as SQLite does. |
 | `rows_read` omits key lookups. | The bundled SQLite has no `sqlite3_stmt_scanstatus`, and its counters cannot tell: all nine were equal for `SELECT 1 FROM t a, t b WHERE a.id = 1 AND b.id = 2` and `SELECT 1, 1, 1, 1 FROM t WHERE id = 1`. [usage.md](usage.md) has the rejected options. |
 | After a forced import, `PRAGMA schema_version` of a held stream is above the stored value. | An import keeps its file's cookie, which can equal that of the replaced schema. Without the offset, SQLite would not reload its schema, and an application that polls the pragma would miss the change. A restore stores a higher cookie, so a held and a new stream agree after it. An import cannot, since its export must be byte-identical. So for two schemas with one cookie, a held stream cannot both report a change and agree with a new stream. |
-| Seed 90313: a write succeeds where SQLite returns `SQLITE_BUSY`. | A pooled connection has already connected the virtual table, so its `describe` takes no snapshot. The transaction has read nothing, so it stays serializable. A trial build without the pool passed, and was discarded, since every request then parses its schema. |
+| Seed 90313: a write succeeds where SQLite returns `SQLITE_BUSY`. | A pooled connection has already connected the virtual table, so its `describe` takes no snapshot. The transaction has read nothing, so it stays serializable. A trial build without the pool passed, and was discarded, since every request then parses its schema. The reference now [models this documented difference](bug-describe-takes-snapshot.md). |
 
 `UPDATE ... FROM ... LIMIT` on a virtual table stays as it is: `updateVirtualTable` of SQLite discards the limit,
 and copying that would change rows that the statement excludes.

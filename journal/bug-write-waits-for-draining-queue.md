@@ -18,7 +18,7 @@ has waited for the release now renews the writers' leases.
 
 **Open:** a stream with a setting or temporary object cannot move, so the release still waits for all of those
 (`test_write_waits_for_queued_streams_with_settings`, an expected failure). A limit on that wait was not tried: it would replace the
-delay by `SQLITE_BUSY`, on both nodes.
+delay by `SQLITE_BUSY`, on both nodes. Neither was routing new writes to the draining owner, which changes the routing protocol.
 
 **Tests:** `test_write_waits_for_queue_of_draining_owner`, `test_queued_transactions_move_to_successor` and
 `test_first_read_follows_write_that_waited_for_release`.

@@ -4,6 +4,7 @@ import pytest
 
 from support.cluster import Node
 from support.hrana import HranaClient, expect_error, make_execute_request, send_request
+from support.streams import CLOSE_REQUEST
 
 
 def test_new_stream_uses_current_statistics(node: Node, client: HranaClient) -> None:
@@ -56,3 +57,38 @@ def test_held_stream_reads_stored_schema_version(node: Node, client: HranaClient
 def test_new_stream_defers_no_foreign_keys(client: HranaClient, sql: str) -> None:
     client.execute_script(sql)
     assert client.execute("PRAGMA defer_foreign_keys") == [(0,)]
+
+
+@pytest.mark.parametrize("begin_sql", ["BEGIN", pytest.param(
+    "SAVEPOINT first", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                               reason="only a rollback ends a snapshot"))])
+def test_describe_of_connected_virtual_table_takes_no_snapshot(node: Node, client: HranaClient,
+                                                               begin_sql: str) -> None:
+    name, write_sql = client.database_name, "INSERT INTO search VALUES ('tea')"
+    stream, other_stream = node.open_stream(name), node.open_stream(name)
+    stream.run_sql("CREATE VIRTUAL TABLE search USING fts5(label)", write_sql)
+    other_stream.run_sql("PRAGMA recursive_triggers = ON")  # It keeps the pooled connection.
+    stream.run_sql(begin_sql)
+    for sql in ("SELECT * FROM items", write_sql):
+        stream.run_sql({"type": "describe", "sql": sql})
+    other_stream.run_sql("DELETE FROM items", CLOSE_REQUEST)
+    assert stream.send_sql(write_sql, "COMMIT", CLOSE_REQUEST).error_code is None
+
+
+@pytest.mark.parametrize("first_statements, expected_error_code", [
+    (["BEGIN"], "SQLITE_CONSTRAINT"), (["BEGIN TRANSACTION READONLY"], "SQLITE_READONLY"),
+    (["PRAGMA defer_foreign_keys = ON", "BEGIN"], None),
+    (["BEGIN", "PRAGMA foreign_keys = OFF"], None)])
+def test_describe_of_virtual_table_keeps_transaction_state(
+        node: Node, client: HranaClient, first_statements: list[str],
+        expected_error_code: str | None) -> None:
+    name = client.database_name
+    stream, other_stream = node.open_stream(name), node.open_stream(name)
+    other_stream.run_sql("CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)",
+                         "CREATE TABLE notes(item_id REFERENCES items)",
+                         "PRAGMA recursive_triggers = ON")
+    stream.run_sql("SELECT * FROM items", *first_statements,
+                   {"type": "describe", "sql": "SELECT * FROM boxes"})
+    assert stream.send_sql("INSERT INTO notes VALUES (99)").error_code == expected_error_code
+    assert stream.run_sql("ROLLBACK", "SELECT * FROM notes", CLOSE_REQUEST) == []
+    other_stream.run_sql(CLOSE_REQUEST)

@@ -345,6 +345,7 @@ void SqlSession::ValidateStatementCache() {
 
 StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary& summary) {
   const bool was_autocommit = IsAutocommit();
+  has_run_only_begin_ = false;
   StatementResult result = ExecuteSingle(call, summary);
   FinishStatement(call, was_autocommit, result);
   return result;
@@ -394,6 +395,7 @@ std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call
     const bool was_autocommit = IsAutocommit();
     StatementResult result{PrepareFirst(sql, prepared)};
     if (!result.error && !prepared.handle) continue;
+    has_run_only_begin_ = false;
     if (!result.error) result = RunStatement(call, prepared, nullptr, sql);
     FinishStatement(call, was_autocommit, result);
     return result;
@@ -406,9 +408,21 @@ std::optional<ApiError> SqlSession::Describe(size_t statement_index, std::string
   const StatementCall call{.index = statement_index};
   SelectStatement(call, /*is_write=*/false);
   const bool was_autocommit = IsAutocommit();
+  // A rollback would reset PRAGMA defer_foreign_keys.
+  const bool can_restart_transaction =
+      has_run_only_begin_ && !was_autocommit && !may_have_deferred_keys_ && !HasSnapshot();
   sandbox_.SetIgnoresSettings(true);
   StatementResult result{DescribeStatement(statement_index, description_json, reserve_bytes)};
   sandbox_.SetIgnoresSettings(false);
+  // A virtual table reads when it connects. Whether it has connected before depends on the pooled
+  // connection, so that snapshot must not become the stream's.
+  if (can_restart_transaction && !IsAutocommit() && HasSnapshot() && !IsInterrupted() &&
+      !HasStatementFailed()) {
+    if (Status status = RunInternalSql("ROLLBACK; BEGIN"); !status.ok()) {
+      interruption_ = std::move(status);
+    }
+    if (IsInterrupted()) result.error = ToApiError(interruption_);
+  }
   FinishStatement(call, was_autocommit, result);
   return std::move(result.error);
 }
@@ -525,6 +539,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
       prepared.begins_read_only_transaction && !result.error && !is_explain;
   is_read_only_transaction_ &= !IsAutocommit();
   was_last_statement_begin_ = prepared.actions.begins_transaction && !result.error && !is_explain;
+  has_run_only_begin_ = was_last_statement_begin_;
   if (result.error || summary == nullptr) return result;
 
   // The step can have recompiled the statement. A write can no longer be refused for its columns.
@@ -657,6 +672,7 @@ Status SqlSession::SetPortableState(const PortableStreamState& state) {
   SetChangeCounts(handle_, state.counts);
   foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
   was_last_statement_begin_ = state.has_empty_transaction;
+  has_run_only_begin_ = state.has_empty_transaction;
   if (!state.has_empty_transaction) return {};
   const ScopedSqliteAccount account_scope(account_);
   return RunInternalSql("BEGIN");

@@ -189,6 +189,7 @@ class SqlSession {
   bool has_uncommitted_ddl_ = false;
   bool is_read_only_transaction_ = false;
   bool was_last_statement_begin_ = false;
+  bool has_run_only_begin_ = false;  // The same, but it stays true after Describe.
   // SQLite has rolled back a transaction that the client still considers open.
   bool has_undetected_rollback_ = false;
   // After a failed commit, the VFS changes the schema cookie that this connection sees.
