@@ -14,6 +14,7 @@ That seed passes because the reference models the difference, and not because th
 **Open:**
 
 - Only a rollback ends a snapshot. So after `SAVEPOINT` or another statement, or on a stream that has set `defer_foreign_keys`, the pool still decides.
+  Seed 5000196 differs for that reason.
 - SQLite's exact answer needs the stream's connected tables in its stateless baton. That was not built: earlier releases refuse any other
   encoding, so streams would fail during an upgrade.
 
