@@ -13,6 +13,7 @@ constexpr Duration kReadReservationDuration = std::chrono::seconds(30);
 constexpr Duration kManifestPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kReleaseLockTimeout = std::chrono::seconds(5);
 // Together with kReleaseLockTimeout, this is below the requester's default `takeover_timeout`.
+// Directly after a takeover it can apply twice: see LockWriterUnlessReleased.
 constexpr Duration kRunningRequestTimeout = std::chrono::seconds(3);
 // A restart normally gets its lease within this time. After it, a request tries another node.
 constexpr Duration kIncarnationTimeout = std::chrono::seconds(1);
@@ -173,11 +174,22 @@ Duration Ownership::GetTakeoverTimeout(const AccessRequest& request) const {
 
 Result<WriterLock> Ownership::LockWriterUnlessReleased(const AccessRequest& request) {
   const uint64_t release_count = release_count_;
-  ASSIGN_OR_RETURN(WriterLock writer_lock, LockWriterOrPreempt(request));
   MutexLock lock(mutex_);
-  if (!request.is_restartable ||
-      (state_ != OwnershipState::kReleasing && release_count_ == release_count)) {
-    return writer_lock;
+  const bool waits_for_takeover =
+      state_ == OwnershipState::kNotOwner || state_ == OwnershipState::kAcquiring;
+  lock.unlock();
+  ASSIGN_OR_RETURN(WriterLock writer_lock, LockWriterOrPreempt(request));
+  lock.lock();
+  if (!request.is_restartable) return writer_lock;
+  if (release_count_ == release_count) {
+    if (state_ != OwnershipState::kReleasing) return writer_lock;
+    // Otherwise a process that requests a release after each takeover would starve these writes.
+    const TimePoint now = engine_.runtime.GetTime();
+    if (waits_for_takeover && !engine_.is_draining && !IsPreempted() &&
+        now < release_start_time_ + kRunningRequestTimeout) {
+      running_request_deadline_ = now + kRunningRequestTimeout;
+      return writer_lock;
+    }
   }
   writer_lock.Release();
   state_changed_->WaitUntil(lock, engine_.runtime.GetTime() + request.lock_timeout,
@@ -382,7 +394,6 @@ Result<WriteAccess> Ownership::AcquireForRelease() {
   const auto check_manifest = [&](const Manifest& manifest) {
     return IsOwner(manifest) ? Status() : Status(StatusCode::kFenced, "not the owner");
   };
-  const TimePoint deadline = engine_.runtime.GetTime() + kRunningRequestTimeout;
   const auto is_idle = [&]() REQUIRES(mutex_) { return running_request_count_ == 0; };
   // A draining node starts no request, and its shutdown ends this wait.
   const auto ignores_deadline = [&] {
@@ -400,6 +411,7 @@ Result<WriteAccess> Ownership::AcquireForRelease() {
                                                   .is_exclusive = true,
                                                   .check_manifest = check_manifest}));
     lock.lock();
+    const TimePoint deadline = running_request_deadline_;
     if (is_idle() || (engine_.runtime.GetTime() >= deadline && !ignores_deadline())) {
       // An upgrade of a read transaction fails at once on this permit, but waits for the head.
       access.writer_lock.transaction.reset();
@@ -425,6 +437,8 @@ Status Ownership::Release(bool is_requested, bool has_waiting_writer) {
   MutexLock lock(mutex_);
   is_releasing_for_writer_ |= has_waiting_writer;
   if (state_ == OwnershipState::kReleasing) return {};
+  release_start_time_ = engine_.runtime.GetTime();
+  running_request_deadline_ = release_start_time_ + kRunningRequestTimeout;
   SetState(OwnershipState::kReleasing,
            is_requested ? "another process requested it" : "it is idle, and placed elsewhere");
   lock.unlock();

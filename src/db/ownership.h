@@ -110,7 +110,7 @@ class Ownership {
   std::shared_ptr<void> StartPreemption();
   Result<WriterLock> LockWriterOrPreempt(const AccessRequest& request);
   // As LockWriter. A restartable request that overlaps a release waits for its end without the
-  // lock, and gets kFenced.
+  // lock, and gets kFenced. One that was queued before the takeover can precede the release.
   Result<WriterLock> LockWriterUnlessReleased(const AccessRequest& request);
   // Has no effect unless the state is kNotOwner.
   void StartAcquiring(const Manifest& manifest);
@@ -141,6 +141,8 @@ class Ownership {
   OwnershipState state_ GUARDED_BY(mutex_) = OwnershipState::kNotOwner;
   bool is_transition_routine_ GUARDED_BY(mutex_) = false;  // No other lease holder is involved.
   bool is_releasing_for_writer_ GUARDED_BY(mutex_) = false;
+  TimePoint release_start_time_ GUARDED_BY(mutex_);
+  TimePoint running_request_deadline_ GUARDED_BY(mutex_);  // Of the running release.
   size_t running_request_count_ GUARDED_BY(mutex_) = 0;
   std::shared_ptr<CommitQueue> queue_ GUARDED_BY(mutex_);
   // Equals `queue_`, except in kAcquiring before the takeover is prepared.
