@@ -39,8 +39,7 @@ Models testing the clients and these fixes found more.
 | `native_rollback_before_cached_read` | `run()` of a read that was prepared before `BEGIN` still erased it | The client appends `close`, and the entry node saw no transaction in a baton with the marker | Such a call gets `UNSUPPORTED`, as in an open transaction. A write still gets `TRANSACTION_CLOSED` |
 | `native_rollback_before_cached_noop_write` | So did `run()` of a cached `REINDEX` or `DROP TRIGGER IF EXISTS` without effect | Its text is a write, but `sqlite3_stmt_readonly` is true, so neither check refused it | Only DML is exempt from `UNSUPPORTED` |
 | `native_cursor_misses_failed_commit` | After a failed `prepare("COMMIT").get()`, `inTransaction` stayed true, and later writes committed by themselves | Any `COMMIT` counted as the client's end of its transaction | In this client's cursors, only `ROLLBACK` does |
-| `native_exec_ignores_foreign_keys_off` | `exec("PRAGMA foreign_keys=OFF")` has no effect, and a later `REPLACE` cascades | The client closes the stream in the same request | The call gets `UNSUPPORTED`, unless `BEGIN` or `ON` follows the pragma in it |
-| `native_pragma_ends_after_one_write` | The same after `pragma()`, or a script that writes and leaves the setting off | The first close ends it | These get `UNSUPPORTED` too, outside a transaction |
+| `native_exec_ignores_foreign_keys_off` | `exec("PRAGMA foreign_keys=OFF")` has no effect, and a later `REPLACE` cascades | The client closes the stream in the same request | The call gets `UNSUPPORTED`, unless a write, `BEGIN` or `ON` follows the pragma in it |
 
 A cached DML statement that fails to bind after such a rollback was also suspected. With a missing, extra or misnamed argument, it
 throws and `inTransaction` becomes false; with `NaN`, the stream expires. Of 635 random transactions whose application checks
@@ -49,12 +48,17 @@ throws and `inTransaction` becomes false; with `NaN`, the stream expires. Of 635
 The pragma cannot be made to last: the client drops its baton after a successful `close`, throws after a failed one, and its next
 request has nothing that identifies the connection. Its `base_url` outlasts the close and could carry the setting, but a node does
 not know the URL that its clients use, so that was not tried. **Cost:** the refusal fails a migration that sends the pragma as its own
-call before a rebuild, which worked because `DROP TABLE` keeps child rows. It also fails `pragma()` before a single call or
-transaction, and a script without the final `ON`.
+call before a rebuild, which worked because `DROP TABLE` keeps child rows.
 
-**Open:** a script with the pragma before its `BEGIN` is accepted, since every dump has that form, and the setting ends with that
-transaction. A program that relies on it later sends the same requests. `test_native_pragma_ends_after_one_write[dump]` is an
-expected failure.
+**Open:** after `pragma()`, or a script that uses the setting and leaves it off, it still ends at the next close. A program that
+needs it for just that call, as every dump does, sends the same requests as one that relies on it later.
+`test_native_pragma_ends_after_one_write` is an expected failure.
+
+**Failed attempt:** 3245427 refused every call outside a transaction that left the setting off, including `pragma()`. A model testing the
+fixes found that it failed two forms that work on 68d8f78: SQLite's rebuild procedure (`pragma()`, a transaction, then `ON`), and one
+`exec()` with the pragma between `BEGIN` and `COMMIT`. A program that caught the first error and continued lost child rows, so the commit
+was reverted. Refusing only the write whose `close` ends the setting was rejected by argument: that write runs with the setting, and can
+be the only one that needs it. `test_native_keeps_foreign_keys_off_for_transaction` has these forms.
 
 **Tests.** Each has the name of its report, except that the second covers the third. Also
-`test_native_connection_survives_end_of_idle_stream` and `test_native_refuses_only_lasting_foreign_keys_off`.
+`test_native_connection_survives_end_of_idle_stream` and `test_native_refuses_only_unused_foreign_keys_off`.

@@ -137,41 +137,49 @@ CASCADE_SCHEMA_SQL = """
 
 
 @pytest.mark.parametrize("setting, expected_code", [("on", "UNSUPPORTED"), ("off", "ok")])
-def test_native_refuses_only_lasting_foreign_keys_off(deployment: Deployment, setting: str,
-                                                      expected_code: str) -> None:
+def test_native_refuses_only_unused_foreign_keys_off(deployment: Deployment, setting: str,
+                                                     expected_code: str) -> None:
     nodes = deployment.start_nodes(2, "--foreign-keys", setting)
     name = nodes[0].find_placed_name()
     nodes[0].create_database(name, CASCADE_SCHEMA_SQL)
     output = deployment.run_javascript(PRELUDE + """
         const [off, replace] = ["PRAGMA foreign_keys=OFF;", "REPLACE INTO users VALUES (1);"];
         console.log(JSON.stringify([
-          ...["run", "get", "all"].map((method) => getCode(() => database.prepare(off)[method]())),
+          getCode(() => database.prepare(off).run()),
           ...["pragma main.foreign_keys(0)", "PRAGMA foreign_keys='no'; SELECT 1", replace + off,
               off + replace, off + "BEGIN; COMMIT", off + "PRAGMA foreign_keys=ON",
-              off + replace + "PRAGMA foreign_keys=ON", `${off} BEGIN IMMEDIATE; ${replace} COMMIT`,
               "PRAGMA foreign_keys='on'", "PRAGMA foreign_keys=+1", "PRAGMA foreign_keys",
-              "BEGIN", off, replace, replace, "COMMIT"].map(execute),
-          getCode(database.transaction(() => {
-            database.pragma("foreign_keys = OFF");
-            database.exec(replace);
-            database.exec(replace);
-          }))]));
+              "BEGIN", off, replace, replace, "COMMIT"].map(execute)]));
         """, f"{nodes[1].url}/db/{name}/")
-    assert json.loads(output) == [expected_code] * 7 + ["ok"] * 13
+    assert json.loads(output) == [expected_code] * 4 + ["ok"] * 11
     assert nodes[0].run_sql(name, "SELECT user FROM notes") == [(1,)]
 
 
-@pytest.mark.parametrize("call", [
-    "pragma('foreign_keys = OFF')", "exec('PRAGMA foreign_keys = OFF; CREATE TABLE tags(name)')",
-    "exec('PRAGMA foreign_keys = OFF; BEGIN; CREATE TABLE tags(name); COMMIT')"],
-    ids=["pragma", "script", "dump"])
-def test_native_pragma_ends_after_one_write(deployment: Deployment, call: str) -> None:
+def test_native_pragma_ends_after_one_write(deployment: Deployment) -> None:
     node = deployment.start_node()
     node.create_database("acme", CASCADE_SCHEMA_SQL)
     deployment.run_javascript(PRELUDE + """
         getCode(() => {
-          database.CALL;
+          database.pragma("foreign_keys = OFF");
           database.exec("INSERT INTO users VALUES (2)");
           database.exec("REPLACE INTO users VALUES (1)");
-        });""".replace("CALL", call), f"{node.url}/db/acme/")
+        });""", f"{node.url}/db/acme/")
     assert node.run_sql("acme", "SELECT user FROM notes") == [(1,)]
+
+
+@pytest.mark.parametrize("calls", [
+    ["exec(`BEGIN; ${off} ${replace} COMMIT`)"],
+    ["exec('BEGIN')", "exec(`${off} ${replace} COMMIT`)"],
+    ["exec(`SAVEPOINT a; ${off} ${replace} RELEASE a`)"],
+    ["pragma('foreign_keys=OFF')", "exec('BEGIN')", "exec(replace)", "exec('COMMIT')"],
+    ["pragma('foreign_keys=OFF')", "exec(replace)"]],
+    ids=["one_exec", "after_begin", "savepoint", "before_begin", "before_write"])
+def test_native_keeps_foreign_keys_off_for_transaction(deployment: Deployment,
+                                                       calls: list[str]) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", CASCADE_SCHEMA_SQL)
+    deployment.run_javascript(PRELUDE + """
+        const [off, replace] = ["PRAGMA foreign_keys=OFF;", "REPLACE INTO users VALUES (1), (2);"];
+        """ + "".join(f"database.{call};" for call in [*calls, "pragma('foreign_keys=ON')"]),
+                              f"{node.url}/db/acme/")
+    assert node.run_sql("acme", "SELECT user, max(id) FROM notes, users") == [(1, 2)]

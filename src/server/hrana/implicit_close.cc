@@ -65,19 +65,19 @@ std::optional<bool> ParseForeignKeysAssignment(std::string_view sql) {
   return ParsePragmaBoolean(tokenizer.ReadToken().GetUnquotedText());
 }
 
-// Returns whether neither BEGIN nor ON follows a PRAGMA foreign_keys=OFF of `pipeline`.
-bool LeavesForeignKeysOff(const Pipeline& pipeline) {
-  bool is_off = false;
+// Returns whether no write, BEGIN or ON follows a PRAGMA foreign_keys=OFF of `pipeline`.
+bool HasUnusedForeignKeysOff(const Pipeline& pipeline) {
+  bool is_unused = false;
   for (const BoundStatement& source : pipeline.statements) {
     for (std::string_view sql = source.sql;;) {
       const auto [text, kind] = ConsumeStatement(sql);
       if (kind == StatementKind::kNone) break;
-      if (const std::optional<bool> value = ParseForeignKeysAssignment(text)) is_off = !*value;
-      // A dump needs the pragma only for its transaction, and has no ON.
-      is_off &= kind != StatementKind::kBegin && kind != StatementKind::kBeginWithLock;
+      if (const std::optional<bool> value = ParseForeignKeysAssignment(text)) is_unused = !*value;
+      // The dump of an empty database has only BEGIN and COMMIT after the pragma.
+      is_unused &= kind != StatementKind::kWrite && kind != StatementKind::kBegin;
     }
   }
-  return is_off;
+  return is_unused;
 }
 
 }  // namespace
@@ -86,10 +86,8 @@ std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipe
                                                 std::string_view database_name,
                                                 bool enforces_foreign_keys) {
   const size_t request_count = pipeline.requests.size();
-  const bool has_implicit_close = request_count == 3 &&
-                                  pipeline.requests[1].type == RequestType::kGetAutocommit &&
-                                  ClosesStream(pipeline);
-  if ((!has_implicit_close && !pipeline.is_cursor) || !IsNativeLibsqlClient(head)) {
+  if (request_count != 3 || pipeline.requests[1].type != RequestType::kGetAutocommit ||
+      !ClosesStream(pipeline) || !IsNativeLibsqlClient(head)) {
     return std::nullopt;
   }
   const std::string baton = pipeline.baton.value_or("");
@@ -97,18 +95,17 @@ std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipe
   std::string_view consequence;
   if (LeavesTransactionOpen(
           pipeline, state ? state->has_empty_transaction : GetTransactionFingerprint(baton) != 0)) {
-    if (!has_implicit_close) return std::nullopt;
     consequence =
         "roll back its transaction; prepare each statement after BEGIN, and send BEGIN before "
         "SAVEPOINT";
-  } else if (has_implicit_close && IsTransactionBaton(baton) &&
-             LeavesTransactionOpen(pipeline, /*has_begun=*/true) && !HasDmlStatement(pipeline)) {
+  } else if (IsTransactionBaton(baton) && LeavesTransactionOpen(pipeline, /*has_begun=*/true) &&
+             !HasDmlStatement(pipeline)) {
     // The baton is of an undetected rollback. DML would report that by TRANSACTION_CLOSED.
     consequence = "commit the rest of a transaction that was rolled back; send ROLLBACK";
-  } else if (enforces_foreign_keys && LeavesForeignKeysOff(pipeline)) {
+  } else if (enforces_foreign_keys && HasUnusedForeignKeysOff(pipeline)) {
     consequence =
         "undo PRAGMA foreign_keys=OFF; send the pragma after BEGIN, or in one exec() with the "
-        "statements that need it and a final PRAGMA foreign_keys=ON";
+        "statements that need it";
   } else {
     return std::nullopt;
   }
@@ -117,10 +114,6 @@ std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipe
           StatusCode::kUnsupported,
           "the statement did not run, because the client would close the stream and so {}",
           consequence))};
-  if (pipeline.is_cursor) {
-    return EncodePipelineResponse(
-        pipeline, {.statements = {{.is_skipped = false, .error = refused.error}}}, baton);
-  }
   return EncodePipelineResponse({.requests = std::vector(request_count, refused)},
                                 {.autocommit_states = std::vector<bool>(request_count),
                                  .executed_request_count = request_count},

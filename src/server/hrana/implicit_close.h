@@ -9,8 +9,8 @@
 
 namespace coldpage {
 
-// If the pipeline has such a close request and its text leaves a transaction open, or if it leaves
-// foreign keys off for later calls, returns a reply that fails each request and keeps the baton.
+// If the pipeline has such a close request and its text leaves a transaction open, or turns foreign
+// keys off only for later calls, returns a reply that fails each request and keeps the baton valid.
 // Requires the pipeline as the client sent it. `enforces_foreign_keys` applies to a new stream.
 std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipeline& pipeline,
                                                 std::string_view database_name,
