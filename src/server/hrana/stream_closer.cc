@@ -13,9 +13,13 @@ constexpr Duration kCloseRetryInterval = std::chrono::seconds(1);
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(1);
 constexpr Duration kLeaseEndPollInterval = std::chrono::milliseconds(20);
 
+// False for earlier releases, which omit `had_url`.
+bool EndsTransactionsOnRevocation(const LeaseRecord& record) { return record.had_url.has_value(); }
+
 bool MayHoldStreams(const ObservedLease& lease) {
   if (!lease.record) return !lease.etag.empty();
-  return lease.record->state != LeaseState::kEnded && !lease.record->url.empty();
+  return !lease.record->url.empty() && (lease.record->state != LeaseState::kEnded ||
+                                        !EndsTransactionsOnRevocation(*lease.record));
 }
 
 // Returns zero without a reply.
@@ -57,7 +61,8 @@ bool StreamCloser::TryCloseRefusedStream(const std::string& baton, Duration elap
 
 void StreamCloser::CloseStream(const std::string& baton, TimePoint request_time) {
   Runtime& runtime = GetSystemRuntime();
-  const TimePoint deadline = runtime.GetTime() + transaction_idle_timeout_;
+  // The margin also covers the interval at which earlier releases close expired streams.
+  const TimePoint deadline = runtime.GetTime() + transaction_idle_timeout_ + kMaxRenewalDelay;
   if (TryCloseStream(baton) || GetTransactionFingerprint(baton) == 0) return;
   WaitForTransactionEnd(baton, deadline);
   runtime.SleepFor(
@@ -73,9 +78,9 @@ void StreamCloser::WaitForTransactionEnd(const std::string& baton, TimePoint dea
     const Result<ObservedLease> lease = ReadLease(context.scheduler, node_id);
     if (lease.ok() && !MayHoldStreams(*lease)) return;
     std::vector<Member> peers = membership_.RankPeers(baton, kMaxProberCount);
-    uint64_t incarnation = 0;
+    uint64_t incarnation = 0;  // Zero unless its revocation ends the transaction.
     if (const auto record = lease.ok() ? lease->record : std::nullopt) {
-      incarnation = record->incarnation;
+      if (EndsTransactionsOnRevocation(*record)) incarnation = record->incarnation;
       peers.push_back({node_id, record->url});
       // As for a write, these revoke the lease of a node that has failed.
       locator_.LocateOwner(context, GetHolder(*record));
