@@ -37,6 +37,9 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   void RecordWrite();
   void RecordUse() { last_use_time_ = engine_.runtime.GetTime(); }
   TimePoint GetLastUseTime() const { return last_use_time_; }
+  // Called periodically while a waiting writer would end the database's idle write transaction.
+  void RecordIdleWriter() { idle_writer_time_ = engine_.runtime.GetTime(); }
+  TimePoint GetIdleWriterTime() const { return idle_writer_time_; }
   // Returns whether RunIdleWork has work: after a wake or a write, or if that work was deferred.
   bool TakeIdleWork(bool is_nearly_evicted) {
     return has_idle_work_.exchange(false) || (is_nearly_evicted && has_deferred_work_);
@@ -82,6 +85,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   std::atomic<bool> has_been_read_ = false;
   std::atomic<bool> has_idle_work_ = false;
   std::atomic<TimePoint> last_write_time_ = TimePoint::min();
+  std::atomic<TimePoint> idle_writer_time_ = TimePoint::min();
   std::atomic<TimePoint> hint_time_ = TimePoint::min();
   std::atomic<bool> has_stored_hints_ = false;
   std::atomic<bool> has_deferred_work_ = false;

@@ -22,6 +22,8 @@ constexpr Duration kProgramChangeInterval = std::chrono::seconds(10);
 constexpr Duration kDroppedPreloadDuration = std::chrono::minutes(10);
 constexpr Duration kStoreFormatInterval = std::chrono::seconds(5);
 constexpr Duration kRetryCheckInterval = std::chrono::milliseconds(50);
+// Longer than the interval between a node's calls of RecordIdleWriter.
+constexpr Duration kIdleWriterRecordLifetime = std::chrono::milliseconds(300);
 constexpr size_t kShutdownConcurrency = 32;
 // Of the databases that a program does not own, it waits for the cleanup of at most this many.
 constexpr size_t kMaxOtherCleanupCount = 16;
@@ -256,6 +258,11 @@ Status Engine::ReleaseDatabase(const std::string& database_name, ReleaseConditio
   if (condition == ReleaseCondition::kIfClosed && registry_.Find(database_name)) return {};
   ASSIGN_OR_RETURN(const auto database, OpenHandle(database_name));
   database->RecordUse();
+  if (condition == ReleaseCondition::kForReader &&
+      GetRuntime().GetTime() < database->GetIdleWriterTime() + kIdleWriterRecordLifetime) {
+    return MakeError(StatusCode::kBusy, "database {:?} has an idle write transaction",
+                     database_name);
+  }
   return database->GetOwnership().Release(
       /*is_requested=*/condition != ReleaseCondition::kIfClosed,
       /*has_waiting_writer=*/condition == ReleaseCondition::kAlways);

@@ -10,6 +10,7 @@ namespace coldpage {
 // Background work requests only the release of a database that its owner does not have open.
 // kPreempt also ends the transactions that delay the release. See Ownership::IsPreempted.
 // kForReader is as kAlways, but does not count as a waiting writer, so it ends no idle transaction.
+// It gets kBusy where kAlways would end one.
 enum class ReleaseCondition { kAlways, kIfClosed, kPreempt, kForReader };
 
 // The query parameter that turns kAlways into kForReader. Earlier releases ignore it.

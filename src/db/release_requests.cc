@@ -48,6 +48,9 @@ Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
   if (!holder.url.empty() || (is_unconditional && !holder.IsPolled())) {
     send_status = SendDirectRequest(engine, holder, database_name, condition);
     if (send_status.ok()) return {};
+    if (condition == ReleaseCondition::kForReader && send_status.code() == StatusCode::kBusy) {
+      return {StatusCode::kUnsupported, "only a writer can end the owner's idle transaction"};
+    }
   }
   RETURN_IF_ERROR(engine.probe.WaitForResult());
   // A process without the nodes' token takes no database from a running node.

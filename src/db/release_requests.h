@@ -15,7 +15,7 @@ namespace coldpage {
 inline constexpr char kPreemptionPrefix = '!';
 
 // Succeeds once the holder has the request, or has ended. Revokes a holder that is not running.
-// Blocks for a few seconds, or until `should_stop` is true.
+// Blocks for a few seconds, or until `should_stop` is true. After kUnsupported, do not retry.
 Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
                       const std::string& database_name, ReleaseCondition condition,
                       const std::function<bool()>& should_stop = nullptr);

@@ -24,7 +24,10 @@ uint64_t GetLocalIncarnation(Engine& engine) { return engine.GetContext().lease-
 
 bool IsReleasing(Engine& engine, const std::string& database_name) {
   const std::shared_ptr<DatabaseHandle> database = GetRegistry(engine).Find(database_name);
-  return database && database->GetOwnership().IsReleasingForWriter();
+  if (!database) return false;
+  if (database->GetOwnership().IsReleasingForWriter()) return true;
+  database->RecordIdleWriter();
+  return false;
 }
 
 Status PreemptAndRelease(Engine& engine, const std::string& database_name) {

@@ -19,7 +19,8 @@ KnownOwner FindKnownOwner(Engine& engine, const std::string& database_name);
 void ForgetOwner(Engine& engine, const std::string& database_name, uint64_t manifest_version);
 // Returns zero while this process has no incarnation.
 uint64_t GetLocalIncarnation(Engine& engine);
-// Returns false for a release that no other process's writer waits for.
+// Requires a write transaction that is idle for long enough to be ended by a waiting writer. Unless
+// another process's writer waits for a release, calls RecordIdleWriter and returns false.
 bool IsReleasing(Engine& engine, const std::string& database_name);
 
 // Calls Ownership::PreemptAndRelease. Blocks.

@@ -23,7 +23,8 @@ Status CheckHttpStatus(const std::string& url, long http_status) {
                      "POST {}: HTTP {}; set COLDPAGE_TOKEN to the token of the nodes", url,
                      http_status);
   }
-  return MakeError(StatusCode::kUnavailable, "POST {}: HTTP {}", url, http_status);
+  return MakeError(http_status == 409 ? StatusCode::kBusy : StatusCode::kUnavailable,
+                   "POST {}: HTTP {}", url, http_status);
 }
 
 class HttpPeerClient final : public PeerClient {

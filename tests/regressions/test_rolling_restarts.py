@@ -221,6 +221,21 @@ def test_reader_expires_transaction_of_draining_owner(deployment: Deployment,
     assert entry_node.run_sql(name, "SELECT * FROM items") == [(expected_value,)]
 
 
+@pytest.mark.slow
+def test_deferred_writer_waits_for_idle_transaction_in_drain(deployment: Deployment) -> None:
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+    entry_node.open_stream(name).run_sql("BEGIN", "INSERT INTO items VALUES ('idle')")
+    owner.process.terminate()
+    wait_until(lambda: entry_node.get_member_ids() == {entry_node.node_id})
+    start_time = time.monotonic()
+    assert entry_node.open_stream(name).run_each(
+        "BEGIN", "SELECT * FROM items", "INSERT INTO items VALUES ('deferred')", "COMMIT") is None
+    assert time.monotonic() - start_time < 6
+    assert entry_node.run_sql(name, "SELECT * FROM items") == [("deferred",)]
+
+
 @pytest.mark.load
 def test_sigterm_fails_admin_requests(deployment: Deployment, nodes: list[Node]) -> None:
     path = deployment.create_file("acme.db", "CREATE TABLE notes AS SELECT randomblob(100000)")
