@@ -1,9 +1,11 @@
 """Requests and commands that begin on the previous release and overlap with this one."""
 
+import json
 import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
@@ -99,33 +101,38 @@ def test_refusal_by_old_node_keeps_stream(deployment: Deployment,
 @pytest.mark.parametrize("fault", ["partition", "revocation", "pause"])
 def test_unreachable_old_node_keeps_stream(deployment: Deployment, previous_release: Programs,
                                            fault: str) -> None:
-    """Except after a partition, the old node's lease is revoked during its pause."""
-    options = ["--transaction-idle-timeout", "3s" if fault == "partition" else "12s"]
+    """A pause gets the old node's lease revoked. With `pause`, it lasts until after the errors."""
+    options = ["--transaction-idle-timeout", "5s" if fault == "partition" else "12s"]
     proxy = deployment.start_proxy()
     old_node = deployment.start_node("--advertise", proxy.url, *options,
                                      executable=previous_release.executable)
     proxy.server_port = old_node.port
     old_node.create_database("acme")
-    old_node.run_sql("acme", "CREATE TABLE t(a)")
-    streams = [old_node.open_stream("acme") for _ in range(8)]
-    for stream in streams:
-        stream.run_sql("BEGIN", "SELECT * FROM t")
     entry_node, _ = deployment.start_nodes(2, *options)
+    name = old_node.find_placed_name()
+    old_node.create_database(name, "CREATE TABLE t(a)")
+    streams = [old_node.open_stream(name) for _ in range(8)]
     for stream in streams:
-        stream.run_sql("SELECT 1")
+        stream.run_sql("BEGIN TRANSACTION READONLY", "SELECT * FROM t")
+    connections = [HTTPConnection("127.0.0.1", old_node.port, timeout=60) for _ in streams]
+    for connection in connections:
+        connection.request("GET", "/health")
+        connection.getresponse().read()
     proxy.is_closing_connections = True
     if fault != "partition":
         old_node.pause()
-        entry_node.run_sql("acme", "INSERT INTO t VALUES (1)")
+        entry_node.run_sql(name, "INSERT INTO t VALUES (1)")
     if fault == "revocation":
         deployment.rig.add_fault("delay", user_agent=f"coldpage/{old_node.node_id}",
                                  key="*nodes/*", delay_ms=5000)
         old_node.resume()
     with ThreadPoolExecutor(len(streams)) as executor:
-        refusals = [executor.submit(entry_node.send_sql, "acme", {"type": "execute"},
+        refusals = [executor.submit(entry_node.send_sql, name, {"type": "execute"},
                                     baton=stream.baton) for stream in streams]
-        assert {refusal.result().status for refusal in refusals} == {400}
-        commits = [executor.submit(stream.send_sql, "COMMIT") for stream in streams]
-        time.sleep(0.2)
-        old_node.resume()
-    assert {commit.result().error_code for commit in commits} == {"STREAM_EXPIRED"}
+    for connection, stream in zip(connections, streams):
+        connection.request("POST", f"/db/{name}/v3/pipeline",
+                           encode_pipeline("COMMIT", baton=stream.baton), {"Connection": "close"})
+    old_node.resume()
+    assert {refusal.result().status for refusal in refusals} == {400}
+    assert {json.load(connection.getresponse()).get("code")
+            for connection in connections} == {"STREAM_EXPIRED"}
