@@ -15,7 +15,23 @@ lease has no condition, so a read sends none there.
 Refusing the release while a write transaction is open was considered and not built: a queued transaction can begin to write after
 the release has started.
 
-**Cost:** behind an abandoned write transaction on a draining node, a deferred transaction's first read waits up to the queue's 10 s instead
-of 2 s, unless a writer waits too. An owner of an earlier release treats the request as before.
+An owner of an earlier release treats the request as before.
 
 **Test:** `test_reader_expires_transaction_of_draining_owner`.
+
+## A deferred writer waited 10 s
+
+**Found by:** a model testing that fix. Behind an abandoned write transaction on a draining node, `BEGIN`, `SELECT`, `INSERT`, `COMMIT`
+took 10.1 s instead of 2.1 s, although writes are promised within 6 s.
+
+**Cause:** the first read waited for the queue's limit, so the client could not send the write that would have ended the idle transaction.
+
+**Fix:** the owner refuses `kForReader` with status 409 while a waiting writer would end its transaction. The read then runs on a snapshot,
+and a later write requests the release. The case takes 2.2 s, and 2.4 s with six clients.
+
+Rejected by argument: using the query's history, which is on the draining node; and a shorter limit for every first read, which gives
+`SQLITE_BUSY` behind a writer that is active.
+
+**Cost:** if the idle transaction commits after that read, the deferred one's write gets `SQLITE_BUSY`, as it does without a drain.
+
+**Test:** `test_deferred_writer_waits_for_idle_transaction_in_drain`.

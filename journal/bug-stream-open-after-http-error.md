@@ -110,3 +110,20 @@ whenever this release refuses a request whose stream is on that node.
 stream for a request that it refuses itself, which this release cannot change.
 
 **Test.** `test_refused_request_keeps_stream_on_old_node`.
+
+## An unreachable holder of an earlier release
+
+A model testing that fix saved a transaction after a 400, with a holder of 68d8f78 or a23bdae that its peers could not reach.
+
+**Cause.** Those releases keep transactions after a revocation, and close expired streams only every 200 ms. The entry node counted a
+revocation, or exactly the idle timeout, as the transaction's end.
+
+**Fix.** A revocation counts only if the lease has `had_url`, which earlier releases omit. The wait for the idle timeout has a margin of 1 s.
+
+**Cost.** After a kill of such a node, each request of its transactions waits 11 s for its error, until a node with that id runs. The same
+applies to a node whose lease an earlier release has revoked, since that drops the field.
+
+**Open.** A holder that is paused throughout the wait can run a `COMMIT` before it closes its expired streams, which 2 of 6 runs showed. No wait
+of the entry node prevents that. The case `pause` is an expected failure.
+
+**Test.** `test_unreachable_old_node_keeps_stream`.
