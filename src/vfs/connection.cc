@@ -136,11 +136,12 @@ class SqliteConnection final : public Connection {
       const auto repairs =
           guard.ListRepairs(session_, /*updates_rows=*/true, request.check_index_progress);
       if (!repairs.ok() || repairs->empty()) return {};
-      if (guard.GetOverlay() == nullptr && guard.HasRepairError()) return {};
+      if (guard.GetOverlay() == nullptr && guard.HasPermanentRepairError()) return {};
       session_.EndWrite();
       guard.SetRepairError(RepairIndexes(request));
       return {};
     }
+    guard.SetAllowsStaleColumns(false);
     RETURN_IF_ERROR(session_.BeginRead());
     const Result<IndexRepair> repair = ChooseIndexRepair(request);
     if (repair.ok() && *repair == IndexRepair::kOverlay) {
@@ -203,6 +204,7 @@ class SqliteConnection final : public Connection {
     sqlite3* handle = connection->GetHandle();
     DatabaseFile& file = *FindDatabaseFile(handle, "main");
     file.GetIndexGuard() = file_.GetIndexGuard();
+    file.GetIndexGuard().SetAllowsStaleColumns(true);
     file.SetTakesWriterLock(true);
     Status status =
         sqlite3_exec(handle, "BEGIN IMMEDIATE", nullptr, nullptr, nullptr) == SQLITE_OK
@@ -211,6 +213,10 @@ class SqliteConnection final : public Connection {
             : MakeError(StatusCode::kUnavailable, "{} ({})", sqlite3_errmsg(handle),
                         GetLastError().ToString());
     GetLastError() = {};
+    // Beside a mismatched index of the application, the next check scans the rows again. A value
+    // that still counts as stale after its recomputation must not block every write.
+    file_.GetIndexGuard().SetAllowsStaleColumns(status.ok() && ExpectsWrite(request) &&
+                                                !file.GetIndexGuard().IsVerified());
     if (!status.ok()) {
       GetLogger().warn("repair the indexes of {}: {}", GetDatabase().GetName(), status.ToString());
     }

@@ -347,6 +347,27 @@ Result<bool> IndexGuard::MayHaveCopiedEntries(Session& session, sqlite3* connect
   return !is_consistent;
 }
 
+bool IndexGuard::HasPermanentRepairError() const {
+  const StatusCode code = repair_error_.code();
+  return code == StatusCode::kInvalidArgument || code == StatusCode::kLimitExceeded ||
+         code == StatusCode::kUnsupported || code == StatusCode::kCorrupt;
+}
+
+Status IndexGuard::CheckStoredColumns() const {
+  if (!has_repairs_ || !mismatches_ || allows_stale_columns_ || HasPermanentRepairError()) {
+    return {};
+  }
+  for (const IndexMismatch& index : *mismatches_) {
+    if (!index.has_stale_column || index.needs_application) continue;
+    if (HasRepairError()) return MakeMismatchError(index);
+    return MakeError(StatusCode::kStaleSnapshot,
+                     "the STORED columns of index {:?} must be recomputed before a write; run the "
+                     "transaction again, and start its request with BEGIN IMMEDIATE",
+                     index.name);
+  }
+  return {};
+}
+
 // CREATE INDEX copies the values of a STORED column, which nothing checks while it has no index.
 Status IndexGuard::CheckNewStoredColumnIndexes(PageSource& changes, sqlite3* connection,
                                                std::vector<ComputedIndex> indexes) const {
@@ -381,6 +402,7 @@ Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, sqlite3* conne
   if (has_index(&ComputedIndex::uses_stored_column) && !has_unchecked_page_) {
     ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection));
     if (mismatches.empty()) return own_version_;
+    RETURN_IF_ERROR(CheckStoredColumns());
     const bool can_repair = has_repairs_ && repair_error_.ok();
     for (const IndexMismatch& index : mismatches) {
       // An index of the application's functions stays unverified, so it blocks no other table.
@@ -464,8 +486,11 @@ bool IndexGuard::SelectOverlay(const DatabaseVersion& version) {
   return std::exchange(active_overlay_, overlay_) != overlay_;
 }
 
-Status IndexGuard::CheckWrite() {
-  if (!active_overlay_) return {};
+Status IndexGuard::CheckWrite(const DatabaseVersion& version) {
+  if (!active_overlay_) {
+    // After a failed repair, the caller needs the error of the writer lock, such as kFenced.
+    return state_id_ == version.state_id && !HasRepairError() ? CheckStoredColumns() : Status();
+  }
   DiscardOverlay();
   return {StatusCode::kStaleSnapshot,
           "the transaction has read an index that was rebuilt only for reads; run it again"};

@@ -69,11 +69,16 @@ class IndexGuard {
   const WriteBuffer* GetOverlay() const { return active_overlay_.get(); }
   // Makes later transactions read without the overlay. It needs no transaction.
   void DiscardOverlay() { overlay_.reset(); }
-  // Returns kStaleSnapshot if the transaction has read the overlay, which it discards.
-  Status CheckWrite();
+  // Returns kStaleSnapshot if the transaction has read the overlay, which it discards, or if the
+  // commit is already known to get that error for a stale STORED column.
+  Status CheckWrite(const DatabaseVersion& version);
   // Adds the cause of a failed repair to later errors. It needs no transaction.
   void SetRepairError(Status error) { repair_error_ = std::move(error); }
   bool HasRepairError() const { return !repair_error_.ok(); }
+  // Returns whether the database's contents or size caused that failure.
+  bool HasPermanentRepairError() const;
+  // Exempts later writes from CheckStoredColumns. It needs no transaction.
+  void SetAllowsStaleColumns(bool is_allowed) { allows_stale_columns_ = is_allowed; }
 
  private:
   Status SelectVersion(const DatabaseVersion& version);
@@ -81,6 +86,9 @@ class IndexGuard {
   // Nodes and the CLI have the same functions on every connection.
   sqlite3* GetHost(sqlite3* connection) const { return has_repairs_ ? nullptr : connection; }
   Status MakeMismatchError(const IndexMismatch& index) const;
+  // Refuses a write of a node or the CLI if `mismatches_` has a stale STORED column that
+  // RepairIndexes can recompute. It scans nothing.
+  Status CheckStoredColumns() const;
   // `indexes` are the computed indexes of `changes`.
   Status CheckNewStoredColumnIndexes(PageSource& changes, sqlite3* connection,
                                      std::vector<ComputedIndex> indexes) const;
@@ -96,6 +104,7 @@ class IndexGuard {
   uint32_t own_version_ = sqlite3_libversion_number();  // The result of ComputeIndexVersion.
   std::optional<std::vector<IndexMismatch>> mismatches_;
   bool has_repairs_ = false;
+  bool allows_stale_columns_ = false;
   Status repair_error_;
 
   uint64_t overlay_state_id_ = 0;
