@@ -1,5 +1,8 @@
 #include "pack/full_text_import.h"
 
+#include <array>
+#include <charconv>
+#include <chrono>
 #include <map>
 #include <set>
 
@@ -15,6 +18,7 @@ namespace coldpage {
 namespace {
 
 constexpr int kRealDigitsVersion = 3'052'000;  // The first version with SetRealDigitCount.
+constexpr std::array kDateFunctionNames = {"date", "datetime", "strftime", "time"};
 
 // FTS5 takes an abbreviation for the first option that starts with it, and `content` precedes
 // `content_rowid`.
@@ -139,9 +143,28 @@ bool RenamesAllColumns(const SchemaEntry& view) {
   return token.Matches("(") && ListLowerCaseTokens(view.sql).contains("*");
 }
 
-bool HasRoundingCallInSources(const SchemaEntry& table, std::span<const SchemaEntry> schema) {
-  return std::ranges::any_of(ListContentSources(table, schema), CallsRoundingFunction,
-                             &SchemaEntry::sql);
+// json_extract is omitted, as in the classification of computed indexes.
+bool CallsDateOrJsonFunction(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (!tokenizer.PeekToken().Matches("(")) continue;
+    const std::string name = ConvertToLowerCase(token.GetUnquotedText());
+    if (std::ranges::count(kDateFunctionNames, name) != 0 ||
+        (name.starts_with("json") && name != "json_extract")) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool HasUnstableCallInSources(const SchemaEntry& table, std::span<const SchemaEntry> schema) {
+  return std::ranges::any_of(ListContentSources(table, schema), [](const SchemaEntry* source) {
+    if (CallsRoundingFunction(source->sql)) return true;
+    if (source->type == "view") return CallsDateOrJsonFunction(source->sql);
+    return std::ranges::any_of(ParseDeclaredColumns(source->sql), [](const DeclaredColumn& column) {
+      return !column.is_stored && CallsDateOrJsonFunction(column.expression);
+    });
+  });
 }
 
 // Returns whether a view or a generated column can round the numbers in a column that `table`
@@ -403,6 +426,43 @@ std::string FormatIndexedColumnQuery(sqlite3* connection, const SchemaEntry& tab
   return fmt::format("SELECT {}{}", fmt::join(columns, ", "), from_clause);
 }
 
+// Returns whether `text` has hour 24, or a day after the end of its month.
+bool IsOverflowingDate(const char* text) {
+  if (sqlite3_strglob("24:*", text) == 0 || sqlite3_strglob("*-[0-3][0-9][ T]24:*", text) == 0) {
+    return true;
+  }
+  if (sqlite3_strglob("[0-9][0-9][0-9][0-9]-[01][0-9]-[23][0-9]*", text) != 0) return false;
+  const auto parse_field = [&](size_t offset, size_t size) {
+    int value = 0;
+    std::from_chars(text + offset, text + offset + size, value);
+    return value;
+  };
+  return !(std::chrono::year(parse_field(0, 4)) / parse_field(5, 2) / parse_field(8, 2)).ok();
+}
+
+// Returns whether the content of `table` is seen to pass such a date to a date function. Versions
+// of SQLite then return other digits, as they do for a rounded number.
+bool FormatsOverflowingDate(PageSource& pages, const SchemaEntry& table) {
+  bool is_found = false;
+  const Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
+  if (!connection.ok()) return false;
+  // The result is NULL, which ends a recursive view of dates.
+  const auto check_arguments = [](sqlite3_context* context, int count, sqlite3_value** arguments) {
+    for (sqlite3_value* argument : std::span(arguments, count)) {
+      const auto* text = reinterpret_cast<const char*>(sqlite3_value_text(argument));
+      *static_cast<bool*>(sqlite3_user_data(context)) |= text != nullptr && IsOverflowingDate(text);
+    }
+  };
+  for (const char* name : kDateFunctionNames) {
+    sqlite3_create_function(connection->get(), name, -1,
+                            SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, &is_found,
+                            check_arguments, nullptr, nullptr);
+  }
+  const std::string query = FormatIndexedColumnQuery(connection->get(), table);
+  sqlite3_exec(connection->get(), query.c_str(), nullptr, nullptr, nullptr);
+  return is_found;
+}
+
 // Like RebuildIfComplete, but also returns kUnsupported for a differing index whose content has the
 // same text in each version of SQLite.
 Result<bool> RebuildIfVersionDependent(sqlite3* connection, const SchemaEntry& table,
@@ -419,8 +479,8 @@ Result<bool> RebuildIfVersionDependent(sqlite3* connection, const SchemaEntry& t
 
 std::string DescribeUncheckedIndex(std::string_view cause) {
   return fmt::format(
-      "{}; SQLite before 3.52 indexes other tokens for real numbers, so if it has any, index its "
-      "rows again on a node",
+      "{}; SQLite before 3.52 indexes other tokens for real numbers and for some dates and JSON, "
+      "so if it has any, index its rows again on a node",
       cause);
 }
 
@@ -482,13 +542,15 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
   std::vector<SchemaEntry> schema;
   // HasRoundedContent is lexical, so a differing index that it misses must still get a warning.
   const auto tables =
-      ListAffectedTables(*pages, max_cpu_time, HasRoundingCallInSources, schema, warnings);
+      ListAffectedTables(*pages, max_cpu_time, HasUnstableCallInSources, schema, warnings);
   RETURN_IF_ERROR(tables);
   for (const SchemaEntry& table : *tables) {
     Result<bool> is_rebuilt = false;
     auto copy = CreateModifiedCopy(*pages, [&](sqlite3* connection) -> Status {
       RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_cpu_time, [&] {
-        is_rebuilt = RebuildIfVersionDependent(connection, table, HasRoundedContent(table, schema));
+        const bool is_rounded =
+            HasRoundedContent(table, schema) || FormatsOverflowingDate(*pages, table);
+        is_rebuilt = RebuildIfVersionDependent(connection, table, is_rounded);
       }));
       // Bounds the total time of the tables that reach the limit.
       if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time /= 2;
@@ -502,8 +564,8 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     if (!*is_rebuilt) continue;
     pages = *std::move(copy);
     warnings.push_back(fmt::format(
-        "full-text table {:?} has real numbers for which SQLite before 3.52 indexes other tokens; "
-        "it was rebuilt, so such a program must run its 'rebuild' command before it writes",
+        "full-text table {:?} has real numbers or dates for which SQLite before 3.52 indexes other "
+        "tokens; it was rebuilt, so such a program must run its 'rebuild' command before it writes",
         table.name));
   }
   return {};

@@ -1,0 +1,75 @@
+"""A date or JSON function whose result depends on the version computes full-text content."""
+
+import sqlite3
+
+import pytest
+
+from support.deployment import Deployment
+
+pytestmark = pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 42),
+                                reason="needs the date functions of 3.40.1")
+
+SEARCH_SQL = "INSERT INTO f(f, rank) VALUES ('integrity-check', 1); SELECT rowid FROM f('12')"
+
+
+def import_dates(deployment: Deployment, content: str, expression: str, due: str,
+                 condition: str = "1") -> str:
+    """Returns the warnings. The index has the rows for which `condition` is true."""
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE t(id INTEGER PRIMARY KEY, due TEXT
+                       {f", day AS ({expression})" if content == "t" else ""});
+        CREATE VIEW v AS SELECT id, {expression} AS day FROM t;
+        CREATE VIRTUAL TABLE f USING fts5(day, content={content}, content_rowid=id);
+        INSERT INTO t VALUES (1, '{due}'), (2, '2020-12-12 12:12');
+        INSERT INTO f(rowid, day) SELECT * FROM v WHERE {condition}""")
+    return deployment.run_command("import", path, "acme").stderr
+
+
+@pytest.mark.parametrize("content", ["t", "v"])
+@pytest.mark.parametrize("expression, due", [
+    ("date(due)", "2023-04-31"), ("datetime(due)", "2023-02-29 10:00"), ("time(due)", "24:00"),
+    ("date(due)", "2023-09-31")])
+def test_import_rebuilds_full_text_of_dates(deployment: Deployment, content: str, expression: str,
+                                            due: str) -> None:
+    assert "was rebuilt" in import_dates(deployment, content, expression, due)
+    assert deployment.run_sql("acme", SEARCH_SQL) == "2"
+
+
+@pytest.mark.parametrize("expression, due", [
+    ("date(due)", "2024-02-29"), ("date(due, '+0 days')", "2023-04-31"),
+    ("date(due)", "2023-19-39")])
+def test_import_keeps_current_full_text_of_dates(deployment: Deployment, expression: str,
+                                                 due: str) -> None:
+    assert "full-text" not in import_dates(deployment, "v", expression, due)
+    assert deployment.run_sql("acme", SEARCH_SQL) == "2"
+
+
+def test_import_keeps_partial_full_text_of_dates(deployment: Deployment) -> None:
+    assert "differs from" in import_dates(deployment, "t", "date(due)", "2023-04-31", "id = 1")
+    assert deployment.run_sql("acme", "SELECT rowid FROM f('12')") == ""
+
+
+def test_valid_dates_cause_no_rebuild_of_custom_index(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE t(due, day AS (date(due))); INSERT INTO t VALUES ('2023-05-31');
+        CREATE VIRTUAL TABLE f USING fts5(day, content=t);
+        INSERT INTO f(rowid, day) SELECT rowid, date(due, '+1 year') FROM t""")
+    assert deployment.run_sql("acme", "SELECT rowid FROM f('2024')") == "1"
+
+
+@pytest.mark.parametrize("content", ["t", "v"])
+@pytest.mark.parametrize("expression", ["strftime('%F', due)", "date(due, 'floor')"])
+def test_import_warns_of_new_date_format(deployment: Deployment, content: str,
+                                         expression: str) -> None:
+    assert "differs from" in import_dates(deployment, content, expression, "2023-04-30")
+
+
+def test_import_warns_of_full_text_of_json(deployment: Deployment) -> None:
+    expression = "json_type(json_array((SELECT json_group_array(due) FROM t)), '$[0]')"
+    assert "differs from" in import_dates(deployment, "v", expression, "2023-04-30")
+
+
+def test_import_rebuilds_full_text_of_new_date_format(deployment: Deployment) -> None:
+    """SQLite 3.40.1 returns NULL for %F."""
+    import_dates(deployment, "v", "strftime('%F', due)", "2023-04-30")
+    assert deployment.run_sql("acme", "SELECT rowid FROM f('12')") == "2"
