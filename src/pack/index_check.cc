@@ -884,15 +884,6 @@ Result<bool> HasEqualKeyDifferences(PageSource& old_pages, PageSource& new_pages
   return old_differences == new_differences;
 }
 
-// An UPDATE of any ordinary column recomputes every STORED column of its row.
-std::string FormatStoredColumnUpdate(const SchemaEntry& table, std::string_view condition) {
-  const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table.sql);
-  const auto ordinary = std::ranges::find(columns, std::string_view(), &DeclaredColumn::expression);
-  if (ordinary == columns.end()) return "";
-  return fmt::format("UPDATE OR ABORT {0} NOT INDEXED SET {1} = {1} WHERE {2};",
-                     QuoteIdentifier(table.name), QuoteIdentifier(ordinary->name), condition);
-}
-
 // Appends the text of `columns` in each row of `sql` to `rows`.
 Status ReadTextRows(sqlite3* connection, const ComputedIndex& index, const std::string& sql,
                     std::initializer_list<int> columns,
@@ -1013,21 +1004,106 @@ std::string FormatTableWithKeptColumns(std::string_view table_sql, std::string_v
   return sql;
 }
 
-// Changes the definition of the table of `index` without changing its rows.
-Status ReplaceTableSql(sqlite3* connection, const ComputedIndex& index, const std::string& old_sql,
-                       const std::string& sql) {
-  Status status = RunRebuildSql(
-      connection, index,
-      FormatSql("PRAGMA writable_schema=ON; UPDATE main.sqlite_schema SET sql = %Q WHERE sql = %Q",
-                sql.c_str(), old_sql.c_str()));
-  RETURN_IF_ERROR(RunRebuildSql(connection, index, "PRAGMA writable_schema=RESET"));
+// Returns the lower-case names of the `columns` with `is_root`, and of all that they can read.
+std::set<std::string> ListReachableColumns(std::span<const DeclaredColumn> columns,
+                                           bool DeclaredColumn::*is_root) {
+  std::map<std::string, std::string_view> expressions;
+  std::vector<std::string> pending_names;
+  for (const DeclaredColumn& column : columns) {
+    expressions[ConvertToLowerCase(column.name)] = column.expression;
+    if (column.*is_root) pending_names.push_back(ConvertToLowerCase(column.name));
+  }
+  std::set<std::string> names;
+  while (!pending_names.empty()) {
+    const auto column = expressions.extract(pending_names.back());
+    pending_names.pop_back();
+    if (column.empty()) continue;
+    names.insert(column.key());
+    SqlTokenizer tokenizer(column.mapped());
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      pending_names.push_back(ConvertToLowerCase(token.GetUnquotedText()));
+    }
+  }
+  return names;
+}
+
+// An UPDATE of any ordinary column recomputes every STORED column of its row. It also rewrites the
+// indexes that read the assigned column, and all indexes if that is in the primary key.
+struct StoredColumnUpdate {
+  std::string assigned_name;
+  // With constants in the VIRTUAL columns that the UPDATE does not need. SQLite compiles all of
+  // them, although they can call the application's functions.
+  std::string table_sql;
+};
+
+Result<StoredColumnUpdate> PlanStoredColumnUpdate(sqlite3* connection, const SchemaEntry& table,
+                                                  const ComputedIndex& index) {
+  enum { kName = 1, kKeyPosition = 5 };
+  std::vector<std::vector<std::string>> rows;
+  RETURN_IF_ERROR(ReadTextRows(connection, index,
+                               FormatSql("PRAGMA main.table_info(%Q)", table.name.c_str()),
+                               {kName, kKeyPosition}, rows));
+  std::set<std::string> non_key_names;
+  for (const std::vector<std::string>& row : rows) {
+    if (row[1] == "0") non_key_names.insert(row[0]);
+  }
+  const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table.sql);
+  auto unique_inputs = ListReachableColumns(columns, &DeclaredColumn::is_in_unique_constraint);
+  const DeclaredColumn assigned = std::ranges::min(columns, {}, [&](const DeclaredColumn& column) {
+    return std::tuple(!column.expression.empty(), !non_key_names.contains(column.name),
+                      column.is_in_unique_constraint,
+                      unique_inputs.contains(ConvertToLowerCase(column.name)));
+  });
+  std::set<std::string> needed_names = ListReachableColumns(columns, &DeclaredColumn::is_stored);
+  if (!non_key_names.contains(assigned.name)) needed_names.merge(unique_inputs);
+  StoredColumnUpdate update{assigned.name};
+  const char* position = table.sql.data();
+  for (const DeclaredColumn& column : columns) {
+    if (column.expression.empty() || needed_names.contains(ConvertToLowerCase(column.name))) {
+      continue;
+    }
+    update.table_sql.append(std::exchange(position, column.expression.end()),
+                            column.expression.begin());
+    // The constant satisfies NOT NULL, and the column's type in a STRICT table.
+    update.table_sql += column.has_text_affinity || column.has_numeric_affinity ? "0" : "x''";
+  }
+  update.table_sql.append(position, table.sql.data() + table.sql.size());
+  return update;
+}
+
+// Calls `run` while each second member of `definitions` replaces the first in sqlite_schema.
+Status RunWithDefinitions(sqlite3* connection, const ComputedIndex& index,
+                          const std::map<std::string, std::string>& definitions,
+                          const std::function<Status()>& run) {
+  constexpr const char* kUpdateSql = "UPDATE main.sqlite_schema SET sql = %Q WHERE sql = %Q;";
+  std::string replace_sql;
+  std::string restore_sql;
+  for (const auto& [old_sql, sql] : definitions) {
+    if (sql == old_sql) continue;
+    replace_sql += FormatSql(kUpdateSql, sql.c_str(), old_sql.c_str());
+    restore_sql += FormatSql(kUpdateSql, old_sql.c_str(), sql.c_str());
+  }
+  if (replace_sql.empty()) return run();
+  const auto update_schema = [&](const std::string& sql) -> Status {
+    Status status = RunRebuildSql(connection, index, "PRAGMA writable_schema=ON;" + sql);
+    RETURN_IF_ERROR(RunRebuildSql(connection, index, "PRAGMA writable_schema=RESET"));
+    return status;
+  };
+  RETURN_IF_ERROR(update_schema(replace_sql));
+  Status status = run();
+  // Any other error is fatal to the transaction and its connection.
+  if (status.code() != StatusCode::kInvalidArgument) RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(update_schema(restore_sql));
   return status;
 }
 
-// Updates the rows in which one of `column_names` is stale. A saved input has lost its JSON
-// subtype, so the columns that depended on one are ordinary columns during that UPDATE.
-Status UpdateStoredValues(sqlite3* connection, const SchemaEntry& table, const ComputedIndex& index,
-                          const std::set<std::string>& column_names) {
+// Runs `update_sql` on the rows in which one of `column_names` is stale, and returns the number of
+// changed rows. A saved input has lost its JSON subtype, so the columns that depended on one are
+// ordinary columns during that UPDATE.
+Result<int64_t> UpdateStoredValues(sqlite3* connection, const SchemaEntry& table,
+                                   const ComputedIndex& index,
+                                   const std::set<std::string>& column_names,
+                                   const std::string& update_sql) {
   const StoredColumnConditions conditions = FormatStoredColumnConditions(table.sql, column_names);
   std::vector<std::vector<std::string>> rows;
   if (ReadsJsonSubtype(table.sql)) {
@@ -1037,19 +1113,56 @@ Status UpdateStoredValues(sqlite3* connection, const SchemaEntry& table, const C
         char{kInsertedValue});
     RETURN_IF_ERROR(ReadTextRows(connection, index, query, {0}, rows));
   }
+  int64_t row_count = 0;
+  const auto update_rows = [&](const std::string& condition) -> Status {
+    RETURN_IF_ERROR(RunRebuildSql(connection, index, update_sql + " WHERE " + condition));
+    row_count += sqlite3_changes(connection);
+    return {};
+  };
   for (const std::vector<std::string>& row : rows) {
     const std::string table_sql = FormatTableWithKeptColumns(table.sql, row[0]);
     const std::string condition =
         fmt::format("({}) AND {} = '{}'", conditions.is_stale, conditions.value_states, row[0]);
-    RETURN_IF_ERROR(ReplaceTableSql(connection, index, table.sql, table_sql));
-    const Status status =
-        RunRebuildSql(connection, index, FormatStoredColumnUpdate(table, condition));
-    // Any other error is fatal to the transaction and its connection.
-    if (status.code() != StatusCode::kInvalidArgument) RETURN_IF_ERROR(status);
-    RETURN_IF_ERROR(ReplaceTableSql(connection, index, table_sql, table.sql));
-    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(RunWithDefinitions(connection, index, {{table.sql, table_sql}},
+                                       [&] { return update_rows(condition); }));
   }
-  return RunRebuildSql(connection, index, FormatStoredColumnUpdate(table, conditions.is_stale));
+  RETURN_IF_ERROR(update_rows(conditions.is_stale));
+  return row_count;
+}
+
+// Calls UpdateStoredValues so that it changes no index other than those of constraints.
+Status UpdateWithoutIndexes(sqlite3* connection, std::span<const SchemaEntry> schema,
+                            const ComputedIndex& index, const std::set<std::string>& column_names) {
+  constexpr int kMaxPassCount = 64;
+  SchemaEntry table = schema[index.table_entry_index];
+  ASSIGN_OR_RETURN(const auto update, PlanStoredColumnUpdate(connection, table, index));
+  const std::string table_name = QuoteIdentifier(table.name);
+  const std::string column_name = QuoteIdentifier(update.assigned_name);
+  std::map<std::string, std::string> definitions = {{table.sql, update.table_sql}};
+  table.sql = update.table_sql;
+  for (const SchemaEntry& entry : schema) {
+    if (entry.type == "index" && !entry.sql.empty() &&
+        ConvertToLowerCase(entry.table_name) == ConvertToLowerCase(table.name)) {
+      definitions[entry.sql] = fmt::format("CREATE INDEX {} ON {}({}) WHERE 0",
+                                           QuoteIdentifier(entry.name), table_name, column_name);
+    }
+  }
+  const auto update_rows = [&](std::string_view conflict_action) {
+    return UpdateStoredValues(connection, table, index, column_names,
+                              fmt::format("UPDATE OR {0} main.{1} NOT INDEXED SET {2} = {2}",
+                                          conflict_action, table_name, column_name));
+  };
+  return RunWithDefinitions(connection, index, definitions, [&]() -> Status {
+    for (int pass_count = 1;; ++pass_count) {
+      Status status = update_rows("ABORT").status();
+      if (status.code() != StatusCode::kInvalidArgument || pass_count == kMaxPassCount) {
+        return status;
+      }
+      // In a UNIQUE constraint, a row's new key can be the old key of a later row.
+      ASSIGN_OR_RETURN(const int64_t row_count, update_rows("IGNORE"));
+      if (row_count == 0) return status;
+    }
+  });
 }
 
 // Recomputes the rows in which one of `column_names` is stale. That UPDATE can change any STORED
@@ -1058,7 +1171,7 @@ Status UpdateStaleRows(sqlite3* connection, std::span<const SchemaEntry> schema,
                        const ComputedIndex& index, const std::set<std::string>& column_names) {
   const SchemaEntry& table = schema[index.table_entry_index];
   ASSIGN_OR_RETURN(const auto old_hashes, HashStoredColumns(connection, schema, index));
-  RETURN_IF_ERROR(UpdateStoredValues(connection, table, index, column_names));
+  RETURN_IF_ERROR(UpdateWithoutIndexes(connection, schema, index, column_names));
   ASSIGN_OR_RETURN(const auto hashes, HashStoredColumns(connection, schema, index));
   const auto is_changed = [&](const std::string& name) {
     return hashes.at(name) != old_hashes.at(name);
