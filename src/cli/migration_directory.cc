@@ -7,21 +7,50 @@
 #include "cli/script_validation.h"
 #include "sql/analysis.h"
 #include "sql/tokenizer.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
 
-// A migration is one transaction, so this replaces its own BEGIN and COMMIT by spaces.
+// Returns the value that the statement assigns to PRAGMA foreign_keys, if any. The result is never
+// true if further tokens follow the value.
+std::optional<bool> ReadForeignKeysValue(SqlTokenizer tokenizer) {
+  if (!tokenizer.SkipToken("PRAGMA")) return std::nullopt;
+  SqlToken name = tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
+  if (ConvertToLowerCase(name.GetUnquotedText()) != "foreign_keys" ||
+      !tokenizer.ReadToken().MatchesAny({"=", "==", "("})) {
+    return std::nullopt;
+  }
+  tokenizer.SkipToken("+");
+  if (!ParsePragmaBoolean(tokenizer.ReadToken().GetUnquotedText())) return false;
+  tokenizer.SkipToken(")");
+  return tokenizer.ReadToken() ? std::nullopt : std::optional(true);
+}
+
+// A migration is one transaction, so this replaces its own BEGIN and COMMIT by spaces. If foreign
+// keys are off at BEGIN, it also replaces a PRAGMA foreign_keys=ON, which SQLite ignores there.
 Status RemoveTransactionStatements(std::string& sql) {
   const auto make_error = [&](std::string_view statement, std::string_view cause) {
     return MakeError(StatusCode::kInvalidArgument, "line {} has {}",
                      GetLineNumber(sql, statement.data() - sql.data()), cause);
   };
+  const auto remove_statement = [&](std::string_view statement) {
+    std::ranges::replace_if(
+        std::span(sql).subspan(statement.data() - sql.data(), statement.size()),
+        [](char character) { return character != '\n' && character != '\r'; }, ' ');
+  };
   std::string_view open_begin;
+  bool are_foreign_keys_on = true;  // The setting outside the file's transactions.
   for (std::string_view remaining_sql = sql;;) {
     const auto [text, kind] = ConsumeStatement(remaining_sql);
     if (kind == StatementKind::kNone) break;
     SqlTokenizer tokenizer(text);
+    if (const std::optional<bool> value = ReadForeignKeysValue(tokenizer)) {
+      if (open_begin.empty()) are_foreign_keys_on = *value;
+      if (*value && !are_foreign_keys_on) remove_statement(text);
+      continue;
+    }
     if (tokenizer.ReadToken().MatchesAny({"VACUUM", "ROLLBACK"}) &&
         kind != StatementKind::kSavepoint) {
       return make_error(text, "VACUUM or ROLLBACK, but a migration runs as one transaction");
@@ -37,9 +66,7 @@ Status RemoveTransactionStatements(std::string& sql) {
       return make_error(text, is_begin ? "BEGIN inside a transaction" : "COMMIT without BEGIN");
     }
     open_begin = is_begin ? text : std::string_view();
-    std::ranges::replace_if(
-        std::span(sql).subspan(text.data() - sql.data(), text.size()),
-        [](char character) { return character != '\n' && character != '\r'; }, ' ');
+    remove_statement(text);
   }
   return open_begin.empty() ? Status() : make_error(open_begin, "BEGIN without COMMIT");
 }

@@ -58,6 +58,13 @@ bool DetectsCommitRollback(const Pipeline& pipeline) {
   return pipeline.client_detects_rollback || !pipeline.is_cursor;
 }
 
+// migrate() of @libsql/client ends with this statement and does not await it, so its error would
+// terminate the client's process. Directly before `close`, it has no effect.
+bool IsPragmaBeforeClose(const Pipeline& pipeline, size_t index) {
+  return index + 1 == pipeline.statements.size() && ClosesStream(pipeline) &&
+         pipeline.statements[index].sql == "PRAGMA foreign_keys=on";
+}
+
 class PipelineRun {
  public:
   PipelineRun(const Pipeline& pipeline, SqlSession& session, const ExecutionOptions& options)
@@ -191,6 +198,10 @@ class PipelineRun {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
       record_result(session_.Execute(call, outcome.summary));
+      if (session_.IsInterrupted() && IsPragmaBeforeClose(pipeline_, index)) {
+        outcome.error.reset();
+        outcome.summary.columns_json = "[]";
+      }
       // OR FAIL and RAISE(FAIL) commit the rows before the one that fails.
       if (outcome.error && outcome.commit == CommitOutcome::kSaved) {
         outcome.error->saved_position = commits_.back().position;
