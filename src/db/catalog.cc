@@ -13,7 +13,11 @@ namespace coldpage {
 
 Status CreateDatabase(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  return RunExclusiveWrite(*database, true, CheckIsNotLive, [&](WriteAccess& access) -> Status {
+  database->GetEngine().probe.Start();
+  ASSIGN_OR_RETURN(const ManifestPointer latest, database->GetReader().GetTracker().Refresh());
+  // A transaction of an existing database can hold the writer lock.
+  RETURN_IF_ERROR(CheckIsNotLive(latest->manifest));
+  const auto publish_database = [&](WriteAccess& access) -> Status {
     // A cold query of the new database would cache the rows in the hints of the deleted one.
     if (access.queue->GetBase()->manifest.state() != Manifest::ABSENT) {
       RETURN_IF_ERROR(engine.GetScheduler().Execute(
@@ -23,7 +27,8 @@ Status CreateDatabase(Engine& engine, const std::string& database_name) {
     RETURN_IF_ERROR(PublishReplacement(*database, *access.queue, {}, nullptr));
     database->GetEngine().change_log.RecordChange(database_name);
     return {};
-  });
+  };
+  return RunValidatedExclusiveWrite(*database, true, CheckIsNotLive, publish_database);
 }
 
 Status MakeLostManifestError(const std::string& database_name) {

@@ -6,6 +6,7 @@
 #include "db/release_requests.h"
 #include "db/routing_state.h"
 #include "format/keys.h"
+#include "util/absolute_path.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -59,6 +60,7 @@ Status ValidateOptions(const EngineOptions& options) {
 
 Result<std::unique_ptr<Engine>> Engine::Create(EngineOptions options) {
   RETURN_IF_ERROR(ValidateOptions(options));
+  options.cache.disk_directory = MakeAbsolutePath(options.cache.disk_directory);
   ASSIGN_OR_RETURN(auto cache, TieredCache::Open(*options.runtime, options.cache));
   std::unique_ptr<Engine> engine(new Engine(std::move(options), std::move(cache)));
   RETURN_IF_ERROR(engine->Start());

@@ -238,6 +238,10 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
     ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector, replay_memory));
     return {};
   }));
+  if (!options.should_overwrite) {
+    // A transaction of an existing database can hold the writer lock.
+    RETURN_IF_ERROR(CheckIsNotLive(database->GetReader().GetTracker().GetLatest()->manifest));
+  }
   RETURN_IF_ERROR(ReplaceDatabase(
       *database, options.should_overwrite ? ManifestCheck() : CheckIsNotLive, std::nullopt,
       [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {

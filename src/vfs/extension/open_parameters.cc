@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "util/absolute_path.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {
@@ -59,7 +60,7 @@ Status ParseParameter(const char* file_name, const char* name, OpenParameters& p
   } else if (key == "version") {
     parameters.connection.version_selector = value;
   } else if (key == "temp_dir") {
-    parameters.connection.temporary_directory = value;
+    parameters.connection.temporary_directory = MakeAbsolutePath(value);
   } else if (key == "prefetch") {
     ASSIGN_OR_RETURN(const bool prefetches, ParseBoolean(file_name, name));
     parameters.connection.prefetch.mode = prefetches ? PrefetchMode::kPlan : PrefetchMode::kOff;
