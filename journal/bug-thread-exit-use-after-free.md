@@ -17,6 +17,6 @@ the store. It must run before OpenSSL's own handler, so it cannot be postponed. 
 once, as not saved.
 
 **Cost.** Four pthread keys. A static object that is older than the first open cannot commit in its
-destructor.
+destructor. Another model reported that as a bug, and `test_commit_in_static_destructor_fails` is an expected failure.
 
 **Test.** `test_use_after_free_at_thread_exit`.
