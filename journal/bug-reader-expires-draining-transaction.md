@@ -2,6 +2,7 @@
 
 **Found by:** the session test on a16b310, in 3 of 627 node replacements: seeds 1642, 2020 and 2027 got `STREAM_EXPIRED`.
 Alone they passed. All three failed with a pause of 2 s after each replacement.
+A model checking a cluster's record reported it too, as `test_reader_expires_idle_writer_during_drain`, which passes with this fix.
 
 **Cause:** the first read of a deferred transaction [waits for a draining owner's release](bug-sigterm-fails-requests.md), and
 requests it as a write does. The owner counted every release as a waiting writer. So its write transaction had the idle timeout of

@@ -40,3 +40,11 @@ a write waits for the whole queue again.
 A model testing that change found that the port still closed while a moved transaction ran a statement for longer than `--drain-time`.
 The drain counted only requests on older connections. After a move it now counts all. **Cost:** any continuous traffic can then keep the
 port open until `--drain-timeout`. **Test:** `test_port_closes_during_rerouted_statement`.
+
+A model checking a cluster's record found two more cases on a16b310. A transaction that moved after a lone `BEGIN` did not count as moved.
+And `--drain-time` ran from the end of the query, so a slow download used it up. The rule is now that the port outlasts the idle timeout of
+a transaction that moved during the drain, by either route. The node counts such transactions from the statements that it forwards.
+
+**Cost:** if the node does not forward the transaction's end, as behind a load balancer, its exit takes up to `--transaction-idle-timeout` longer,
+within `--drain-timeout`. **Limit:** the count is per database. A `COMMIT` of a transaction that began through another node lowers it too, which leaves
+only `--drain-time`. Following each reply's baton would be exact, and is untested. **Tests:** `test_moved_transactions.py`.

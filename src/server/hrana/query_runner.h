@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 
 #include "cluster/request_quarantine.h"
 #include "server/admission/admission_controller.h"
@@ -42,6 +43,7 @@ struct Query {
   bool is_detached_stream = false;   // See QueryRunner::DetachStream.
   bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
   bool may_have_committed = false;   // Set by RunQuery, also if it throws.
+  bool has_local_stream = false;     // Set by RunQuery if this node holds the stream afterwards.
   bool is_forwarded = false;
   bool can_leave_queue = false;      // See QueryRunner::SetReroutesWaiters.
   bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
@@ -90,16 +92,10 @@ class QueryRunner {
   // kFenced, so that it does not delay the release of its database.
   void SetReroutesWaiters(bool reroutes_waiters) { reroutes_waiters_ = reroutes_waiters; }
   // Call it when a query of this node's own client ends, wherever it ran.
-  void RecordQueryEnd(const Query& query) {
-    if (!query.can_leave_queue || (query.pipeline.baton && GetReroutedReplyTime())) {
-      rerouted_reply_time_ = GetSystemRuntime().GetTime();
-    }
-  }
-  // Returns the end of the last query that left the queue, or can have continued such a query.
-  std::optional<TimePoint> GetReroutedReplyTime() const {
-    const TimePoint time = rerouted_reply_time_;
-    return time == TimePoint::min() ? std::nullopt : std::optional(time);
-  }
+  void RecordQueryEnd(const Query& query);
+  // If a stream has moved during the drain, returns when the last reply for such a stream counts as
+  // delivered: at the end of its query, or after the idle timeout while a transaction can be open.
+  std::optional<TimePoint> GetReroutedReplyTime() const;
   void CloseExpiredStreams();
   // Returns whether the database has a running request, or a stream that cannot move.
   bool IsDatabaseInUse(const std::string& database_name) const;
@@ -162,7 +158,10 @@ class QueryRunner {
   std::atomic<uint64_t> handled_lease_loss_count_ = 0;
   std::atomic<bool> has_memory_pressure_ = false;
   std::atomic<bool> reroutes_waiters_ = false;
-  std::atomic<TimePoint> rerouted_reply_time_ = TimePoint::min();
+  mutable Mutex moved_stream_mutex_;
+  std::optional<TimePoint> rerouted_reply_time_ GUARDED_BY(moved_stream_mutex_);
+  // By database. Includes the transactions that were forwarded beside a moved one. Has no zeros.
+  std::map<std::string, int> moved_transaction_counts_ GUARDED_BY(moved_stream_mutex_);
   std::atomic<TimePoint> min_start_time_ = TimePoint::min();
 };
 
