@@ -32,6 +32,8 @@ inline constexpr std::string_view kPeerRefusedField = "Coldpage-Peer-Refused";
 inline constexpr std::string_view kSettledField = "Coldpage-Settled";
 // Present in a copy without a body, which only asks for the cached reply of an earlier copy.
 inline constexpr std::string_view kCachedReplyField = "Coldpage-Cached-Reply";
+// Only for a native libSQL client: the Router::GetProcessName of the node that it is connected to.
+inline constexpr std::string_view kEntryProcessField = "Coldpage-Entry-Process";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.
@@ -47,6 +49,8 @@ inline constexpr std::string_view kProbePath = "/internal/probe";
 inline constexpr std::string_view kIndirectProbePath = "/internal/indirect-probe";
 inline constexpr std::string_view kCrashesPath = "/internal/crashes";
 inline constexpr std::string_view kDatabaseCrashesPath = "/internal/database-crashes";
+// The reply's body is Router::GetProcessName, also while the node does not serve.
+inline constexpr std::string_view kProcessNamePath = "/internal/process-name";
 // Each is followed by a baton.
 inline constexpr std::string_view kRenewStreamPathPrefix = "/internal/renew-stream/";
 inline constexpr std::string_view kCloseStreamPathPrefix = "/internal/close-stream/";

@@ -359,6 +359,21 @@ HttpResponse Router::MakeProbeResponse() const {
   return response;
 }
 
+std::string Router::GetProcessName() const {
+  const Member& member = membership_.GetLocalMember();
+  return fmt::format("{} {} {}", member.node_id, member.url, process_nonce_);
+}
+
+bool Router::IsProcessRunning(const std::string& process_name) {
+  if (process_name == GetProcessName()) return true;
+  // A node that began to drain before this one started is no member.
+  Member member;
+  std::istringstream(process_name) >> member.node_id >> member.url;
+  PeerRequest request = MakeProbeRequest(kLongInactivityTimeout);
+  request.target = kProcessNamePath;
+  return transport_.Send(member, request).response.body == process_name;
+}
+
 bool Router::IsOutageShared() {
   const std::vector<PeerReply> replies = SendToPeers(
       membership_.GetLocalMember().node_id, kMaxProberCount, MakeProbeRequest(kProbeTimeout));

@@ -74,6 +74,10 @@ class Router {
   bool IsStalled() const;
   // Does not block.
   HttpResponse MakeProbeResponse() const;
+  // Returns "NODE_ID URL NONCE", where the nonce differs after a restart.
+  std::string GetProcessName() const;
+  // Returns whether the process with that GetProcessName replies. Blocks for one request at most.
+  bool IsProcessRunning(const std::string& process_name);
   // Calls SetIsolated. Call it periodically, from one thread. Blocks for a probe at most.
   void UpdateIsolation();
 
@@ -113,6 +117,7 @@ class Router {
   OwnerLocator& locator_;
   const std::function<bool()> is_serving_;
   const TimePoint start_time_ = GetSystemRuntime().GetTime();
+  const uint64_t process_nonce_ = GetSystemRuntime().GenerateRandom();
   AcknowledgementTimer acknowledgement_timer_;
   TimePoint isolation_time_ = kNoDeadline;  // Only UpdateIsolation uses it.
 };

@@ -389,6 +389,11 @@ Status Node::Shutdown() {
     if (server_->HasRequests(last_connection_id) || websockets_.GetConnectionCount() != 0) {
       return false;
     }
+    // The end of this process would close such a transaction, which can continue through a peer.
+    if (hrana_endpoint_.HasForwardedNativeBatonSince(GetSystemRuntime().GetTime() -
+                                                     options_.query.transaction_idle_timeout)) {
+      return false;
+    }
     // The client of a transaction that has moved to the successor continues it through this port.
     // Each of its requests uses a new connection, and sets the reply time before it ends.
     if (runner_.GetReroutedReplyTime() && server_->HasRequests()) return false;

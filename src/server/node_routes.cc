@@ -142,6 +142,9 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   }
   // A busy node must not fail a probe, so the reply needs no worker and no share of a budget.
   if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse();
+  if (access->is_admin && path == kProcessNamePath) {
+    return HttpResponse{.content_type = "text/plain", .body = router_.GetProcessName()};
+  }
   // One clock that is behind must not refuse new tokens.
   const Result<Duration> delay = GetDelayUntilIssueTime(
       access->grant,

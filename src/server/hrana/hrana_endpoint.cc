@@ -75,6 +75,12 @@ HttpResponse StreamDump(QueryRunner& runner, HttpExchange& exchange, const Acces
   return status.ok() ? HttpResponse() : MakeQueryErrorResponse(status);
 }
 
+// Returns an empty string unless `response` has the baton of a transaction.
+std::string FindTransactionBaton(const HttpResponse& response) {
+  const std::string baton = FindHeldBaton(response.body);
+  return IsTransactionBaton(baton) ? baton : "";
+}
+
 // One pipeline or cursor request on its way through this node.
 class RoutedQuery {
  public:
@@ -88,6 +94,11 @@ class RoutedQuery {
                  .target = exchange.GetPath(),
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
                  .history = std::move(history)} {
+    if (is_forwarded_) {
+      entry_process_name_ = exchange.GetHead().FindField(kEntryProcessField);
+    } else if (IsNativeLibsqlClient(exchange.GetHead())) {
+      entry_process_name_ = node.router.GetProcessName();
+    }
     query.is_forwarded = is_forwarded_;
     query.can_leave_queue = true;
     query.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
@@ -129,6 +140,7 @@ class RoutedQuery {
     }
     query_.ResolveStatelessBaton();
     if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
+    CloseStreamOfEndedEntryProcess();
     node_.runner.DetachStream(query_, body.size());
 
     Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
@@ -139,6 +151,10 @@ class RoutedQuery {
         }
         response = *std::move(reply);
       }
+    }
+    if (response.ok() && !entry_process_name_.empty()) {
+      node_.runner.GetStreams().SetEntryProcess(FindTransactionBaton(*response),
+                                                entry_process_name_);
     }
     if (was_last_copy_sent_) {
       node_.metrics.RecordQuery(QueryPath::kForwarded,
@@ -160,6 +176,19 @@ class RoutedQuery {
   // The native client does not ask for the autocommit state after a cursor.
   bool IsNativeCursor() const {
     return query_.pipeline.is_cursor && IsNativeLibsqlClient(exchange_.GetHead());
+  }
+
+  // The native client keeps its baton after a connection error, even one of ROLLBACK. So once the
+  // process that delivered the baton has ended, the application can expect autocommit mode.
+  void CloseStreamOfEndedEntryProcess() {
+    if (!query_.pipeline.baton) return;
+    const std::string& baton = *query_.pipeline.baton;
+    StreamRegistry& streams = node_.runner.GetStreams();
+    const std::string process_name = streams.GetEntryProcess(baton);
+    if (!process_name.empty() && process_name != entry_process_name_ &&
+        !node_.router.IsProcessRunning(process_name)) {
+      streams.TakeStream(baton);
+    }
   }
 
   // Returns whether the request has a key that a node of the previous release could ignore.
@@ -280,6 +309,7 @@ class RoutedQuery {
     copy.needs_key_support = MayLoseKey() && !query_.pipeline.baton;
     if (!query_.allows_writes) copy.fields.Add(kReadOnlyField, "true");
     if (IsNativeCursor()) copy.fields.Add(kClientVersionField, kNativeClientPrefix);
+    if (!entry_process_name_.empty()) copy.fields.Add(kEntryProcessField, entry_process_name_);
     if (query_.token_issue_time) {
       copy.fields.Add(kTokenIssueTimeField, std::to_string(*query_.token_issue_time));
     }
@@ -307,6 +337,7 @@ class RoutedQuery {
   const bool is_forwarded_;
   RoutedRequest request_;
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
+  std::string entry_process_name_;           // See kEntryProcessField.
   bool has_moved_stream_ = false;
   bool has_sent_write_ = false;
   bool was_dispatched_ = false;  // To the router or the query runner.
@@ -371,6 +402,12 @@ HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& ac
     if (!query.is_forwarded) node_.runner.RecordQueryEnd(query);
     if (response.ok()) {
       AdaptResponseToClient(exchange.GetHead(), *response);
+      if (!query.is_forwarded && IsNativeLibsqlClient(exchange.GetHead())) {
+        const std::string baton = FindTransactionBaton(*response);
+        if (!baton.empty() && GetBatonNodeId(baton) != node_.membership.GetLocalMember().node_id) {
+          native_baton_time_ = GetSystemRuntime().GetTime();
+        }
+      }
     } else {
       response = MakeQueryErrorResponse(response.status());
     }

@@ -33,12 +33,18 @@ class HranaEndpoint {
   static std::string_view GetDatabaseName(std::string_view path);
   static std::string_view GetEndpoint(std::string_view path);
   HttpResponse HandleRequest(HttpExchange& exchange, const Access& access);
+  // Returns whether a native libSQL client of this node got the baton of another node's transaction
+  // after `time`.
+  bool HasForwardedNativeBatonSince(TimePoint time) const {
+    return native_baton_time_.load() > time;
+  }
 
  private:
   // Requires that the body is buffered.
   HttpResponse HandleQuery(HttpExchange& exchange, const Access& access, RoutingHistory history);
 
   const Dependencies node_;
+  std::atomic<TimePoint> native_baton_time_ = TimePoint::min();
 };
 
 }  // namespace coldpage

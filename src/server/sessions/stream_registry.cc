@@ -121,6 +121,18 @@ void StreamRegistry::RenewStream(const std::string& baton) {
   entry->second.contended_expiry_time += idle_time;
 }
 
+void StreamRegistry::SetEntryProcess(const std::string& baton, std::string process_name) {
+  const MutexLock lock(mutex_);
+  const auto entry = entries_.find(baton);
+  if (entry != entries_.end()) entry->second.entry_process_name = std::move(process_name);
+}
+
+std::string StreamRegistry::GetEntryProcess(const std::string& baton) const {
+  const MutexLock lock(mutex_);
+  const auto entry = entries_.find(baton);
+  return entry == entries_.end() ? "" : entry->second.entry_process_name;
+}
+
 void StreamRegistry::CloseStreams(TimePoint max_expiry_time, const ReleaseCheck& is_releasing) {
   std::vector<Stream> expired;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);

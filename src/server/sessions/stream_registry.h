@@ -65,6 +65,9 @@ class StreamRegistry {
                                    const std::function<bool(const Stream&)>& condition = nullptr);
   // Restarts the idle timeouts of the stream, unless it has expired.
   void RenewStream(const std::string& baton);
+  // The kEntryProcessField of the request whose reply has `baton`. Empty for an unknown `baton`.
+  void SetEntryProcess(const std::string& baton, std::string process_name);
+  std::string GetEntryProcess(const std::string& baton) const;
 
   // These roll back the streams' transactions. A release counts as a LockWaiter.
   using ReleaseCheck = std::function<bool(const std::string& database_name)>;
@@ -85,6 +88,7 @@ class StreamRegistry {
     TimePoint expiry_time;
     TimePoint contended_expiry_time;
     uint64_t byte_count = 0;
+    std::string entry_process_name;
   };
   struct Usage {
     size_t stream_count = 0;

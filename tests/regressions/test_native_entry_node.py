@@ -1,0 +1,112 @@
+"""The native libsql package keeps its baton after a connection error, even one of ROLLBACK."""
+
+import itertools
+import time
+
+import pytest
+
+from support.deployment import Deployment
+from support.http_mock import forward_request
+from support.javascript import needs_npm_packages
+
+pytestmark = needs_npm_packages
+
+SCHEMA = "CREATE TABLE items(id INTEGER PRIMARY KEY)"
+SELECT_IDS = "SELECT id FROM items"
+LONG_IDLE_TIMEOUT = ("--transaction-idle-timeout", "60s")
+
+
+class NativeClient:
+    def __init__(self, deployment: Deployment, url: str, database_name: str) -> None:
+        deployment.link_npm_packages()
+        deployment.write_files(".", {"client.mjs": """
+            import Database from "libsql";
+            import readline from "readline";
+            const database = new Database(process.argv[2]);
+            for await (const sql of readline.createInterface({ input: process.stdin })) {
+              try {
+                if (sql.includes("RETURNING")) database.prepare(sql).all();
+                else database.exec(sql);
+                console.log("ok");
+              } catch (error) {
+                console.log(error.message.match(/STREAM_EXPIRED/)?.[0] ?? "error");
+              }
+            }"""})
+        self.process = deployment.start_process(
+            ["node", "client.mjs", f"{url}/db/{database_name}/"])
+
+    def run_statements(self, *statements: str) -> list[str]:
+        assert self.process.stdout
+        print(*statements, sep="\n", file=self.process.stdin, flush=True)
+        return [self.process.stdout.readline().strip() for _ in statements]
+
+
+@pytest.mark.parametrize("stop_method, statements", [
+    ("kill", ["BEGIN"]),
+    ("kill", ["BEGIN", "INSERT INTO items VALUES (1)"]),
+    ("kill", ["BEGIN IMMEDIATE", "INSERT INTO items VALUES (1) RETURNING id"]),
+    ("terminate", ["BEGIN", "INSERT INTO items VALUES (1)"]),
+], ids=["empty", "pipeline", "cursor", "drain_timeout"])
+def test_native_writes_after_entry_node_restart(deployment: Deployment, stop_method: str,
+                                                statements: list[str]) -> None:
+    entry_node, owner_node = deployment.start_nodes(2, *LONG_IDLE_TIMEOUT, "--drain-timeout", "1s")
+    name = owner_node.find_placed_name()
+    owner_node.create_database(name, SCHEMA)
+    client = NativeClient(deployment, entry_node.url, name)
+    assert set(client.run_statements(*statements)) == {"ok"}
+    getattr(entry_node, stop_method)()
+    assert client.run_statements("COMMIT", "ROLLBACK") == ["error", "error"]
+    deployment.start_node(node_id=entry_node.node_id, address=entry_node.address)
+    assert client.run_statements("INSERT INTO items VALUES (2)", "ROLLBACK",
+                                 "INSERT INTO items VALUES (3)") == ["STREAM_EXPIRED", "ok", "ok"]
+    assert owner_node.run_sql(name, SELECT_IDS) == [(3,)]
+
+
+@pytest.mark.parametrize("failed_process", ["node", "proxy"])
+def test_native_writes_after_lost_rollback(deployment: Deployment, failed_process: str) -> None:
+    entry_node, owner_node = deployment.start_nodes(2, *LONG_IDLE_TIMEOUT)
+    name = owner_node.find_placed_name()
+    owner_node.create_database(name, SCHEMA)
+    proxy = deployment.start_proxy(int(entry_node.url.rpartition(":")[2]))
+    client = NativeClient(deployment, proxy.url, name)
+    assert client.run_statements("BEGIN", "INSERT INTO items VALUES (1)") == ["ok", "ok"]
+    if failed_process == "node":
+        entry_node.kill()
+    else:
+        proxy.refuse_connections()
+    assert client.run_statements("COMMIT", "ROLLBACK") == ["error", "error"]
+    if failed_process == "node":
+        proxy.server_port = int(owner_node.url.rpartition(":")[2])
+    else:
+        proxy.accept_connections()
+    is_acknowledged = client.run_statements("INSERT INTO items VALUES (2)") == ["ok"]
+    assert owner_node.run_sql(name, SELECT_IDS) == [(2,)] * is_acknowledged
+
+
+def test_native_transaction_alternates_entry_nodes(deployment: Deployment) -> None:
+    nodes = deployment.start_nodes(3)
+    name = nodes[0].find_placed_name()
+    nodes[0].create_database(name, SCHEMA)
+    urls = itertools.cycle(node.url for node in nodes)
+    balancer = deployment.start_mock(lambda request: forward_request(request, next(urls)))
+    inserts = [f"INSERT INTO items VALUES ({row_id})" for row_id in range(6)]
+    client = NativeClient(deployment, balancer.url, name)
+    assert set(client.run_statements("BEGIN", *inserts, "COMMIT")) == {"ok"}
+    assert len(nodes[0].run_sql(name, SELECT_IDS)) == len(inserts)
+
+
+@pytest.mark.slow
+def test_native_transaction_outlasts_drain_time_of_entry_node(deployment: Deployment) -> None:
+    entry_node, owner_node = deployment.start_nodes(2, "--drain-time", "0s")
+    name = owner_node.find_placed_name()
+    owner_node.create_database(name, SCHEMA)
+    urls = [entry_node.url]
+    balancer = deployment.start_mock(lambda request: forward_request(request, urls[-1]))
+    client = NativeClient(deployment, balancer.url, name)
+    assert client.run_statements("BEGIN", "INSERT INTO items VALUES (1)") == ["ok", "ok"]
+    urls.append(owner_node.url)
+    entry_node.process.terminate()
+    time.sleep(3)
+    assert client.run_statements("INSERT INTO items VALUES (2)", "COMMIT") == ["ok", "ok"]
+    assert owner_node.run_sql(name, SELECT_IDS) == [(1,), (2,)]
+    assert entry_node.process.wait(60) == 0
