@@ -282,9 +282,14 @@ Status DatabaseHandle::TakeOver() {
                                        .live_owner_action = LiveOwnerAction::kFail,
                                        .check_manifest = CheckIsLive}));
   if (access.queue->IsOwner() || access.queue->HasUnresolvedWrite()) return {};
+  std::shared_ptr<void> takeover_guard;
+  if (const auto& lease = engine_.options.lease; lease && lease->begin_read_takeover) {
+    ASSIGN_OR_RETURN(takeover_guard, lease->begin_read_takeover(name_));
+  }
   const PublishOutcome outcome = access.queue->Enqueue({});
   access.writer_lock.Release();
   ASSIGN_OR_RETURN(const ManifestPointer saved, access.queue->WaitForOutcome(outcome));
+  takeover_guard.reset();
   return FinishTakeover(saved);
 }
 

@@ -29,6 +29,10 @@ struct LeaseOptions {
   // Returns whether this node takes the database over for reads, stores its learned hints and
   // collects its garbage. Must not block. Default: always.
   std::function<bool(const std::string& database_name)> is_placement_node;
+  // Called before the manifest write of a takeover for reads, which an error cancels. The result is
+  // destroyed after that write. Must not block. Optional.
+  std::function<Result<std::shared_ptr<void>>(const std::string& database_name)>
+      begin_read_takeover;
   // Finds out whether requests can be sent to another owner, and revokes it if it has failed. Must
   // not block. Without it, a write requests a release from every owner.
   std::function<OwnerLocation(EngineContext&, const Owner&)> locate_owner;

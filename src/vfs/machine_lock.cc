@@ -18,6 +18,9 @@ constexpr off_t kTicketCount = (off_t{1} << kTicketBitCount) - 1;
 // These bytes follow the tickets. They could be the next name's tickets, which only costs time.
 constexpr off_t kOptionalHoldOffset = kTicketCount + 2;
 constexpr off_t kReleaseRequestOffset = kTicketCount + 3;
+constexpr off_t kReadTakeoverOffset = kTicketCount + 4;
+// After this time, the process of a takeover for reads counts as paused.
+constexpr Duration kReadTakeoverTimeout = std::chrono::seconds(1);
 // After this time, the holder that ignores a release request counts as paused.
 constexpr Duration kReleaseRequestTimeout = std::chrono::milliseconds(500);
 constexpr off_t kCommitTimeCount = 16384;
@@ -120,6 +123,10 @@ Status MachineLock::Acquire(Duration timeout) {
       held_time = now;
     } else if ((now - held_time >= kPausedWaiterTimeout || !IsLockedByOthers(0, ticket)) &&
                SetByteLock(F_WRLCK, 0, 1)) {
+      while (IsLockedByOthers(kReadTakeoverOffset, 1) &&
+             runtime.GetTime() - start_time < kReadTakeoverTimeout) {
+        runtime.SleepFor(kLockPollInterval);
+      }
       return {};
     }
   }
@@ -132,8 +139,23 @@ Status MachineLock::Acquire(Duration timeout) {
 void MachineLock::Release() {
   if (!file_.IsOpen()) return;
   // Closing would not release the locks while a spawned child has a copy of the descriptor.
-  SetByteLock(F_UNLCK, 0, kReleaseRequestOffset + 1);
+  SetByteLock(F_UNLCK, 0, kReadTakeoverOffset + 1);
   CloseLockDescriptor(file_);
+}
+
+Result<std::shared_ptr<void>> MachineLock::BeginReadTakeover(std::string_view name) {
+  auto lock = std::make_unique<MachineLock>(name);
+  OpenLockDescriptor(lock->file_);
+  // Both this function and Acquire lock their byte before they test the other's.
+  lock->SetByteLock(F_RDLCK, kReadTakeoverOffset, 1);
+  if (lock->IsLockedByOthers(0, kTicketCount + 1)) {
+    return Status(StatusCode::kBusy, "a local connection has a write transaction");
+  }
+  return std::shared_ptr<void>(lock.release(), [](MachineLock* released_lock) {
+    // A transaction that began earlier must read the manifest again before it writes.
+    released_lock->RecordCommit();
+    delete released_lock;
+  });
 }
 
 void MachineLock::MarkHoldOptional() const { SetByteLock(F_RDLCK, kOptionalHoldOffset, 1); }

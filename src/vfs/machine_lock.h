@@ -25,6 +25,11 @@ class MachineLock {
   Status Acquire(Duration timeout);
   void Release();
 
+  // A takeover for reads would replace the transaction of the lock's holder. Returns kBusy if the
+  // lock `name` has a holder or waiter. Otherwise Acquire waits for the result's destruction, for a
+  // limited time that does not count against its `timeout`.
+  static Result<std::shared_ptr<void>> BeginReadTakeover(std::string_view name);
+
   // Until Release, the time does not count against any waiter's `timeout`. Instead, a waiter whose
   // nonzero `timeout` has passed requests the release, which the holder must poll for.
   void MarkHoldOptional() const;

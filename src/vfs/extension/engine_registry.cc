@@ -12,6 +12,7 @@
 #include "util/mutex.h"
 #include "vfs/closing_work.h"
 #include "vfs/http_peer_client.h"
+#include "vfs/machine_lock.h"
 
 namespace coldpage {
 namespace {
@@ -117,6 +118,10 @@ Result<std::unique_ptr<Engine>> CreateEngine(const std::string& key,
         fmt::format("{}{:016x}", kExtensionNodeIdPrefix, options.runtime->GenerateRandom());
     const std::string node_id = ApplyDefault(settings.node_id, random_id);
     options.lease = LeaseOptions{.node_id = is_node_id_used ? random_id : node_id};
+    options.lease->begin_read_takeover = [prefix = options.store->GetEndpoint() + key +
+                                                   "/"](const std::string& database_name) {
+      return MachineLock::BeginReadTakeover(prefix + database_name);
+    };
   }
   // The workers of a server have the same URI, and a cache directory serves one process.
   for (int index = 1;; ++index) {
