@@ -64,6 +64,10 @@ took 0.8 s. A later process adopted that estimate, so `--at` 0.3 s after its com
 clock (`test_wrong_clock_inherits_no_calibration`). On a machine with a wrong clock, each process therefore waits again. The lag that goes undetected still depends on the
 round trips of the process that calibrated. A limit on the adopted width was not built, because load would then make first writes stale with a correct clock.
 
+A model testing the extension then found `contradicted_adoption_calibrates_again`: wide bounds confirmed a clock that was 0.5 s behind, and once a later reply
+contradicted it, the adopted width prevented a calibration. Such a reply now ends the adoption, at the cost of one calibration
+(`StoreClockTest.ReplyThatContradictsLocalClockEndsAdoption`).
+
 **Late takeover.** The model that fixed this saw `test_child_inherits_lease` fail. With `lease=on`, the takeover of an open waited
 for the calibration. All calibrations end at the same change of `Date`, so it fenced another process's first commit in 7 of 64 runs
 (68d8f78: 0). The extension now calibrates before it takes its lease, which delays that first open by up to a second. No run of

@@ -58,6 +58,9 @@ void StoreClock::RecordReply(const StoreTime& store_time, TimePoint send_time) {
     calibrated_width_ = Duration::zero();
     is_local_clock_confirmed_ = false;
   }
+  if (is_calibration_adopted_ && reply.ChooseTime() != reply.wall_time) {
+    calibrated_width_ = Duration::zero();
+  }
   last_reply_ = reply;
   resolution_ = store_time.resolution;
 }
@@ -93,6 +96,7 @@ void StoreClock::FinishCalibration() {
   const MutexLock lock(mutex_);
   const Reading now = ReadClocks();
   calibrated_width_ = now.latest - now.earliest + kMaxWidening;
+  is_calibration_adopted_ = false;
 }
 
 std::optional<StoreClock::Calibration> StoreClock::GetCalibration() const {
@@ -113,6 +117,7 @@ void StoreClock::AdoptCalibration(const Calibration& calibration) {
   if (!calibration.is_local_clock_confirmed && now.ChooseTime() != now.wall_time) return;
   last_reply_ = now;
   calibrated_width_ = std::max(calibrated_width_, calibration.width);
+  is_calibration_adopted_ = true;
   is_local_clock_confirmed_ |= calibration.is_local_clock_confirmed;
 }
 

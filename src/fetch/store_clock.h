@@ -60,7 +60,8 @@ class StoreClock {
 
   // Returns nullopt before the first reply, and while NeedsCalibration is true.
   std::optional<Calibration> GetCalibration() const;
-  // Does nothing if `calibration` is stale, or contradicts the replies or the local clocks.
+  // Does nothing if `calibration` is stale, or contradicts the replies or the local clocks. The
+  // adoption ends when a later reply contradicts the local clock.
   void AdoptCalibration(const Calibration& calibration);
 
  private:
@@ -73,6 +74,7 @@ class StoreClock {
   bool is_local_clock_confirmed_ GUARDED_BY(mutex_) = false;
   Duration resolution_ GUARDED_BY(mutex_){0};
   Duration calibrated_width_ GUARDED_BY(mutex_){0};
+  bool is_calibration_adopted_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace coldpage

@@ -91,6 +91,25 @@ TEST_F(StoreClockTest, AdoptsOnlyARecentAndConsistentCalibration) {
   EXPECT_FALSE(is_adopted({}, {}));
 }
 
+TEST_F(StoreClockTest, ReplyThatContradictsLocalClockEndsAdoption) {
+  const WallTime start_time = store_runtime_.GetWallTime();
+  store_runtime_.SleepFor(std::chrono::ceil<seconds>(start_time) - start_time + milliseconds(450));
+  local_runtime_.SetSkew(milliseconds(-500));
+  RecordReplies(1);
+  StoreClock other_clock(local_runtime_);
+  other_clock.RecordReply({std::chrono::floor<seconds>(store_runtime_.GetWallTime())},
+                          local_runtime_.GetTime());
+  other_clock.FinishCalibration();
+  clock_.AdoptCalibration(other_clock.GetCalibration().value_or(StoreClock::Calibration()));
+  EXPECT_FALSE(clock_.NeedsCalibration());
+  store_runtime_.SleepFor(milliseconds(500));
+  RecordReplies(1);
+  EXPECT_TRUE(clock_.NeedsCalibration());
+  clock_.FinishCalibration();
+  RecordReplies(20);
+  EXPECT_FALSE(clock_.NeedsCalibration());
+}
+
 TEST(StoreTimeTest, IntervalOfAmazonS3IncludesThePreviousSecond) {
   const auto parse_time = [](const std::string& server) {
     return ParseStoreTime(
