@@ -15,15 +15,8 @@ namespace {
 // Returns the value that the statement assigns to PRAGMA foreign_keys, if any. The result is never
 // true if further tokens follow the value.
 std::optional<bool> ReadForeignKeysValue(SqlTokenizer tokenizer) {
-  if (!tokenizer.SkipToken("PRAGMA")) return std::nullopt;
-  SqlToken name = tokenizer.ReadToken();
-  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
-  if (ConvertToLowerCase(name.GetUnquotedText()) != "foreign_keys" ||
-      !tokenizer.ReadToken().MatchesAny({"=", "==", "("})) {
-    return std::nullopt;
-  }
-  tokenizer.SkipToken("+");
-  if (!ParsePragmaBoolean(tokenizer.ReadToken().GetUnquotedText())) return false;
+  const std::optional<bool> value = ParseForeignKeysAssignment(tokenizer);
+  if (!value.value_or(false)) return value;
   tokenizer.SkipToken(")");
   return tokenizer.ReadToken() ? std::nullopt : std::optional(true);
 }

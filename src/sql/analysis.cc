@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "sql/tokenizer.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -65,6 +65,18 @@ std::set<std::string_view> ListCertainNames(const std::vector<SqlToken>& tokens)
 }
 
 }  // namespace
+
+std::optional<bool> ParseForeignKeysAssignment(SqlTokenizer& tokenizer) {
+  if (!tokenizer.SkipToken("PRAGMA")) return std::nullopt;
+  SqlToken name = tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
+  if (ConvertToLowerCase(name.GetUnquotedText()) != "foreign_keys" ||
+      !tokenizer.ReadToken().MatchesAny({"=", "==", "("})) {
+    return std::nullopt;
+  }
+  tokenizer.SkipToken("+");
+  return ParsePragmaBoolean(tokenizer.ReadToken().GetUnquotedText());
+}
 
 StatementAnalysis ConsumeStatement(std::string_view& sql) {
   SqlTokenizer tokenizer(sql);

@@ -3,8 +3,11 @@
 // Lexical analysis of SQL, without a schema. Routing and scheduling need it before any database is
 // open. The results are hints: SQLite and the VFS enforce what a request may do.
 
+#include <optional>
 #include <string>
 #include <string_view>
+
+#include "sql/tokenizer.h"
 
 namespace coldpage {
 
@@ -28,6 +31,10 @@ struct StatementAnalysis {
 // Analyzes the first statement of `sql`, and removes it and its semicolon from `sql`. The body of a
 // trigger is part of its CREATE TRIGGER statement.
 StatementAnalysis ConsumeStatement(std::string_view& sql);
+
+// Returns the value that a statement assigns to PRAGMA foreign_keys, if any. `tokenizer` is then
+// positioned after that value.
+std::optional<bool> ParseForeignKeysAssignment(SqlTokenizer& tokenizer);
 
 inline bool HasStatement(std::string_view sql) {
   return ConsumeStatement(sql).kind != StatementKind::kNone;

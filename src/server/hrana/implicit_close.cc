@@ -51,20 +51,6 @@ bool HasDmlStatement(const Pipeline& pipeline) {
   });
 }
 
-// Returns the value that `sql` assigns to PRAGMA foreign_keys, if any.
-std::optional<bool> ParseForeignKeysAssignment(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  if (!tokenizer.SkipToken("PRAGMA")) return std::nullopt;
-  SqlToken name = tokenizer.ReadToken();
-  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
-  if (ConvertToLowerCase(name.GetUnquotedText()) != "foreign_keys" ||
-      !tokenizer.ReadToken().MatchesAny({"=", "==", "("})) {
-    return std::nullopt;
-  }
-  tokenizer.SkipToken("+");
-  return ParsePragmaBoolean(tokenizer.ReadToken().GetUnquotedText());
-}
-
 // Returns whether no write, BEGIN or ON follows a PRAGMA foreign_keys=OFF of `pipeline`.
 bool HasUnusedForeignKeysOff(const Pipeline& pipeline) {
   bool is_unused = false;
@@ -72,7 +58,8 @@ bool HasUnusedForeignKeysOff(const Pipeline& pipeline) {
     for (std::string_view sql = source.sql;;) {
       const auto [text, kind] = ConsumeStatement(sql);
       if (kind == StatementKind::kNone) break;
-      if (const std::optional<bool> value = ParseForeignKeysAssignment(text)) is_unused = !*value;
+      SqlTokenizer tokenizer(text);
+      if (const auto value = ParseForeignKeysAssignment(tokenizer)) is_unused = !*value;
       // The dump of an empty database has only BEGIN and COMMIT after the pragma.
       is_unused &= kind != StatementKind::kWrite && kind != StatementKind::kBegin;
     }
