@@ -13,12 +13,13 @@ the inputs of a `VIRTUAL` column, and most sets of more than four inputs.
 that the computed sets do not cover.
 
 **Cost (open):** such a value is also kept if another version did compute it differently. An `UPDATE` then corrupts its index, as in SQLite
-(`test_unknown_subtype_hides_stale_value[indirect]`). The other cases of that test pass: where `->`, `->>` or `json_extract` reads a `VIRTUAL` column that constructs JSON, the
-check substitutes its definition, and so computes the sets of its inputs. Elsewhere, or with numeric affinity, the substitution could change the value.
+(`test_unknown_subtype_hides_stale_value`).
+
+**Remaining:** if another `STORED` column of the row is stale, its [recomputation](bug-recomputation-quotes-nested-json.md) still changes the value
+(`test_recomputed_row_changes_derived_value`).
 
 **Tests:** `test_derived_stored_value_is_kept`, and `test_stale_value_of_json_inputs_is_recomputed` for the limits of the tolerance.
 
 A model testing this fix found two more cases, in `test_correct_derived_value_counts_as_stale`. A keyword after `||` now also counts as a column.
-In the cases `nested_length`, an outermost JSON constructor was assumed to differ only in quotes, although its argument was
-derived from over four inputs. That assumption now needs each inner constructor to be a whole argument of another. Other such expressions have the cost above, in rows
-with over two JSON texts.
+The cases `nested_length` are **open**, and expected to fail: an outermost JSON constructor is assumed to differ only in quotes, although its argument can be
+derived from over four inputs. No fix was tried: without that assumption, stale values in ordinary constructed JSON would be kept.

@@ -298,12 +298,9 @@ std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
       column.is_in_unique_constraint |= token.Matches("UNIQUE");
       if (token.Matches("DEFAULT"))
         column.has_unstable_default |= IsUnstableDefault(tokenizer, column);
-      const bool has_prefix =
-          token.Matches("GENERATED") && tokenizer.SkipToken("ALWAYS") && tokenizer.SkipToken("AS");
-      if (!(has_prefix || token.Matches("AS")) || !tokenizer.PeekToken().Matches("(")) continue;
+      if (!token.Matches("AS") || !tokenizer.PeekToken().Matches("(")) continue;
       column.expression = ReadListItems(tokenizer).front();
       column.is_stored = tokenizer.SkipToken("STORED");
-      column.generation_clause = {token.text.data(), tokenizer.GetRemainingText().data()};
     }
   }
   for (DeclaredColumn& column : columns) {

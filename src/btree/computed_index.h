@@ -57,8 +57,7 @@ struct DeclaredColumn {
   bool has_text_affinity = false;
   bool has_numeric_affinity = false;
   bool is_in_unique_constraint = false;
-  std::string_view expression;         // Empty unless the column is generated.
-  std::string_view generation_clause;  // From [GENERATED ALWAYS] AS to any STORED.
+  std::string_view expression;  // Empty unless the column is generated.
   bool is_stored = false;
   // Rows that are older than an added column compute its default whenever they are read.
   bool has_unstable_default = false;

@@ -206,62 +206,6 @@ bool IsJsonConstruction(std::string_view expression) {
   return !tokenizer.ReadToken();
 }
 
-// Returns whether each function of ReadsJsonSubtype is all of `expression`, or a whole argument of
-// another such function.
-bool HasOnlyNestedConstructions(std::string_view expression) {
-  SqlTokenizer tokenizer(expression);
-  std::vector<bool> is_construction_by_depth = {true};
-  for (SqlToken previous, token = tokenizer.ReadToken(); token;
-       previous = std::exchange(token, tokenizer.ReadToken())) {
-    if (ReadsJsonSubtype(token.text) &&
-        (!is_construction_by_depth.back() || (previous && !previous.MatchesAny({"(", ","})))) {
-      return false;
-    }
-    if (token.Matches("(")) is_construction_by_depth.push_back(ReadsJsonSubtype(previous.text));
-    if (!token.Matches(")") || is_construction_by_depth.size() == 1) continue;
-    const SqlToken next = tokenizer.PeekToken();
-    if (is_construction_by_depth.back() && next && !next.MatchesAny({")", ","})) return false;
-    is_construction_by_depth.pop_back();
-  }
-  return true;
-}
-
-// Returns `expression` with the definition of each VIRTUAL column that constructs JSON in place of
-// its name, where a part is extracted from it. Its affinity and collation have no effect there.
-std::string ExpandExtractedColumns(std::string_view expression,
-                                   std::span<const DeclaredColumn> columns) {
-  constexpr size_t kMaxExpandedSize = 4096;
-  std::set<std::string> names;
-  std::map<std::string, std::string_view> definitions;
-  for (const DeclaredColumn& column : columns) {
-    if (column.expression.empty() || column.is_stored || column.has_numeric_affinity) continue;
-    names.insert(ConvertToLowerCase(column.name));
-    definitions[ConvertToLowerCase(column.name)] = column.expression;
-  }
-  std::set<const char*> column_positions;
-  for (const SqlToken& token : ListColumnTokens(expression, names)) {
-    column_positions.insert(token.text.data());
-  }
-  std::string expanded;
-  const char* position = expression.begin();
-  SqlTokenizer tokenizer(expression);
-  while (SqlToken token = tokenizer.ReadToken()) {
-    const bool is_call = token.Matches("json_extract") && tokenizer.SkipToken("(");
-    if (is_call) token = tokenizer.ReadToken();
-    const SqlToken next = tokenizer.PeekToken();
-    if (!column_positions.contains(token.text.data()) ||
-        !(next.MatchesAny({"->", "->>"}) || (is_call && next.Matches(",")))) {
-      continue;
-    }
-    const std::string_view definition = definitions[ConvertToLowerCase(token.GetUnquotedText())];
-    if (expanded.size() + definition.size() > kMaxExpandedSize) break;
-    if (!IsJsonConstruction(definition)) continue;
-    expanded.append(std::exchange(position, token.text.end()), token.text.begin());
-    expanded += fmt::format(" {} ", definition);
-  }
-  return expanded.append(position, expression.end());
-}
-
 std::set<std::string> ListInputNames(std::string_view expression,
                                      const std::set<std::string>& lower_case_names) {
   std::set<std::string> names;
@@ -287,7 +231,7 @@ std::string FormatKnownSubtypeTerms(const DeclaredColumn& column,
                                     const std::set<std::string>& lower_case_names) {
   std::string terms;
   // Constructed JSON is compared without its quotes, whichever inputs had the subtype.
-  if (!HasOnlyNestedConstructions(column.expression)) {
+  if (ReadsJsonSubtype(column.expression) && !IsJsonConstruction(column.expression)) {
     const std::set<std::string> names = ListInputNames(column.expression, lower_case_names);
     if (names.size() > kMaxCombinedColumnCount) {
       terms = FormatJsonInputLimit(names, names.size() < kMaxVariantCount ? 2 : 1);
@@ -341,12 +285,6 @@ std::string FormatStaleValueCondition(const DeclaredColumn& column,
   return condition;
 }
 
-enum ValueState : char {
-  kComputedValue = 'c',  // It equals its expression.
-  kInsertedValue = 'i',  // It differs, but this SQLite can have computed it in an INSERT.
-  kStaleValue = 's',
-};
-
 struct StoredColumnConditions {
   // One of the given STORED columns of the row differs from its expression.
   std::string is_stale = "0";
@@ -355,8 +293,6 @@ struct StoredColumnConditions {
   // Such a column calls a text function, and only the text of a real number could make versions of
   // SQLite differ in that way. This needs RegisterNonAsciiComparison.
   std::string has_replaced_function = "0";
-  // An expression for a text with one ValueState for each STORED column of the row.
-  std::string value_states = "''";
 };
 
 StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
@@ -373,17 +309,8 @@ StoredColumnConditions FormatStoredColumnConditions(std::string_view table_sql,
   const std::vector<ExpressionTraits> traits = ClassifyExpressions(table_sql, names);
   StoredColumnConditions conditions;
   for (size_t index = 0; index < names.size(); ++index) {
-    DeclaredColumn expanded_column = columns[index];
-    const std::string expression = ExpandExtractedColumns(columns[index].expression, all_columns);
-    expanded_column.expression = expression;
-    const std::string is_stale =
-        FormatStaleValueCondition(expanded_column, lower_case_names) +
-        FormatKnownSubtypeTerms(expanded_column, all_columns, lower_case_names);
-    conditions.value_states += fmt::format(
-        " || CASE WHEN {} COLLATE BINARY IS +({}) THEN '{}' WHEN {} THEN '{}' ELSE '{}' END",
-        names[index], expression, char{kComputedValue}, is_stale, char{kStaleValue},
-        char{kInsertedValue});
-    const std::string term = " OR " + is_stale;
+    const std::string term = " OR " + FormatStaleValueCondition(columns[index], lower_case_names) +
+                             FormatKnownSubtypeTerms(columns[index], all_columns, lower_case_names);
     if (column_names.contains(columns[index].name)) conditions.is_stale += term;
     conditions.has_any_difference += term;
     if (!traits[index].calls_text_function ||
@@ -980,30 +907,6 @@ Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
   return hashes;
 }
 
-// Returns `table_sql` with ordinary columns in place of the STORED ones whose values an UPDATE must
-// keep in a row with `value_states`. Both kinds have the same position in a record.
-std::string FormatTableWithKeptColumns(std::string_view table_sql, std::string_view value_states) {
-  std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table_sql);
-  std::erase_if(columns, [](const DeclaredColumn& column) { return !column.is_stored; });
-  std::map<std::string, char> states;
-  for (size_t index = 0; index < std::min(columns.size(), value_states.size()); ++index) {
-    states[columns[index].name] = value_states[index];
-  }
-  const auto is_stale = [&](const std::string& name) { return states[name] == kStaleValue; };
-  std::string sql(table_sql);
-  for (const DeclaredColumn& column : columns) {
-    if (states[column.name] != kInsertedValue ||
-        std::ranges::any_of(ListStoredDependencies(table_sql, {column.expression}), is_stale)) {
-      continue;
-    }
-    // The constraint NULL has no effect, and can follow a constraint name.
-    const std::string_view clause = column.generation_clause;
-    sql.replace(clause.data() - table_sql.data(), clause.size(),
-                fmt::format("{:{}}", "NULL", clause.size()));
-  }
-  return sql;
-}
-
 // Returns the lower-case names of the `columns` with `is_root`, and of all that they can read.
 std::set<std::string> ListReachableColumns(std::span<const DeclaredColumn> columns,
                                            bool DeclaredColumn::*is_root) {
@@ -1097,49 +1000,16 @@ Status RunWithDefinitions(sqlite3* connection, const ComputedIndex& index,
   return status;
 }
 
-// Runs `update_sql` on the rows in which one of `column_names` is stale, and returns the number of
-// changed rows. A saved input has lost its JSON subtype, so the columns that depended on one are
-// ordinary columns during that UPDATE.
-Result<int64_t> UpdateStoredValues(sqlite3* connection, const SchemaEntry& table,
-                                   const ComputedIndex& index,
-                                   const std::set<std::string>& column_names,
-                                   const std::string& update_sql) {
-  const StoredColumnConditions conditions = FormatStoredColumnConditions(table.sql, column_names);
-  std::vector<std::vector<std::string>> rows;
-  if (ReadsJsonSubtype(table.sql)) {
-    const std::string query = fmt::format(
-        "SELECT DISTINCT {0} FROM main.{1} NOT INDEXED WHERE ({2}) AND instr({0}, '{3}')",
-        conditions.value_states, QuoteIdentifier(table.name), conditions.is_stale,
-        char{kInsertedValue});
-    RETURN_IF_ERROR(ReadTextRows(connection, index, query, {0}, rows));
-  }
-  int64_t row_count = 0;
-  const auto update_rows = [&](const std::string& condition) -> Status {
-    RETURN_IF_ERROR(RunRebuildSql(connection, index, update_sql + " WHERE " + condition));
-    row_count += sqlite3_changes(connection);
-    return {};
-  };
-  for (const std::vector<std::string>& row : rows) {
-    const std::string table_sql = FormatTableWithKeptColumns(table.sql, row[0]);
-    const std::string condition =
-        fmt::format("({}) AND {} = '{}'", conditions.is_stale, conditions.value_states, row[0]);
-    RETURN_IF_ERROR(RunWithDefinitions(connection, index, {{table.sql, table_sql}},
-                                       [&] { return update_rows(condition); }));
-  }
-  RETURN_IF_ERROR(update_rows(conditions.is_stale));
-  return row_count;
-}
-
-// Calls UpdateStoredValues so that it changes no index other than those of constraints.
+// Updates the rows in which one of `column_names` is stale. It changes no index other than those of
+// constraints.
 Status UpdateWithoutIndexes(sqlite3* connection, std::span<const SchemaEntry> schema,
                             const ComputedIndex& index, const std::set<std::string>& column_names) {
   constexpr int kMaxPassCount = 64;
-  SchemaEntry table = schema[index.table_entry_index];
+  const SchemaEntry& table = schema[index.table_entry_index];
   ASSIGN_OR_RETURN(const auto update, PlanStoredColumnUpdate(connection, table, index));
   const std::string table_name = QuoteIdentifier(table.name);
   const std::string column_name = QuoteIdentifier(update.assigned_name);
   std::map<std::string, std::string> definitions = {{table.sql, update.table_sql}};
-  table.sql = update.table_sql;
   for (const SchemaEntry& entry : schema) {
     if (entry.type == "index" && !entry.sql.empty() &&
         ConvertToLowerCase(entry.table_name) == ConvertToLowerCase(table.name)) {
@@ -1147,20 +1017,21 @@ Status UpdateWithoutIndexes(sqlite3* connection, std::span<const SchemaEntry> sc
                                            QuoteIdentifier(entry.name), table_name, column_name);
     }
   }
+  const std::string is_stale = FormatStoredColumnConditions(table.sql, column_names).is_stale;
   const auto update_rows = [&](std::string_view conflict_action) {
-    return UpdateStoredValues(connection, table, index, column_names,
-                              fmt::format("UPDATE OR {0} main.{1} NOT INDEXED SET {2} = {2}",
-                                          conflict_action, table_name, column_name));
+    return RunRebuildSql(connection, index,
+                         fmt::format("UPDATE OR {0} main.{1} NOT INDEXED SET {2} = {2} WHERE {3}",
+                                     conflict_action, table_name, column_name, is_stale));
   };
   return RunWithDefinitions(connection, index, definitions, [&]() -> Status {
     for (int pass_count = 1;; ++pass_count) {
-      Status status = update_rows("ABORT").status();
+      Status status = update_rows("ABORT");
       if (status.code() != StatusCode::kInvalidArgument || pass_count == kMaxPassCount) {
         return status;
       }
       // In a UNIQUE constraint, a row's new key can be the old key of a later row.
-      ASSIGN_OR_RETURN(const int64_t row_count, update_rows("IGNORE"));
-      if (row_count == 0) return status;
+      RETURN_IF_ERROR(update_rows("IGNORE"));
+      if (sqlite3_changes(connection) == 0) return status;
     }
   });
 }

@@ -114,3 +114,12 @@ def test_stale_json_column_quotes_its_input(deployment: Deployment) -> None:
         CREATE TABLE t(tags, net, document AS (json_array(tags, round(net, 2))) STORED UNIQUE);
         INSERT INTO t VALUES (json_array(1), 2.675)""")
     assert deployment.run_sql("acme", "SELECT document FROM t") == "[[1],2.67]"
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
+def test_recomputed_row_quotes_json_of_unchanged_inputs(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE t(tags, net, total AS (round(net, 2)) STORED UNIQUE,
+            is_large AS (total > 100) STORED, document AS (json_array(tags, is_large)) STORED);
+        INSERT INTO t VALUES (json_array(1), 2.675)""")
+    assert deployment.run_sql("acme", "SELECT document FROM t") == "[[1],0]"
