@@ -92,3 +92,15 @@ def test_describe_of_virtual_table_keeps_transaction_state(
     assert stream.send_sql("INSERT INTO notes VALUES (99)").error_code == expected_error_code
     assert stream.run_sql("ROLLBACK", "SELECT * FROM notes", CLOSE_REQUEST) == []
     other_stream.run_sql(CLOSE_REQUEST)
+
+
+def test_described_pragma_does_not_affect_later_stream(node: Node, client: HranaClient) -> None:
+    name, write_sql = client.database_name, "INSERT INTO search VALUES ('tea')"
+    stream, other_stream = node.open_stream(name), node.open_stream(name)
+    other_stream.run_sql("CREATE VIRTUAL TABLE search USING fts5(label)",
+                         "PRAGMA recursive_triggers = ON")  # It keeps the pooled connection.
+    node.open_stream(name).run_sql(
+        {"type": "describe", "sql": "PRAGMA defer_foreign_keys = ON"}, CLOSE_REQUEST)
+    stream.run_sql("BEGIN", {"type": "describe", "sql": "SELECT * FROM search"})
+    other_stream.run_sql(write_sql, CLOSE_REQUEST)
+    assert stream.send_sql(write_sql, "COMMIT", CLOSE_REQUEST).error_code is None

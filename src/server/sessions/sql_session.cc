@@ -411,9 +411,12 @@ std::optional<ApiError> SqlSession::Describe(size_t statement_index, std::string
   // A rollback would reset PRAGMA defer_foreign_keys.
   const bool can_restart_transaction =
       has_run_only_begin_ && !was_autocommit && !may_have_deferred_keys_ && !HasSnapshot();
+  const bool had_deferred_keys = may_have_deferred_keys_;
   sandbox_.SetIgnoresSettings(true);
   StatementResult result{DescribeStatement(statement_index, description_json, reserve_bytes)};
   sandbox_.SetIgnoresSettings(false);
+  // An ignored pragma defers no keys, and leaves this connection reusable by another stream.
+  may_have_deferred_keys_ = had_deferred_keys;
   // A virtual table reads when it connects. Whether it has connected before depends on the pooled
   // connection, so that snapshot must not become the stream's.
   if (can_restart_transaction && !IsAutocommit() && HasSnapshot() && !IsInterrupted() &&
