@@ -22,4 +22,7 @@ that the computed sets do not cover.
 
 A model testing this fix found two more cases, in `test_correct_derived_value_counts_as_stale`. A keyword after `||` now also counts as a column.
 The cases `nested_length` are **open**, and expected to fail: an outermost JSON constructor is assumed to differ only in quotes, although its argument can be
-derived from over four inputs. No fix was tried: without that assumption, stale values in ordinary constructed JSON would be kept.
+derived from over four inputs.
+
+**Failed attempt:** 2aa2e78 narrowed that assumption, and substituted the definitions of extracted `VIRTUAL` columns. It kept stale values in ordinary
+constructed JSON, and [was undone](bug-recomputation-quotes-nested-json.md).

@@ -20,3 +20,7 @@ That seed passes because the reference models the difference, and not because th
 
 **Tests:** `test_describe_of_connected_virtual_table_takes_no_snapshot`, whose case with `SAVEPOINT` is an expected failure, and
 `test_describe_of_virtual_table_keeps_transaction_state`.
+
+A model testing this fix found that a `describe` of `PRAGMA defer_foreign_keys = ON` set `may_have_deferred_keys_`, although the pragma was ignored.
+The connection returned to the pool, and the next stream got `SQLITE_BUSY` again. `Describe` now restores the flag, at no cost
+(`test_described_pragma_does_not_affect_later_stream`).

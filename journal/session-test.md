@@ -109,3 +109,13 @@ is in the reference's model of the check at commit. It is not fixed.
 After more than 32 node ids in a short time, 14 of 664 replacements took 1.8 to 12 s: the running nodes did not list the new one. From the code,
 it then assumes that many nodes are starting, and postpones its announcement. Once, a node named a replaced node as the placement, which
 stopped the test at seed 3002374. The inferred cause is an outdated member directory. The test now waits for a running placement node.
+
+## Review of the changes to the reference
+
+A model that had not written them ran their rules on the unmodified bundled SQLite.
+
+- Seeds 90313, 1401 and 1040691 pass only because the reference changed.
+- For `describe` of a virtual table, the reference models [a documented difference](bug-describe-takes-snapshot.md). A new stock connection
+  takes a snapshot there, and its later write gets `SQLITE_BUSY`.
+- A stock connection that has read before `BEGIN` keeps its old schema, where the reference verifies its own. After another connection's
+  `ADD COLUMN`, the stock one describes the old columns and refuses an `INSERT` with the new column. The reference has the new column.
