@@ -7,26 +7,19 @@ refused the file, and the CLI refused writes to other tables.
 
 **Cause.** The `UPDATE` assigned the first ordinary column. SQLite rewrites the indexes of that column, and all indexes for a primary key.
 
-**Fix.** `ChooseAssignedColumn` prefers a column outside the key of the table's b-tree, then outside indexes with an expression, a condition or
-the application's collation, and then outside all indexes.
+**Fix.** During the `UPDATE`, each `CREATE INDEX` of the table is replaced in `sqlite_schema` by one with `WHERE 0`. The indexes of changed
+columns are rebuilt afterwards, as before. A constraint has no such definition, so the assigned column is outside all constraints if possible.
 
-**Cost.** One pragma for each index of a recomputed table, and two for the table.
+**Rejected.** Choosing a column is not enough, because indexes can read all of them. Removing constraints from the table's definition
+renumbers their indexes.
 
-**Undone.** febb570 also replaced each `CREATE INDEX` in `sqlite_schema` by one with `WHERE 0` during the `UPDATE`. Of 1,000 generated files with
-stale values, most with the application's functions or collations, import had refused 734 and corrupted 69. It then refused 79 and corrupted 4.
-It was removed with the `writable_schema` mechanism of [a failed attempt](bug-recomputation-quotes-nested-json.md), although none of that attempt's
-regressions was attributed to it. On 200 such files:
+**Cost.** Two schema reloads for each recomputed table.
 
-| Build | Correct | Refused | Corrupted | Same error as the source |
-|---|---|---|---|---|
-| Before the fix | 27 | 158 | 13 | 2 |
-| With the replaced definitions | 170 | 26 | 0 | 4 |
-| With only the choice of a column | 54 | 138 | 6 | 2 |
+**Check.** 1,000 generated files had stale values, and most had the application's functions or collations. Before this fix and
+[that of the refusals](bug-recomputation-refusals.md), import refused 734 and corrupted 69. Now it refuses 79 and corrupts 4, of which it had
+refused 2. No file that was imported correctly fails. For 22 accepted files, 3.40.1's `integrity_check` gives the same error as for the source.
 
-**Rejected.** Removing constraints from the table's definition renumbers their indexes.
-
-**Remaining.** If such indexes read every ordinary column outside the key, those of the first are rewritten (cases `function`, `collation`, `replaced`
-and `only_key_columns`). An index that has both a replaced text function and a changed column is rebuilt with the built-in function
-(`replaced_beside_total`). These cases are expected to fail.
+**Remaining.** An index that has both a replaced text function and a changed column is rebuilt with the built-in function. So is a
+constraint's entry, if every ordinary column is in the primary key. The cases `replaced_beside_total` and `only_key_columns` are expected to fail.
 
 **Test.** `test_recomputation_keeps_indexes`.

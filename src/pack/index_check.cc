@@ -907,104 +907,133 @@ Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
   return hashes;
 }
 
-// Returns the lower-case names of the `columns` that `inputs` can read, also through generated
-// columns.
+// Returns the lower-case names of the `columns` with `is_root`, and of all that they can read.
 std::set<std::string> ListReachableColumns(std::span<const DeclaredColumn> columns,
-                                           std::vector<std::string_view> inputs) {
+                                           bool DeclaredColumn::*is_root) {
   std::map<std::string, std::string_view> expressions;
+  std::vector<std::string> pending_names;
   for (const DeclaredColumn& column : columns) {
     expressions[ConvertToLowerCase(column.name)] = column.expression;
+    if (column.*is_root) pending_names.push_back(ConvertToLowerCase(column.name));
   }
   std::set<std::string> names;
-  while (!inputs.empty()) {
-    SqlTokenizer tokenizer(inputs.back());
-    inputs.pop_back();
+  while (!pending_names.empty()) {
+    const auto column = expressions.extract(pending_names.back());
+    pending_names.pop_back();
+    if (column.empty()) continue;
+    names.insert(column.key());
+    SqlTokenizer tokenizer(column.mapped());
     while (const SqlToken token = tokenizer.ReadToken()) {
-      const auto column = expressions.extract(ConvertToLowerCase(token.GetUnquotedText()));
-      if (column.empty()) continue;
-      names.insert(column.key());
-      inputs.push_back(column.mapped());
+      pending_names.push_back(ConvertToLowerCase(token.GetUnquotedText()));
     }
   }
   return names;
 }
 
 // An UPDATE of any ordinary column recomputes every STORED column of its row. It also rewrites the
-// indexes that read the assigned column, and all indexes if that is in the key of the table's
-// b-tree. Returns the first column with the least effect on indexes that can need the application.
-Result<std::string> ChooseAssignedColumn(sqlite3* connection, std::span<const SchemaEntry> schema,
-                                         const ComputedIndex& index) {
-  enum { kName = 1, kKeyPosition = 5 };               // Of PRAGMA table_info.
-  enum { kKeyName = 2, kCollation = 4, kIsKey = 5 };  // Of PRAGMA index_xinfo.
-  enum { kIndexName = 1, kOrigin = 3 };               // Of PRAGMA index_list.
-  const SchemaEntry& table = schema[index.table_entry_index];
-  const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table.sql);
-  std::set<std::string> indexed_names;
-  std::set<std::string> application_input_names;
-  for (const SchemaEntry& entry : schema) {
-    if (entry.type != "index" ||
-        ConvertToLowerCase(entry.table_name) != ConvertToLowerCase(table.name)) {
-      continue;
-    }
-    std::vector<std::vector<std::string>> keys;
-    RETURN_IF_ERROR(ReadTextRows(connection, index,
-                                 FormatSql("PRAGMA main.index_xinfo(%Q)", entry.name.c_str()),
-                                 {kKeyName, kCollation, kIsKey}, keys));
-    auto [inputs, condition] = ParseIndexExpressions(entry.sql);
-    inputs.push_back(condition);
-    bool may_need_application = !condition.empty();
-    for (std::vector<std::string>& key : keys) {
-      if (key[2] == "0") continue;
-      const auto column = std::ranges::find(columns, key[0], &DeclaredColumn::name);
-      const std::string collation = ConvertToLowerCase(key[1]);
-      may_need_application |=
-          column == columns.end() || (!column->expression.empty() && !column->is_stored) ||
-          (collation != "binary" && collation != "nocase" && collation != "rtrim");
-      key[0] = QuoteIdentifier(key[0]);
-      inputs.emplace_back(key[0]);
-    }
-    for (const std::string& name : ListReachableColumns(columns, inputs)) {
-      indexed_names.insert(name);
-      if (may_need_application) application_input_names.insert(name);
-    }
-  }
-  std::vector<std::vector<std::string>> origins;
-  RETURN_IF_ERROR(ReadTextRows(connection, index,
-                               FormatSql("PRAGMA main.index_list(%Q)", table.name.c_str()),
-                               {kIndexName, kOrigin}, origins));
-  const bool has_separate_key_index = std::ranges::any_of(origins, [&](const auto& row) {
-    return row[1] == "pk" && std::ranges::find(schema, row[0], &SchemaEntry::name) != schema.end();
-  });
-  std::vector<std::vector<std::string>> rows;  // The pragma omits generated columns.
+// indexes that read the assigned column, and all indexes if that is in the primary key.
+struct StoredColumnUpdate {
+  std::string assigned_name;
+  // With constants in the VIRTUAL columns that the UPDATE does not need. SQLite compiles all of
+  // them, although they can call the application's functions.
+  std::string table_sql;
+};
+
+Result<StoredColumnUpdate> PlanStoredColumnUpdate(sqlite3* connection, const SchemaEntry& table,
+                                                  const ComputedIndex& index) {
+  enum { kName = 1, kKeyPosition = 5 };
+  std::vector<std::vector<std::string>> rows;
   RETURN_IF_ERROR(ReadTextRows(connection, index,
                                FormatSql("PRAGMA main.table_info(%Q)", table.name.c_str()),
                                {kName, kKeyPosition}, rows));
-  if (rows.empty()) {
-    return MakeError(StatusCode::kCorrupt, "table {:?} has no ordinary column", table.name);
+  std::set<std::string> non_key_names;
+  for (const std::vector<std::string>& row : rows) {
+    if (row[1] == "0") non_key_names.insert(row[0]);
   }
-  return std::ranges::min(rows, {}, [&](const std::vector<std::string>& row) {
-    const std::string name = ConvertToLowerCase(row[0]);
-    return std::tuple(row[1] != "0" && !has_separate_key_index,
-                      application_input_names.contains(name), indexed_names.contains(name));
-  })[0];
+  const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table.sql);
+  auto unique_inputs = ListReachableColumns(columns, &DeclaredColumn::is_in_unique_constraint);
+  const DeclaredColumn assigned = std::ranges::min(columns, {}, [&](const DeclaredColumn& column) {
+    return std::tuple(!column.expression.empty(), !non_key_names.contains(column.name),
+                      column.is_in_unique_constraint,
+                      unique_inputs.contains(ConvertToLowerCase(column.name)));
+  });
+  std::set<std::string> needed_names = ListReachableColumns(columns, &DeclaredColumn::is_stored);
+  if (!non_key_names.contains(assigned.name)) needed_names.merge(unique_inputs);
+  StoredColumnUpdate update{assigned.name};
+  const char* position = table.sql.data();
+  for (const DeclaredColumn& column : columns) {
+    if (column.expression.empty() || needed_names.contains(ConvertToLowerCase(column.name))) {
+      continue;
+    }
+    update.table_sql.append(std::exchange(position, column.expression.end()),
+                            column.expression.begin());
+    // The constant satisfies NOT NULL, and the column's type in a STRICT table.
+    update.table_sql += column.has_text_affinity || column.has_numeric_affinity ? "0" : "x''";
+  }
+  update.table_sql.append(position, table.sql.data() + table.sql.size());
+  return update;
 }
 
-// Updates the rows in which one of `column_names` is stale.
-Status UpdateStoredValues(sqlite3* connection, std::span<const SchemaEntry> schema,
-                          const ComputedIndex& index, const std::set<std::string>& column_names) {
+// Calls `run` while each second member of `definitions` replaces the first in sqlite_schema.
+Status RunWithDefinitions(sqlite3* connection, const ComputedIndex& index,
+                          const std::map<std::string, std::string>& definitions,
+                          const std::function<Status()>& run) {
+  constexpr const char* kUpdateSql = "UPDATE main.sqlite_schema SET sql = %Q WHERE sql = %Q;";
+  std::string replace_sql;
+  std::string restore_sql;
+  for (const auto& [old_sql, sql] : definitions) {
+    if (sql == old_sql) continue;
+    replace_sql += FormatSql(kUpdateSql, sql.c_str(), old_sql.c_str());
+    restore_sql += FormatSql(kUpdateSql, old_sql.c_str(), sql.c_str());
+  }
+  if (replace_sql.empty()) return run();
+  const auto update_schema = [&](const std::string& sql) -> Status {
+    Status status = RunRebuildSql(connection, index, "PRAGMA writable_schema=ON;" + sql);
+    RETURN_IF_ERROR(RunRebuildSql(connection, index, "PRAGMA writable_schema=RESET"));
+    return status;
+  };
+  RETURN_IF_ERROR(update_schema(replace_sql));
+  Status status = run();
+  // Any other error is fatal to the transaction and its connection.
+  if (status.code() != StatusCode::kInvalidArgument) RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(update_schema(restore_sql));
+  return status;
+}
+
+// Updates the rows in which one of `column_names` is stale. It changes no index other than those of
+// constraints.
+Status UpdateWithoutIndexes(sqlite3* connection, std::span<const SchemaEntry> schema,
+                            const ComputedIndex& index, const std::set<std::string>& column_names) {
   constexpr int kMaxPassCount = 64;
   const SchemaEntry& table = schema[index.table_entry_index];
-  ASSIGN_OR_RETURN(const std::string name, ChooseAssignedColumn(connection, schema, index));
-  const std::string clauses = fmt::format(
-      "main.{0} NOT INDEXED SET {1} = {1} WHERE {2}", QuoteIdentifier(table.name),
-      QuoteIdentifier(name), FormatStoredColumnConditions(table.sql, column_names).is_stale);
-  for (int pass_count = 1;; ++pass_count) {
-    Status status = RunRebuildSql(connection, index, "UPDATE OR ABORT " + clauses);
-    if (status.code() != StatusCode::kInvalidArgument || pass_count == kMaxPassCount) return status;
-    // In a UNIQUE index, a row's new key can be the old key of a later row.
-    RETURN_IF_ERROR(RunRebuildSql(connection, index, "UPDATE OR IGNORE " + clauses));
-    if (sqlite3_changes(connection) == 0) return status;
+  ASSIGN_OR_RETURN(const auto update, PlanStoredColumnUpdate(connection, table, index));
+  const std::string table_name = QuoteIdentifier(table.name);
+  const std::string column_name = QuoteIdentifier(update.assigned_name);
+  std::map<std::string, std::string> definitions = {{table.sql, update.table_sql}};
+  for (const SchemaEntry& entry : schema) {
+    if (entry.type == "index" && !entry.sql.empty() &&
+        ConvertToLowerCase(entry.table_name) == ConvertToLowerCase(table.name)) {
+      definitions[entry.sql] = fmt::format("CREATE INDEX {} ON {}({}) WHERE 0",
+                                           QuoteIdentifier(entry.name), table_name, column_name);
+    }
   }
+  const std::string is_stale = FormatStoredColumnConditions(table.sql, column_names).is_stale;
+  const auto update_rows = [&](std::string_view conflict_action) {
+    return RunRebuildSql(connection, index,
+                         fmt::format("UPDATE OR {0} main.{1} NOT INDEXED SET {2} = {2} WHERE {3}",
+                                     conflict_action, table_name, column_name, is_stale));
+  };
+  return RunWithDefinitions(connection, index, definitions, [&]() -> Status {
+    for (int pass_count = 1;; ++pass_count) {
+      Status status = update_rows("ABORT");
+      if (status.code() != StatusCode::kInvalidArgument || pass_count == kMaxPassCount) {
+        return status;
+      }
+      // In a UNIQUE constraint, a row's new key can be the old key of a later row.
+      RETURN_IF_ERROR(update_rows("IGNORE"));
+      if (sqlite3_changes(connection) == 0) return status;
+    }
+  });
 }
 
 // Recomputes the rows in which one of `column_names` is stale. That UPDATE can change any STORED
@@ -1013,7 +1042,7 @@ Status UpdateStaleRows(sqlite3* connection, std::span<const SchemaEntry> schema,
                        const ComputedIndex& index, const std::set<std::string>& column_names) {
   const SchemaEntry& table = schema[index.table_entry_index];
   ASSIGN_OR_RETURN(const auto old_hashes, HashStoredColumns(connection, schema, index));
-  RETURN_IF_ERROR(UpdateStoredValues(connection, schema, index, column_names));
+  RETURN_IF_ERROR(UpdateWithoutIndexes(connection, schema, index, column_names));
   ASSIGN_OR_RETURN(const auto hashes, HashStoredColumns(connection, schema, index));
   const auto is_changed = [&](const std::string& name) {
     return hashes.at(name) != old_hashes.at(name);
