@@ -23,7 +23,8 @@ A model testing the extension found that `BEGIN IMMEDIATE` locks every database,
 `PRAGMA quick_check` opens. So each commit cleared the version and the page cache: the next insert scanned its table, and a stepwise
 backup never ended. Two fixes exempted databases without an index or table, by [statements that were unsafe](bug-query-in-page-change.md).
 
-**Fix.** A VFS cannot tell whether a locked database was read, so such a commit now checks its result. For each computed index that the connection has opened,
+**Fix.** A VFS cannot tell whether a locked database was read, so such a commit now checks its result. For each computed index that the connection has opened
+or that is [partial](bug-empty-partial-index-copied.md),
 it lists the pages of the index and its table that the old and new version do not share. In both versions, it subtracts the key hashes of those rows from
 those of the entries. If the two differences are equal, and no such row has a stale `STORED` value, the version stays.
 

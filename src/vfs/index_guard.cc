@@ -331,8 +331,9 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
 Result<bool> IndexGuard::MayHaveCopiedEntries(Session& session, sqlite3* connection,
                                               PageChanges& changes,
                                               std::vector<ComputedIndex> indexes) const {
+  // If the source's partial index is empty, the copy adds rows without opening the destination's.
   std::erase_if(indexes, [this](const ComputedIndex& index) {
-    return !opened_root_pages_.contains(index.root_page);
+    return !index.is_partial && !opened_root_pages_.contains(index.root_page);
   });
   if (indexes.empty() ||
       !HasLockedOtherDatabase(connection, /*trusts_temporary_tables=*/has_repairs_)) {

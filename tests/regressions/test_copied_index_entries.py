@@ -10,6 +10,7 @@ from support.host_process import open_database, run_in_host_process
 
 INDEX_VERSION_BYTES = slice(80, 84)
 TABLE_SQL = "CREATE TABLE t(id INTEGER PRIMARY KEY, net, note, total AS (round(net, 2)) STORED)"
+WITHOUT_ROWID_SQL = "CREATE TABLE t(id PRIMARY KEY, net, note) WITHOUT ROWID"
 FILL_SQL = """WITH ids(id) AS (VALUES (1) UNION ALL SELECT id + 1 FROM ids LIMIT 3000)
     INSERT OR REPLACE INTO t
     SELECT id * {0}, id / 8.0, zeroblob(iif(id % 97, 100, 5000)) FROM ids"""
@@ -38,8 +39,9 @@ def test_computed_entries_keep_index_version(deployment: Deployment, table_optio
 @pytest.mark.parametrize("table_sql, index_sql", [
     (TABLE_SQL, "(round(net, 2))"), (TABLE_SQL, "(total)"),
     (TABLE_SQL, "(net) WHERE round(net, 2) = 2.67"),
-    ("CREATE TABLE t(id PRIMARY KEY, net, note) WITHOUT ROWID", "(round(net, 2))")],
-    ids=["expression", "stored", "partial", "without_rowid"])
+    (WITHOUT_ROWID_SQL, "(round(net, 2))"),
+    (WITHOUT_ROWID_SQL, "(net) WHERE round(net, 2) = 2.67")],
+    ids=["expression", "stored", "partial", "without_rowid", "partial_without_rowid"])
 def test_entry_copied_to_changed_page_is_checked(deployment: Deployment, table_sql: str,
                                                  index_sql: str) -> None:
     """The connection has created the index, and has changed its pages before the copy."""
@@ -53,6 +55,56 @@ def test_entry_copied_to_changed_page_is_checked(deployment: Deployment, table_s
         DELETE FROM main.t WHERE {condition}; INSERT INTO main.t SELECT * FROM source.t; COMMIT"""
     deployment.run_python(f"connect('acme').executescript({script!r})")
     assert deployment.run_sql("acme", "UPDATE t SET note = 1; PRAGMA integrity_check") == "ok"
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
+@pytest.mark.parametrize("schema_suffix",
+                         ["", "WITHOUT ROWID", "; CREATE INDEX j ON t(round(net))"],
+                         ids=["one_index", "without_rowid", "two_indexes"])
+def test_copy_of_empty_partial_index_is_checked(deployment: Deployment, schema_suffix: str) -> None:
+    """The copying connection never reads the root page of index `i`."""
+    schema_sql = f"""CREATE TABLE t(id INTEGER PRIMARY KEY, net, paid) {schema_suffix};
+        CREATE INDEX i ON t(id) WHERE round(net, 2) <> paid;"""
+    path = deployment.create_file(
+        "source.db", f"{schema_sql} INSERT INTO t VALUES (1, 2.675, 2.68)")
+    deployment.create_database("acme", schema_sql)
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    script = f"ATTACH '{path}' AS source; INSERT INTO main.t SELECT * FROM source.t"
+    deployment.run_python(f"connect('acme').executescript({script!r})")
+    assert deployment.run_sql("acme", """SELECT count(*) FROM t WHERE round(net, 2) <> paid;
+        PRAGMA integrity_check""") == "1\nok"
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44), reason="needs the rounding of 3.40.1")
+def test_row_copied_to_overflow_page_is_checked(deployment: Deployment) -> None:
+    """The copied row and the deleted one have equal cells in the table and the index."""
+    schema_sql = """CREATE TABLE t(id INTEGER PRIMARY KEY, note, net);
+        CREATE INDEX i ON t(round(net, 2)); INSERT INTO t VALUES (1, zeroblob(9000), {})"""
+    path = deployment.create_file("source.db", schema_sql.format(2.675))
+    deployment.create_database("acme", schema_sql.format(2.68))
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    script = f"""ATTACH '{path}' AS source; BEGIN; DELETE FROM main.t;
+        INSERT INTO main.t SELECT * FROM source.t; COMMIT"""
+    deployment.run_python(f"connect('acme').executescript({script!r})")
+    assert deployment.run_sql("acme", """SELECT count(*) FROM t WHERE round(net, 2) = 2.67;
+        PRAGMA integrity_check""") == "1\nok"
+
+
+@pytest.mark.parametrize("uri", ["file:other?vfs=coldpage", "file:{directory}/local.db?vfs=unix"],
+                         ids=["coldpage", "file"])
+@run_in_host_process
+def test_unopened_partial_index_keeps_index_version(deployment: Deployment, uri: str) -> None:
+    """A read locks the writable database at `uri`, beside which BEGIN IMMEDIATE is refused."""
+    with closing(open_database("acme")) as connection:
+        connection.executescript(f"""{TABLE_SQL}; CREATE TABLE events(id);
+            CREATE INDEX i ON t(id) WHERE round(net) > 99""")
+    connection = open_database("acme")
+    connection.execute("ATTACH ? AS other", [uri.format(directory=deployment.work_directory)])
+    connection.executescript("CREATE TABLE other.settings(a)")
+    for sql in ("INSERT INTO events VALUES (1)", "INSERT INTO t VALUES (1, 1, 0)",
+                "INSERT INTO t VALUES (2, 100, 0)"):
+        connection.executescript(f"BEGIN; SELECT * FROM settings; {sql}; COMMIT")
+        assert has_index_version(), sql
 
 
 @pytest.mark.parametrize("sql", ["ALTER TABLE t ADD status", "UPDATE t SET net = 2.5",
