@@ -51,3 +51,6 @@ A model testing that fix found two more, each with the test `test_NAME`:
 Neither costs a request. It also saw that nothing deleted a killed process's key list, which has only object names and no effect after a day.
 `gc --all`, and each scheduled cleanup pass with a due marker, now delete the expired lists, for one more listing
 (`test_key_list_of_killed_process_is_deleted`). A repeated purge cannot delete a list earlier, since its process can be paused.
+
+A model reviewing that change found that it deleted every day-old object under `deleting/`, including a whole store at `PREFIX/deleting`. Only a key of the form
+`deleting/NAME-NONCE` now counts as a key list, also where a forced backup waits. It costs no request (`test_cleanup_keeps_store_in_key_list_directory`).

@@ -20,6 +20,15 @@ std::string GetKeyListPrefix(const std::string& database_name) {
   return fmt::format("{}{}-", kKeyListDirectory, database_name);
 }
 
+// The directory can have other objects, such as those of a store with that prefix.
+bool IsKeyListKey(std::string_view key) {
+  constexpr size_t kNonceLength = 16;
+  const size_t dash_index = key.find_last_not_of("0123456789abcdef");
+  return key.starts_with(kKeyListDirectory) && key[dash_index] == '-' &&
+         key.size() == dash_index + 1 + kNonceLength &&
+         ValidateDatabaseName(key.substr(0, dash_index).substr(kKeyListDirectory.size())).ok();
+}
+
 FetchOptions MakeExclusionFetchOptions(const std::string& database_name, Priority priority) {
   return {.context = {.priority = priority, .reason = "cleanup"}, .tenant = database_name};
 }
@@ -89,7 +98,7 @@ Status WaitForDeletions(FetchScheduler& scheduler, const std::string& database_n
   const TimePoint deadline = runtime.GetTime() + kDeletionWaitTimeout;
   const auto wait_for_lists = [&](const StoreResponse& page) -> Status {
     for (const ListedObject& list : page.objects) {
-      while (!HasExclusionExpired(scheduler, list.last_modified)) {
+      while (IsKeyListKey(list.key) && !HasExclusionExpired(scheduler, list.last_modified)) {
         ASSIGN_OR_RETURN(const bool has_needed_key,
                          HasNeededKey(scheduler, list.key, options, is_needed));
         if (!has_needed_key) break;
@@ -114,7 +123,7 @@ Status DeleteExpiredKeyLists(FetchScheduler& scheduler) {
   const FetchOptions options = MakeExclusionFetchOptions("", Priority::kBackground);
   const auto delete_lists = [&](const StoreResponse& page) -> Status {
     for (const ListedObject& list : page.objects) {
-      if (!HasExclusionExpired(scheduler, list.last_modified)) continue;
+      if (!IsKeyListKey(list.key) || !HasExclusionExpired(scheduler, list.last_modified)) continue;
       RETURN_IF_ERROR(
           scheduler.Execute({.method = StoreMethod::kDelete, .key = list.key}, options));
     }

@@ -496,6 +496,15 @@ def test_key_list_of_killed_process_is_deleted(deployment: Deployment, uses_node
     assert deployment.rig.list_objects("deleting/recent-")
 
 
+def test_cleanup_keeps_store_in_key_list_directory(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("import", path, "kept", "--store", f"{STORE_URL}/deleting")
+    objects = deployment.rig.list_objects("deleting/")
+    backdate_listed_objects(deployment, "deleting/")
+    deployment.run_command("gc", "--all")
+    assert objects and deployment.rig.list_objects("deleting/") == objects
+
+
 def test_purge_paused_for_a_day_damages_forced_backup(deployment: Deployment) -> None:
     deployment.import_database("acme", CREATE_TABLE)
     deployment.run_command("backup", BACKUP_URL)
