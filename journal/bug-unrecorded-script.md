@@ -35,3 +35,9 @@ A model testing the CLI suspected renames, and both directions reproduced. `DROP
 record, so the query printed rows only once. That of its former name got none, and a later run dropped a table of `main`. The temporary
 names now follow `RENAME TO`. A record that exists stays.
 **Tests:** `test_query_with_renamed_temporary_table_repeats`, `test_drop_of_former_temporary_name_runs_once`.
+
+A model reviewing that change found that a name stayed temporary after its `DROP`, so a following `DROP TABLE IF EXISTS` got no record, and later dropped a table
+of `main`. A temporary trigger of that name had the same effect. Conversely, `DROP TABLE IF EXISTS s` before a rename to `s` got a record. A `DROP` now removes
+the name, a rename counts as a creation, and the names of indexes and triggers are separate from those of tables.
+**Cost:** a query that drops one temporary table twice, the second time without `temp.`, gets a record.
+**Tests:** `test_drop_without_temporary_table_runs_once`, `test_query_that_reuses_temporary_name_repeats`.

@@ -76,42 +76,49 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
   return hashes;
 }
 
-// `tokenizer` is behind the keyword ALTER. Applies a RENAME TO to `table_names`.
-void ApplyTableRename(SqlTokenizer tokenizer, std::set<std::string>& table_names) {
+// A name in lower case, and whether it is that of an index or trigger.
+using SchemaObjectNames = std::set<std::pair<std::string, bool>>;
+
+// `tokenizer` is behind the keyword ALTER. Applies a RENAME TO of a temporary table.
+void ApplyTableRename(SqlTokenizer tokenizer, SchemaObjectNames& temporary_names,
+                      SchemaObjectNames& conditional_names) {
   tokenizer.SkipToken("TABLE");
   SqlToken old_name = tokenizer.ReadToken();
   if (tokenizer.SkipToken(".")) old_name = tokenizer.ReadToken();
   if (!tokenizer.SkipToken("RENAME") || !tokenizer.SkipToken("TO")) return;
-  table_names.erase(ConvertToLowerCase(old_name.GetUnquotedText()));
-  table_names.insert(ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText()));
+  const std::string new_name = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
+  temporary_names.erase({ConvertToLowerCase(old_name.GetUnquotedText()), false});
+  temporary_names.emplace(new_name, false);
+  conditional_names.erase({new_name, false});
 }
 
 // `sql` has run without writing the main schema. Returns whether it has a statement that can write
 // it in a later run. An unqualified name is temporary if a temporary object has it, or if `sql`
 // creates one later.
 bool CanWriteMainSchemaLater(std::string_view sql) {
-  std::set<std::string> temporary_names;
-  std::set<std::string> conditional_names;
+  SchemaObjectNames temporary_names;
+  SchemaObjectNames conditional_names;
   while (HasStatement(sql)) {
     SqlTokenizer tokenizer(ConsumeStatement(sql).text);
     const SqlToken keyword = tokenizer.ReadToken();
     if (keyword.Matches("REINDEX")) return true;
-    if (keyword.Matches("ALTER")) ApplyTableRename(tokenizer, temporary_names);
+    if (keyword.Matches("ALTER")) ApplyTableRename(tokenizer, temporary_names, conditional_names);
     if (!keyword.MatchesAny({"CREATE", "DROP"})) continue;
     const SchemaTarget target = ReadSchemaTarget(tokenizer);
     if (target.schema_name == "main") return true;
     // A temporary object of that name does not change where a table or view is created.
     if (keyword.Matches("CREATE") && target.schema_name.empty() && !target.is_index_or_trigger)
       return true;
+    const std::pair name(target.name, target.is_index_or_trigger);
     if (keyword.Matches("CREATE") &&
-        (!target.schema_name.empty() || temporary_names.contains(target.table_name))) {
-      temporary_names.insert(target.name);
-      conditional_names.erase(target.name);
+        (!target.schema_name.empty() || temporary_names.contains({target.table_name, false}))) {
+      temporary_names.insert(name);
+      conditional_names.erase(name);
     }
-    if (target.is_conditional && target.schema_name.empty() &&
-        !temporary_names.contains(target.name)) {
-      conditional_names.insert(target.name);
+    if (target.is_conditional && target.schema_name.empty() && !temporary_names.contains(name)) {
+      conditional_names.insert(name);
     }
+    if (keyword.Matches("DROP")) temporary_names.erase(name);
   }
   return !conditional_names.empty();
 }

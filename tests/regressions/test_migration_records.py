@@ -88,3 +88,21 @@ def test_query_with_renamed_temporary_table_repeats(deployment: Deployment, scri
 def test_drop_of_former_temporary_name_runs_once(deployment: Deployment) -> None:
     test_script_with_temporary_table_runs_once(deployment, """
         CREATE TEMP TABLE drafts(x); ALTER TABLE drafts RENAME TO r; DROP TABLE IF EXISTS drafts""")
+
+
+@pytest.mark.parametrize("script", [
+    "CREATE TEMP TABLE drafts(x); DROP TABLE drafts",
+    "CREATE TEMP TABLE r(x); ALTER TABLE r RENAME TO drafts; DROP TABLE IF EXISTS temp.drafts",
+    "CREATE TEMP TRIGGER drafts AFTER INSERT ON t BEGIN SELECT 1; END"],
+    ids=["dropped", "renamed", "trigger"])
+def test_drop_without_temporary_table_runs_once(deployment: Deployment, script: str) -> None:
+    test_script_with_temporary_table_runs_once(deployment, f"{script}; DROP TABLE IF EXISTS drafts")
+
+
+@pytest.mark.parametrize("script", [
+    "DROP TABLE IF EXISTS s; ALTER TABLE r RENAME TO s",
+    "CREATE TRIGGER r INSERT ON r BEGIN SELECT 1; END; DROP TRIGGER r; DROP TABLE IF EXISTS r",
+    "DROP TABLE r; DROP TABLE IF EXISTS r; CREATE TEMP TABLE r(y)"],
+    ids=["later_rename", "trigger", "recreated"])
+def test_query_that_reuses_temporary_name_repeats(deployment: Deployment, script: str) -> None:
+    test_query_with_renamed_temporary_table_repeats(deployment, script)
