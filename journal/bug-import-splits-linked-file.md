@@ -14,3 +14,7 @@ separate databases, since deduplication creates them for unrelated files, and SQ
 **Cost:** such a directory is refused. Each link and each file in a subdirectory is resolved, and its path is kept during the listing.
 
 **Tests:** `test_import_splits_linked_file`, `test_import_follows_only_name_of_file`.
+
+A model reviewing the fix found that `latest.log -> app.log`, or a link to an omitted file or one with an invalid name, also refused the whole
+directory. The check now requires that both entries can become databases. That reads the header of each resolved file once more.
+**Test:** `test_link_without_second_database_is_accepted`.

@@ -8,6 +8,7 @@
 
 #include "btree/database_header.h"
 #include "cli/terminal.h"
+#include "format/keys.h"
 
 namespace coldpage {
 namespace {
@@ -43,11 +44,22 @@ bool IsJournalFile(const fs::directory_entry& entry) {
   return RemoveJournalSuffix(name) != name && !HasDatabaseMagic(entry);
 }
 
+bool HasJournal(const fs::directory_entry& entry) {
+  const std::string path = fs::canonical(entry);
+  return fs::exists(path + "-wal") || fs::exists(path + "-journal");
+}
+
 // Such as a lock file, which SQLite would read as an empty database.
 bool IsEmptyWithoutJournal(const fs::directory_entry& entry) {
-  if (!entry.is_regular_file() || entry.file_size() != 0) return false;
-  const std::string path = fs::canonical(entry);
-  return !fs::exists(path + "-wal") && !fs::exists(path + "-journal");
+  return entry.is_regular_file() && entry.file_size() == 0 && !HasJournal(entry);
+}
+
+// Returns whether `entry`, a file of the imported directory, is listed with a valid database name.
+bool HasOwnDatabaseName(const fs::directory_entry& entry) {
+  const std::string file_name = entry.path().filename();
+  const std::string name = RemoveDatabaseSuffix(file_name);
+  return ValidateDatabaseName(name).ok() && !IsJournalFile(entry) &&
+         (name != file_name || !IsEmptyWithoutJournal(entry));
 }
 
 // Its methods throw fs::filesystem_error.
@@ -99,7 +111,7 @@ class DirectoryLister {
                    "the name does not end in .db, .sqlite or .sqlite3; if the file is not a "
                    "tenant, delete the database of that name");
     }
-    if (entry.is_symlink()) RETURN_IF_ERROR(CheckHasNoAlias(file_name));
+    if (entry.is_symlink()) RETURN_IF_ERROR(CheckHasNoAlias(name, file_name));
     return AddFile(name, file_name);
   }
 
@@ -138,7 +150,7 @@ class DirectoryLister {
                        name, paths.size(), paths[0], paths[1]);
     }
     if (paths.size() == 1) {
-      RETURN_IF_ERROR(CheckHasNoAlias(paths[0]));
+      RETURN_IF_ERROR(CheckHasNoAlias(name, paths[0]));
       return AddFile(name, paths[0]);
     }
     ReportOmission(subdirectory, "the directory has no readable SQLite file");
@@ -147,13 +159,16 @@ class DirectoryLister {
 
   // Two names of one file share their writes, which two databases do not. `path` is a symbolic
   // link, or is in a subdirectory.
-  Status CheckHasNoAlias(const std::string& path) {
+  Status CheckHasNoAlias(const std::string& name, const std::string& path) {
     std::error_code error;
     const fs::path target = fs::canonical(directory_ / path, error);
-    if (error || !fs::is_regular_file(target, error)) return {};  // Only its own import fails.
+    // An entry that cannot become a database fails only its own import.
+    if (error || !fs::is_regular_file(target, error) || !ValidateDatabaseName(name).ok()) return {};
+    const fs::directory_entry entry(target);
+    if (entry.file_size() != 0 && !HasDatabaseMagic(entry) && !HasJournal(entry)) return {};
     const std::string target_name = target.filename();
     const bool is_target_listed =
-        !target_name.starts_with('.') && fs::equivalent(target.parent_path(), directory_);
+        HasOwnDatabaseName(entry) && fs::equivalent(target.parent_path(), directory_);
     const std::string& first_path =
         paths_by_target_.emplace(target, is_target_listed ? target_name : path).first->second;
     if (first_path == path) return {};

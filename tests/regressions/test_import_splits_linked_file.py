@@ -35,3 +35,21 @@ def test_import_follows_only_name_of_file(deployment: Deployment) -> None:
         (directory / link).symlink_to(target)
     assert deployment.try_command("import", directory).returncode != 0
     assert sorted(deployment.run_command("list").stdout.split()) == ["a", "b"]
+
+
+@pytest.mark.parametrize("link, target, content, expected_names", [
+    ("latest.log", "app.log", "text\n" * 200, ["other"]),
+    ("acme.db", "Acme Corp.db", None, ["acme", "other"]),
+    ("Acme Corp.db", "acme.db", None, ["acme", "other"]),
+    ("acme.db", "data", "", ["acme", "other"])],
+    ids=["text_file", "invalid_target_name", "invalid_link_name", "omitted_target"])
+def test_link_without_second_database_is_accepted(
+        deployment: Deployment, link: str, target: str, content: str | None,
+        expected_names: list[str]) -> None:
+    directory = deployment.create_file("tenants/other.db", "CREATE TABLE t(x)").parent
+    path = deployment.create_file(f"tenants/{target}", "CREATE TABLE t(x)")
+    if content is not None:
+        path.write_text(content)
+    (directory / link).symlink_to(target)
+    deployment.try_command("import", directory)
+    assert sorted(deployment.run_command("list").stdout.split()) == expected_names
