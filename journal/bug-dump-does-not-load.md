@@ -46,3 +46,7 @@ Limiting the list to views with an escaped column name left that test's case `[s
 A model testing these fixes found `dump_renames_division_column`: the comment before a lone `/` also renames a column. The column list is now gone.
 A result column whose text equals an escaped name of the view gets that name as its alias, also in a subquery. That fixes both reports, and
 `test_dumped_view_keeps_names_after_added_column` covers other forms. A view that the node cannot prepare has no known names, and gets no alias.
+
+**Open:** a model reviewing the aliases generated 131 views, of which 13 differ after a load, and 56 did before. Ten select a subquery's escaped expression by its
+quoted text under another name, and fail with an error. Three have `WINDOW` without `FROM`, and their column is renamed. The first name is not one of the view's, and
+`WINDOW`, which can be an identifier, does not end a result column. No fix was tried. **Test:** `test_dump_omits_column_alias`, an expected failure.

@@ -37,3 +37,15 @@ def test_dumped_view_keeps_names_after_added_column(deployment: Deployment,
         for index in range(len(queries)):
             expected, actual = (item.execute(f"SELECT * FROM v{index}") for item in (source, copy))
             assert (actual.description, list(actual)) == (expected.description, list(expected))
+
+
+@pytest.mark.parametrize("query, column_name", [
+    ("SELECT [4\n/\n2] AS n FROM (SELECT 4\n/\n2)", "n"),
+    ("SELECT 'x\r\ny' WINDOW w AS ()", "'x\r\ny'")], ids=["subquery", "window"])
+def test_dump_omits_column_alias(deployment: Deployment, query: str, column_name: str) -> None:
+    deployment.import_database("acme", f"CREATE VIEW v AS {query}")
+    dump = deployment.start_node().send_request("GET", "/db/acme/dump").body.decode()
+    deployment.run_process(["sqlite3", "-bail"], dump + "SELECT * FROM v;")
+    with closing(sqlite3.connect(":memory:")) as connection:
+        connection.executescript(dump)
+        assert connection.execute("SELECT * FROM v").description[0][0] == column_name

@@ -161,3 +161,17 @@ def test_indirect_writes_of_delete_use_free_pages(deployment: Deployment, table_
 def test_inserts_into_trigger_target_fill_free_pages(deployment: Deployment) -> None:
     test_repeated_deletes_fill_free_pages(deployment, """
         CREATE TRIGGER log_job AFTER DELETE ON jobs BEGIN INSERT INTO files VALUES (1); END""")
+
+
+def test_updated_row_counts_as_removed(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", """
+        CREATE TABLE notes(id INTEGER PRIMARY KEY, time, body);
+        INSERT INTO notes VALUES (1, NULL, zeroblob(100000)), (2, NULL, 'x');
+        CREATE TRIGGER set_time AFTER INSERT ON notes BEGIN
+          UPDATE notes SET time = date() WHERE id = new.id; END;
+        CREATE TABLE padding AS SELECT zeroblob(2000000); DROP TABLE padding""")
+    node.call_admin("POST", "acme/settings?max_bytes=131072")
+    reply = node.send_sql("acme", "BEGIN", "DELETE FROM notes WHERE id = 2",
+                          "UPDATE notes SET body = zeroblob(1600000) WHERE id = 1", "COMMIT")
+    assert reply.error_code == "LIMIT_EXCEEDED"
