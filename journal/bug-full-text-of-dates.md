@@ -18,4 +18,12 @@ content. Any other difference gives a warning.
 **Remaining.** If the tokens differ in more than digits, as with `%F`, for which 3.40.1 returns NULL, the index cannot be distinguished from a
 partial one. `test_import_rebuilds_full_text_of_new_date_format` is expected to fail. A host's writes are not checked, as for real numbers.
 
+**Also open**, found by a model testing the fixes. No fix was attempted.
+
+- Import neither rebuilds nor warns for `->>` or `json_extract` with an escaped key, or `unixepoch` of a fraction that rounds up, since those
+  calls start no check. A view's `WHERE date(created) > ...` hides April 31 from the scan, because the substitute function returns NULL.
+  `test_imported_full_text_misses_row` is expected to fail.
+- Since this fix, the copy makes the import of a correct table fail without a usable `TMPDIR`.
+  `test_full_text_check_needs_temporary_directory` is expected to fail.
+
 **Tests.** `test_full_text_of_dates.py`.

@@ -21,9 +21,26 @@ std::optional<bool> ReadForeignKeysValue(SqlTokenizer tokenizer) {
   return tokenizer.ReadToken() ? std::nullopt : std::optional(true);
 }
 
-// A migration is one transaction, so this replaces its own BEGIN and COMMIT by spaces. If foreign
-// keys are off at BEGIN, it also replaces a PRAGMA foreign_keys=ON, which SQLite ignores there.
-Status RemoveTransactionStatements(std::string& sql) {
+// Applies a SAVEPOINT, RELEASE or ROLLBACK TO to the stack `names`.
+void UpdateSavepointNames(SqlTokenizer tokenizer, std::vector<std::string>& names) {
+  const SqlToken keyword = tokenizer.ReadToken();
+  std::string name;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    name = ConvertToLowerCase(token.GetUnquotedText());
+  }
+  if (keyword.Matches("SAVEPOINT")) {
+    names.push_back(std::move(name));
+  } else if (const auto match = std::find(names.rbegin(), names.rend(), name);
+             match != names.rend()) {
+    names.erase(match.base(), names.end());
+    if (keyword.Matches("RELEASE")) names.pop_back();
+  }
+}
+
+// A migration is one transaction, so this replaces its own BEGIN and COMMIT by spaces, and each
+// PRAGMA foreign_keys=ON that a node would ignore. It sets `ambiguity` for the first write that
+// then has another value of that pragma than it has if a node runs the unchanged file.
+Status RemoveTransactionStatements(std::string& sql, Status& ambiguity) {
   const auto make_error = [&](std::string_view statement, std::string_view cause) {
     return MakeError(StatusCode::kInvalidArgument, "line {} has {}",
                      GetLineNumber(sql, statement.data() - sql.data()), cause);
@@ -34,16 +51,29 @@ Status RemoveTransactionStatements(std::string& sql) {
         [](char character) { return character != '\n' && character != '\r'; }, ' ');
   };
   std::string_view open_begin;
-  bool are_foreign_keys_on = true;  // The setting outside the file's transactions.
+  std::vector<std::string> savepoint_names;
+  // The values of PRAGMA foreign_keys.
+  bool is_on_outside_transaction = true;
+  bool is_on_in_node = true;
+  bool is_on_in_migration = true;
   for (std::string_view remaining_sql = sql;;) {
     const auto [text, kind] = ConsumeStatement(remaining_sql);
     if (kind == StatementKind::kNone) break;
     SqlTokenizer tokenizer(text);
+    const bool is_autocommit = open_begin.empty() && savepoint_names.empty();
+    if (is_autocommit) is_on_in_node = is_on_outside_transaction;
     if (const std::optional<bool> value = ReadForeignKeysValue(tokenizer)) {
-      if (open_begin.empty()) are_foreign_keys_on = *value;
-      if (*value && !are_foreign_keys_on) remove_statement(text);
+      if (is_autocommit) is_on_outside_transaction = *value;
+      is_on_in_migration = is_on_in_node = *value && is_on_outside_transaction;
+      if (*value != is_on_in_node) remove_statement(text);
       continue;
     }
+    if (kind == StatementKind::kWrite && is_on_in_migration != is_on_in_node && ambiguity.ok()) {
+      ambiguity = make_error(text,
+                             "a write after a transaction that contains PRAGMA foreign_keys=OFF; "
+                             "add PRAGMA foreign_keys=ON or OFF after its COMMIT or RELEASE");
+    }
+    if (kind == StatementKind::kSavepoint) UpdateSavepointNames(tokenizer, savepoint_names);
     if (tokenizer.ReadToken().MatchesAny({"VACUUM", "ROLLBACK"}) &&
         kind != StatementKind::kSavepoint) {
       return make_error(text, "VACUUM or ROLLBACK, but a migration runs as one transaction");
@@ -59,6 +89,7 @@ Status RemoveTransactionStatements(std::string& sql) {
       return make_error(text, is_begin ? "BEGIN inside a transaction" : "COMMIT without BEGIN");
     }
     open_begin = is_begin ? text : std::string_view();
+    if (!is_begin) savepoint_names.clear();
     remove_statement(text);
   }
   return open_begin.empty() ? Status() : make_error(open_begin, "BEGIN without COMMIT");
@@ -78,7 +109,14 @@ Status CheckHasNoPlaceholder(const DirectoryMigration& migration) {
       GetLineNumber(migration.sql, offset));
 }
 
-Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file) {
+Status MakeAmbiguityError(const MigrationFile& file, const Status& cause) {
+  return MakeError(cause.code(),
+                   "{}: {}; databases that already have the migration then need --mark-applied {}",
+                   file.path.string(), cause.message(), file.id);
+}
+
+// `pragma_ambiguity` is that of RemoveTransactionStatements.
+Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file, Status& pragma_ambiguity) {
   std::ifstream input(file.path, std::ios::binary);
   if (!input) return MakeErrnoError("open the file");
   const Migration whole_file(std::string(std::istreambuf_iterator<char>(input), {}));
@@ -93,16 +131,11 @@ Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file) {
   const Status text_ambiguity =
       section.ambiguity.ok() ? CheckHasNoPlaceholder(migration) : section.ambiguity;
   migration.ambiguity =
-      text_ambiguity.ok()
-          ? file.ambiguity
-          : MakeError(
-                text_ambiguity.code(),
-                "{}: {}; databases that already have the migration then need --mark-applied {}",
-                file.path.string(), text_ambiguity.message(), file.id);
+      text_ambiguity.ok() ? file.ambiguity : MakeAmbiguityError(file, text_ambiguity);
   RETURN_IF_ERROR(ValidateScript(migration.sql));
   migration.sql_hashes = Migration(migration.sql).sql_hashes;
   std::ranges::copy(whole_file.sql_hashes, std::back_inserter(migration.sql_hashes));
-  RETURN_IF_ERROR(RemoveTransactionStatements(migration.sql));
+  RETURN_IF_ERROR(RemoveTransactionStatements(migration.sql, pragma_ambiguity));
   return migration;
 }
 
@@ -127,8 +160,10 @@ Result<std::vector<DirectoryMigration>> ReadMigrationDirectory(
     const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const std::vector<MigrationFile> files, ListMigrationFiles(directory));
   std::vector<DirectoryMigration> migrations;
+  std::vector<Status> pragma_ambiguities;
   for (const MigrationFile& file : files) {
-    Result<DirectoryMigration> migration = ReadMigrationFile(file);
+    Result<DirectoryMigration> migration =
+        ReadMigrationFile(file, pragma_ambiguities.emplace_back());
     if (!migration.ok()) return migration.status().AddContext(file.path.string());
     migrations.push_back(*std::move(migration));
   }
@@ -136,6 +171,13 @@ Result<std::vector<DirectoryMigration>> ReadMigrationDirectory(
   if (std::ranges::any_of(files, HasDrizzleSnapshot) ||
       std::ranges::any_of(migrations, HasDrizzleBreakpoint)) {
     for (DirectoryMigration& migration : migrations) migration.is_drizzle = true;
+  }
+  for (size_t index = 0; index < migrations.size(); ++index) {
+    DirectoryMigration& migration = migrations[index];
+    // The pragmas of Drizzle's files have no effect.
+    if (!migration.is_drizzle && migration.ambiguity.ok() && !pragma_ambiguities[index].ok()) {
+      migration.ambiguity = MakeAmbiguityError(files[index], pragma_ambiguities[index]);
+    }
   }
   return migrations;
 }

@@ -138,7 +138,7 @@ class SqliteConnection final : public Connection {
       if (!repairs.ok() || repairs->empty()) return {};
       if (guard.GetOverlay() == nullptr && guard.HasPermanentRepairError()) return {};
       session_.EndWrite();
-      guard.SetRepairError(RepairIndexes(request));
+      guard.SetRepairError(RepairIndexes(request), /*updates_rows=*/true);
       return {};
     }
     guard.SetAllowsStaleColumns(false);
@@ -151,7 +151,7 @@ class SqliteConnection final : public Connection {
     }
     session_.EndTransaction();
     if (!repair.ok() || *repair != IndexRepair::kCommit) return {};
-    guard.SetRepairError(RepairIndexes(request));
+    guard.SetRepairError(RepairIndexes(request), ExpectsWrite(request));
     RETURN_IF_ERROR(session_.BeginRequest(request));
     if (!guard.HasRepairError() || ExpectsWrite(request)) return {};
     // A read also works if commits are refused. If the overlay fails too, the first error stays.

@@ -118,6 +118,17 @@ bool CanProgramUseIndexes(sqlite3_stmt* explain, const IndexGuard::IndexesByRoot
   return sqlite3_reset(explain) != SQLITE_OK;
 }
 
+// The function optimize of FTS3 and FTS4, and the table pragma_optimize, write within a SELECT.
+bool CallsOptimize(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.IsLiteral()) continue;
+    const std::string name = ConvertToLowerCase(token.GetUnquotedText());
+    if (name == "pragma_optimize" || (name == "optimize" && tokenizer.SkipToken("("))) return true;
+  }
+  return false;
+}
+
 bool IsWritingPragma(std::string_view sql) {
   SqlTokenizer tokenizer(sql);
   if (!tokenizer.SkipToken("PRAGMA")) return false;
@@ -172,7 +183,8 @@ bool ExpectsWrite(const RequestOptions& request) {
       if (kind == StatementKind::kNone) break;
       if (temporary_tables.AddStatement(text)) continue;
       if (kind == StatementKind::kWrite || kind == StatementKind::kBeginWithLock ||
-          IsWritingPragma(text)) {
+          IsWritingPragma(text) ||
+          (!SqlTokenizer(text).SkipToken("EXPLAIN") && CallsOptimize(text))) {
         return true;
       }
     }
@@ -195,7 +207,7 @@ bool CanUseIndexes(PageSource& pages, std::span<const BoundStatement> statements
     const StatementHandle handle(explain);
     // Bound values can make a partial index usable.
     return explain == nullptr || SqlTokenizer(tail).ReadToken() ||
-           sqlite3_stmt_readonly(explain) == 0 ||
+           sqlite3_stmt_readonly(explain) == 0 || CallsOptimize(statement.sql) ||
            (has_partial_index && sqlite3_bind_parameter_count(explain) > 0) ||
            CanProgramUseIndexes(explain, indexes);
   });
@@ -349,6 +361,7 @@ Result<bool> IndexGuard::MayHaveCopiedEntries(Session& session, sqlite3* connect
 }
 
 bool IndexGuard::HasPermanentRepairError() const {
+  if (!HasRecomputationError()) return false;
   const StatusCode code = repair_error_.code();
   return code == StatusCode::kInvalidArgument || code == StatusCode::kLimitExceeded ||
          code == StatusCode::kUnsupported || code == StatusCode::kCorrupt;
@@ -360,7 +373,7 @@ Status IndexGuard::CheckStoredColumns() const {
   }
   for (const IndexMismatch& index : *mismatches_) {
     if (!index.has_stale_column || index.needs_application) continue;
-    if (HasRepairError()) return MakeMismatchError(index);
+    if (HasRecomputationError()) return MakeMismatchError(index);
     return MakeError(StatusCode::kStaleSnapshot,
                      "the STORED columns of index {:?} must be recomputed before a write; run the "
                      "transaction again, and start its request with BEGIN IMMEDIATE",
@@ -490,7 +503,8 @@ bool IndexGuard::SelectOverlay(const DatabaseVersion& version) {
 Status IndexGuard::CheckWrite(const DatabaseVersion& version) {
   if (!active_overlay_) {
     // After a failed repair, the caller needs the error of the writer lock, such as kFenced.
-    return state_id_ == version.state_id && !HasRepairError() ? CheckStoredColumns() : Status();
+    return state_id_ == version.state_id && !HasRecomputationError() ? CheckStoredColumns()
+                                                                     : Status();
   }
   DiscardOverlay();
   return {StatusCode::kStaleSnapshot,

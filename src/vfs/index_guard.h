@@ -73,14 +73,18 @@ class IndexGuard {
   // commit is already known to get that error for a stale STORED column.
   Status CheckWrite(const DatabaseVersion& version);
   // Adds the cause of a failed repair to later errors. It needs no transaction.
-  void SetRepairError(Status error) { repair_error_ = std::move(error); }
+  void SetRepairError(Status error, bool updates_rows = false) {
+    repair_error_ = std::move(error);
+    repair_updates_rows_ = updates_rows;
+  }
   bool HasRepairError() const { return !repair_error_.ok(); }
-  // Returns whether the database's contents or size caused that failure.
+  // Returns whether the database's contents or size failed a repair with `updates_rows`.
   bool HasPermanentRepairError() const;
   // Exempts later writes from CheckStoredColumns. It needs no transaction.
   void SetAllowsStaleColumns(bool is_allowed) { allows_stale_columns_ = is_allowed; }
 
  private:
+  bool HasRecomputationError() const { return repair_updates_rows_ && HasRepairError(); }
   Status SelectVersion(const DatabaseVersion& version);
   Status UpdateOwnVersion(Session& session, sqlite3* connection);
   // Nodes and the CLI have the same functions on every connection.
@@ -105,6 +109,7 @@ class IndexGuard {
   std::optional<std::vector<IndexMismatch>> mismatches_;
   bool has_repairs_ = false;
   bool allows_stale_columns_ = false;
+  bool repair_updates_rows_ = false;
   Status repair_error_;
 
   uint64_t overlay_state_id_ = 0;

@@ -29,6 +29,9 @@ constexpr uint64_t kCalibrationSlotCount = 1024;
 constexpr uint64_t kCalibrationSeed = 1;
 constexpr size_t kCalibrationSlotSize = sizeof(uint64_t) + sizeof(StoreClock::Calibration);
 static_assert(kCalibrationSlotSize == 64 && std::is_trivially_copyable_v<StoreClock::Calibration>);
+// The start times of read takeovers follow those slots, with the same indexes as the commit times.
+constexpr off_t kTakeoverTimesOffset =
+    kCommitTimeCount * sizeof(TimePoint) + kCalibrationSlotCount * kCalibrationSlotSize;
 constexpr Duration kLockPollInterval = std::chrono::milliseconds(2);
 // After this time without a holder, the earlier waiters count as paused.
 constexpr Duration kPausedWaiterTimeout = std::chrono::milliseconds(100);
@@ -79,6 +82,14 @@ off_t GetCalibrationOffset(uint64_t store_hash) {
                             store_hash % kCalibrationSlotCount * kCalibrationSlotSize);
 }
 
+// Returns the start of the latest read takeover, or `max_time` if that is earlier or the read
+// fails.
+TimePoint ReadTakeoverTime(const FileDescriptor& file, off_t slot_offset, TimePoint max_time) {
+  TimePoint time = max_time;
+  std::ignore = pread(file.get(), &time, sizeof(time), kTakeoverTimesOffset + slot_offset);
+  return std::min(time, max_time);
+}
+
 }  // namespace
 
 MachineLock::MachineLock(std::string_view name)
@@ -124,7 +135,8 @@ Status MachineLock::Acquire(Duration timeout) {
     } else if ((now - held_time >= kPausedWaiterTimeout || !IsLockedByOthers(0, ticket)) &&
                SetByteLock(F_WRLCK, 0, 1)) {
       while (IsLockedByOthers(kReadTakeoverOffset, 1) &&
-             runtime.GetTime() - start_time < kReadTakeoverTimeout) {
+             runtime.GetTime() - ReadTakeoverTime(file_, commit_time_offset_, start_time) <
+                 kReadTakeoverTimeout) {
         runtime.SleepFor(kLockPollInterval);
       }
       return {};
@@ -146,6 +158,9 @@ void MachineLock::Release() {
 Result<std::shared_ptr<void>> MachineLock::BeginReadTakeover(std::string_view name) {
   auto lock = std::make_unique<MachineLock>(name);
   OpenLockDescriptor(lock->file_);
+  const TimePoint now = GetSystemRuntime().GetTime();
+  std::ignore = pwrite(lock->file_.get(), &now, sizeof(now),
+                       kTakeoverTimesOffset + lock->commit_time_offset_);
   // Both this function and Acquire lock their byte before they test the other's.
   lock->SetByteLock(F_RDLCK, kReadTakeoverOffset, 1);
   if (lock->IsLockedByOthers(0, kTicketCount + 1)) {

@@ -73,3 +73,28 @@ def test_import_rebuilds_full_text_of_new_date_format(deployment: Deployment) ->
     """SQLite 3.40.1 returns NULL for %F."""
     import_dates(deployment, "v", "strftime('%F', due)", "2023-04-30")
     assert deployment.run_sql("acme", "SELECT rowid FROM f('12')") == "2"
+
+
+@pytest.mark.parametrize("expression, condition, value, token", [
+    ("body ->> '$.é'", "1", '{"\\u00e9":"word"}', "word"),
+    ("unixepoch(body)", "1", "2023-04-30 10:00:59.999612", "1682848859"),
+    ("date(body)", "date(created) > '2000'", "2023-04-31", "05"),
+], ids=["escaped_key", "unixepoch", "date_filter"])
+def test_imported_full_text_misses_row(deployment: Deployment, expression: str, condition: str,
+                                       value: str, token: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(id INTEGER PRIMARY KEY, body TEXT, created);
+        CREATE VIEW v AS SELECT id, {expression} AS text FROM t WHERE {condition};
+        CREATE VIRTUAL TABLE f USING fts5(text, content=v, content_rowid=id);
+        INSERT INTO t VALUES (1, '{value}', '2020-01-01');
+        INSERT INTO f(f) VALUES ('rebuild')""")
+    assert deployment.run_sql("acme", f"SELECT rowid FROM f('{token}')") == "1"
+
+
+def test_full_text_check_needs_temporary_directory(deployment: Deployment) -> None:
+    deployment.environment["TMPDIR"] = str(deployment.work_directory / "missing")
+    deployment.import_database("acme", """
+        CREATE TABLE t(id INTEGER PRIMARY KEY, due); INSERT INTO t VALUES (1, '2023-04-30');
+        CREATE VIEW v AS SELECT id, date(due) AS day FROM t;
+        CREATE VIRTUAL TABLE f USING fts5(day, content=v, content_rowid=id);
+        INSERT INTO f(f) VALUES ('rebuild')""")

@@ -120,3 +120,18 @@ def test_forked_child_with_node_id(deployment: Deployment) -> None:
     os.waitpid(child_id, 0)
     try_statements(connection, "INSERT INTO notes VALUES ('parent')")
     assert deployment.run_sql("acme", "SELECT body FROM notes").split() == ["child", "parent"]
+
+
+def test_forked_child_resolves_cache_directory_again(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE t(x)")
+    deployment.run_python(f"""
+        os.chdir("{deployment.work_directory}")
+        connection = connect("acme", "&cache_dir=cache")
+        os.mkdir("other")
+        os.chdir("other")
+        open("cache", "w").close()
+        if os.fork() == 0:
+            connection.execute("SELECT * FROM t")
+            connect("acme", "&cache_dir=cache").execute("SELECT * FROM t")
+            os._exit(0)
+        assert os.wait()[1] == 0""")

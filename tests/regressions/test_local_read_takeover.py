@@ -1,5 +1,6 @@
 """With lease=on, a read takes the database over. That must not replace a local transaction."""
 
+import signal
 import threading
 import time
 
@@ -61,3 +62,29 @@ def test_local_writer_waits_for_read_takeover(deployment: Deployment, begin_sql:
     assert not awaits_takeover.is_set()
     writer.communicate("\n")
     assert writer.returncode == 0
+
+
+@pytest.mark.slow
+def test_paused_reader_delays_every_write(deployment: Deployment) -> None:
+    deployment.import_database("acme", SCHEMA)
+    is_paused = threading.Event()
+
+    def pause_reader(request: MockRequest) -> MockResponse:
+        if request.method == "PUT" and "acme/manifest" in request.target and not is_paused.is_set():
+            reader.send_signal(signal.SIGSTOP)
+            is_paused.set()
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(pause_reader).url
+    reader = deployment.start_python("""
+        print("ready")
+        input()""" + READER_PROGRAM)
+    print(file=reader.stdin, flush=True)
+    assert is_paused.wait(30)
+    time.sleep(12)  # The reader's lease expires.
+    min_seconds = deployment.run_python("""
+        import timeit
+        connection = connect("acme", timeout=0)
+        print(min(timeit.repeat(lambda: connection.execute("INSERT INTO notes VALUES (1)"),
+                                number=1, repeat=6)))""").stdout
+    assert float(min_seconds) < 0.9

@@ -66,3 +66,45 @@ def test_interrupted_migrate_has_unhandled_rejection(deployment: Deployment, sch
     output = deployment.run_javascript(MIGRATE_SOURCE, url, "DELETE FROM child", ENDLESS_SQL)
     assert deployment.run_sql("acme", "SELECT count(*) FROM child") == "3"
     assert output == "LIMIT_EXCEEDED"
+
+
+@pytest.mark.parametrize("sql", [
+    "PRAGMA foreign_keys=0; SAVEPOINT a; PRAGMA foreign_keys=1; DELETE FROM parent; RELEASE a",
+    """PRAGMA foreign_keys=0; SAVEPOINT a; SAVEPOINT a; RELEASE a; SAVEPOINT b; ROLLBACK TO a;
+       PRAGMA foreign_keys=1; REPLACE INTO parent VALUES (1); SAVEPOINT c; RELEASE SAVEPOINT "A";
+       PRAGMA foreign_keys=1; REPLACE INTO parent VALUES (2)""",
+    """SAVEPOINT a; PRAGMA foreign_keys=0; RELEASE a;
+       BEGIN; PRAGMA foreign_keys=1; DELETE FROM parent; COMMIT""",
+], ids=["on", "nested", "off"])
+def test_pragma_inside_migration_savepoint(deployment: Deployment, sql: str) -> None:
+    with closing(sqlite3.connect(":memory:")) as connection:
+        connection.executescript("PRAGMA foreign_keys=ON;" + SCHEMA + sql)
+        expected_count, = connection.execute("SELECT count(*) FROM child").fetchone()
+    deployment.import_database("acme", SCHEMA)
+    deployment.run_command("sql", "acme", "--migrations",
+                           deployment.write_files("migrations", {"1.sql": sql}))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM child") == str(expected_count)
+
+
+@pytest.mark.parametrize("begin_sql, end_sql", [("BEGIN", "COMMIT"), ("SAVEPOINT a", "RELEASE a")])
+def test_pragma_outlasts_migration_transaction(deployment: Deployment, begin_sql: str,
+                                               end_sql: str) -> None:
+    deployment.import_database("acme", SCHEMA)
+    template = f"{begin_sql}; PRAGMA foreign_keys=OFF; {end_sql}; {{}}\nDELETE FROM parent"
+    directory = deployment.write_files("ambiguous", {"1.sql": template.format("")})
+    completed = deployment.try_command("sql", "acme", "--migrations", directory)
+    assert completed.returncode != 0 and "line 2 has a write after" in completed.stderr
+    deployment.import_database("applied", SCHEMA)
+    deployment.run_command("sql", "applied", "--migrations", directory, "--baseline", "1")
+    deployment.run_command("sql", "applied", "--migrations", directory)
+    deployment.run_command("sql", "acme", "--migrations", deployment.write_files(
+        "corrected", {"1.sql": template.format("PRAGMA foreign_keys=ON;")}))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM child") == "0"
+
+
+def test_pragma_of_drizzle_is_not_ambiguous(deployment: Deployment) -> None:
+    deployment.import_database("acme", SCHEMA)
+    deployment.run_command("sql", "acme", "--migrations", deployment.write_files("migrations", {
+        "1.sql": "BEGIN; PRAGMA foreign_keys=OFF;--> statement-breakpoint\n"
+                 "COMMIT; REPLACE INTO parent VALUES (1)"}))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM child") == "3"

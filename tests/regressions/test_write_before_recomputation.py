@@ -65,3 +65,43 @@ def test_write_follows_unsaved_recomputation(deployment: Deployment, writer: str
         deployment.try_command("sql", "acme", COPY_SQL)
     (node or deployment).run_sql("acme", COPY_SQL)
     assert deployment.run_sql("acme", "SELECT total FROM totals") == "2.67"
+
+
+@pytest.mark.parametrize("writer", ["migration", "node"])
+def test_unrelated_unique_index_allows_stale_write(deployment: Deployment, writer: str) -> None:
+    """A read cannot rebuild index e, which must not disable the recomputation for index i."""
+    path = deployment.create_file("source.db", SCHEMA + INSERT_SQL + """;
+        CREATE TABLE u(n); CREATE UNIQUE INDEX e ON u(round(n, 2));
+        INSERT INTO u VALUES (2.675), (2.67)""")
+    deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
+    sql = f"{COPY_SQL} NOT INDEXED"
+    if writer == "migration":
+        deployment.run_command("sql", "acme", "--migrations",
+                               deployment.write_files("migrations", {"1.sql": sql}))
+    else:
+        client = deployment.start_node().connect("acme")
+        for _ in range(2):  # The first attempt can get SQLITE_BUSY.
+            client.send({"type": "sequence", "sql": "BEGIN; SELECT net FROM t"}, keeps_open=True)
+            results = client.send_pipeline([{"type": "sequence", "sql": sql + "; COMMIT"}])
+            if results[0]["type"] == "ok":
+                break
+    assert deployment.run_sql("acme", "SELECT total FROM totals") == "2.67"
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT optimize(f) FROM f LIMIT 1", "SELECT * FROM pragma_optimize(0x10002)"])
+def test_writing_select_is_always_busy(deployment: Deployment, sql: str) -> None:
+    deployment.run_python(f"""connect("acme").executescript('''{SCHEMA} {INSERT_SQL};
+        CREATE VIRTUAL TABLE f USING fts4(a); INSERT INTO f VALUES ('a');
+        INSERT INTO f VALUES ('b')''')""")
+    deployment.start_node().run_sql("acme", sql)
+
+
+@pytest.mark.slow
+def test_recomputation_exceeds_query_timeout(deployment: Deployment) -> None:
+    deployment.run_python(f"""connect("acme").executescript('''{SCHEMA} CREATE TABLE other(x);
+        WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 1500000)
+        INSERT INTO t SELECT 2.675 FROM r''')""")
+    node = deployment.start_node("--query-timeout", "1s")
+    node.send_sql("acme", "INSERT INTO other VALUES (1)")
+    assert not node.send_sql("acme", "INSERT INTO other VALUES (1)").error

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <map>
 #include <thread>
 
@@ -34,6 +35,7 @@ struct RegisteredEngine {
 struct CreatedEngine {
   std::string key;
   StoreSettings settings;
+  std::string absolute_cache_directory;
   const CreatedEngine* next = nullptr;
 };
 
@@ -102,15 +104,32 @@ bool InheritSettings(const std::string& key, StoreSettings& settings) {
   return is_node_id_used;
 }
 
+// An ancestor's relative `directory` keeps its meaning after a change of the working directory.
+std::string ResolveCacheDirectory(const std::string& key, const std::string& directory) {
+  for (const CreatedEngine* created = newest_created_engine; created != nullptr;
+       created = created->next) {
+    if (created->key == key && created->settings.disk_cache_directory == directory) {
+      return created->absolute_cache_directory;
+    }
+  }
+  if (directory.empty()) return {};
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(directory, error);
+  return error ? directory : path.string();
+}
+
 Result<std::unique_ptr<Engine>> CreateEngine(const std::string& key,
                                              std::shared_ptr<ObjectStore> store,
-                                             StoreSettings& settings) {
+                                             StoreSettings& settings,
+                                             std::string& absolute_cache_directory) {
   const bool is_node_id_used = InheritSettings(key, settings);
   EngineOptions options{.store = std::move(store)};
   options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
   CacheOptions& cache = options.cache;
   cache.memory_bytes = ApplyDefault(settings.memory_cache_bytes, cache.memory_bytes);
-  cache.disk_directory = ApplyDefault(settings.disk_cache_directory, cache.disk_directory);
+  absolute_cache_directory =
+      ResolveCacheDirectory(key, ApplyDefault(settings.disk_cache_directory, cache.disk_directory));
+  cache.disk_directory = absolute_cache_directory;
   cache.disk_bytes = ApplyDefault(settings.disk_cache_bytes, cache.disk_bytes);
   cache.hydrates = ApplyDefault(settings.hydrates, cache.hydrates);
   if (ApplyDefault(settings.holds_lease, false)) {
@@ -130,7 +149,7 @@ Result<std::unique_ptr<Engine>> CreateEngine(const std::string& key,
         index == kMaxCacheDirectoryCount) {
       return engine;
     }
-    cache.disk_directory = fmt::format("{}/process-{}", *settings.disk_cache_directory, index);
+    cache.disk_directory = fmt::format("{}/process-{}", absolute_cache_directory, index);
   }
 }
 
@@ -186,10 +205,13 @@ Result<Engine*> GetOrCreateEngine(StoreSettings settings, bool checks_settings) 
   registered.store = store;
   lock.unlock();
   count_guard.reset();
-  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, CreateEngine(key, store, settings));
+  std::string absolute_cache_directory;
+  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine,
+                   CreateEngine(key, store, settings, absolute_cache_directory));
   std::atexit(ShutDownEngines);  // Likewise for those of the engine.
   lock.lock();
-  newest_created_engine = new CreatedEngine{key, settings, newest_created_engine};
+  newest_created_engine =
+      new CreatedEngine{key, settings, absolute_cache_directory, newest_created_engine};
   registered.settings = std::move(settings);
   registered.engine = std::move(engine);
   return registered.engine.get();

@@ -1,0 +1,14 @@
+# A read's failed index repair disabled the recomputation
+
+Found by a model testing the fixes.
+
+**Symptom.** A database without an index version had stale `STORED` values, and an unrelated `UNIQUE` index with keys that are now equal.
+A migration, or a transaction that had read in an earlier request, copied the stale values and deleted rows that it had to keep.
+
+**Cause.** Any permanent repair error [exempted writes](bug-write-before-recomputation.md), also that of a read, which recomputes nothing.
+
+**Fix.** `IndexGuard` records whether the failed repair could update rows. Only such a failure exempts a write.
+
+**Cost.** One more repair attempt for such a write, whose first attempt can get `SQLITE_BUSY`.
+
+**Test.** `test_unrelated_unique_index_allows_stale_write`.
