@@ -364,8 +364,13 @@ int ApplicationFile::Lock(int level) {
   if (result_code != SQLITE_OK) machine_lock_.Release();
   // sqlite3_step unlocks the file, and runs the statement again.
   if (ShouldRestartStatement(result_code)) return SQLITE_SCHEMA;
+  // There is then no schema to discard, and SQLite 3.40 would replace its error by SQLITE_SCHEMA.
+  const bool follows_failed_schema_load =
+      std::exchange(has_failed_schema_load_,
+                    result_code != SQLITE_OK && !IsAttached() && GetHost().IsLoadingSchema());
   // A backup with one page per step would otherwise restart forever.
-  if (!std::exchange(has_unreported_lock_error_, false) && CanDeferLockError(result_code)) {
+  if (!std::exchange(has_unreported_lock_error_, false) && !follows_failed_schema_load &&
+      CanDeferLockError(result_code)) {
     deferred_lock_error_ = result_code;
     has_unreported_lock_error_ = true;
     has_placeholder_layout_ |= !GetInvalidator().GetLastHeader();

@@ -79,6 +79,7 @@ class ApplicationFile final : public DatabaseFile {
   Duration rewrite_timeout_{};
   int deferred_lock_error_ = SQLITE_OK;  // Until Unlock. See CanDeferLockError.
   bool has_unreported_lock_error_ = false;
+  bool has_failed_schema_load_ = false;  // In the last lock of a main database.
   bool has_placeholder_layout_ = false;  // See ConfigureEmptyDatabase.
   Status ignored_commit_error_;          // See RecordIgnorableCommitError.
   int ignored_commit_code_ = SQLITE_OK;
