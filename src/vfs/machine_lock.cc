@@ -8,6 +8,7 @@
 
 #include "util/checksum.h"
 #include "util/checksummed_payload.h"
+#include "util/fork_safety.h"
 
 namespace coldpage {
 namespace {
@@ -43,7 +44,7 @@ FileDescriptor OpenLockObject() {
 
 // A forked child's copy of a descriptor would keep its locks after the parent is killed.
 struct LockDescriptors {
-  std::mutex mutex;
+  std::mutex mutex;  // Locked only inside a ForkGuard, so no thread holds it during a fork.
   std::set<FileDescriptor*> files;
 };
 
@@ -55,16 +56,14 @@ LockDescriptors& GetLockDescriptors() {
 void CloseInheritedDescriptors() {
   for (FileDescriptor* file : std::exchange(GetLockDescriptors().files, {}))
     *file = FileDescriptor();
-  GetLockDescriptors().mutex.unlock();
 }
 
+[[maybe_unused]] const int kForkHandlerResult =
+    pthread_atfork(nullptr, nullptr, CloseInheritedDescriptors);
+
 void OpenLockDescriptor(FileDescriptor& file) {
+  const ForkGuard fork_guard;
   LockDescriptors& descriptors = GetLockDescriptors();
-  static std::once_flag once;
-  std::call_once(once, [] {
-    pthread_atfork([] { GetLockDescriptors().mutex.lock(); },
-                   [] { GetLockDescriptors().mutex.unlock(); }, CloseInheritedDescriptors);
-  });
   const std::lock_guard lock(descriptors.mutex);
   FileDescriptor opened_file = OpenLockObject();
   if (opened_file.IsOpen()) descriptors.files.insert(&file);
@@ -72,6 +71,7 @@ void OpenLockDescriptor(FileDescriptor& file) {
 }
 
 void CloseLockDescriptor(FileDescriptor& file) {
+  const ForkGuard fork_guard;
   const std::lock_guard lock(GetLockDescriptors().mutex);
   GetLockDescriptors().files.erase(&file);
   file = FileDescriptor();

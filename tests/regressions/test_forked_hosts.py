@@ -65,3 +65,20 @@ def test_write_monitor_deadlocks_fork(deployment: Deployment) -> None:
         os._exit(0)
     os.wait()
     thread.join()
+
+
+@run_in_host_process
+def test_fork_during_read_takeover(deployment: Deployment) -> None:
+    names = [f"tenant-{index}" for index in range(10)]
+    for name in names:
+        deployment.import_database(name, "CREATE TABLE notes AS SELECT 1")
+    signal.alarm(120)  # Ends a deadlocked host.
+    for name in names:
+        connection = open_database(name, "&lease=on")
+        assert try_statements(connection, "SELECT * FROM notes") == [(1,)]
+        deadline = time.monotonic() + 0.2
+        while time.monotonic() < deadline:
+            child_id = os.fork()
+            if child_id == 0:
+                os._exit(0)
+            assert os.waitpid(child_id, 0)[1] == 0
