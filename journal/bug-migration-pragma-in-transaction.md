@@ -23,3 +23,7 @@ foreign key. Restoring `ON` instead would delete rows that earlier releases kept
 
 **Tests:** `test_pragma_inside_migration_transaction_cascades`, `test_ignored_pragma_without_semicolon_fails`,
 `test_pragma_inside_migration_savepoint`, `test_pragma_outlasts_migration_transaction`, `test_pragma_of_drizzle_is_not_ambiguous`.
+
+A model testing the second fix found that it refused a table rebuild followed by `CREATE INDEX`, `CREATE VIEW`, `CREATE TABLE` or `ANALYZE`.
+The pragma cannot affect `CREATE`, `ANALYZE`, `REINDEX`, or a `DROP` of anything but a table, so those are now accepted.
+**Test:** `test_pragma_is_ambiguous_only_for_dependent_write`.

@@ -10,5 +10,8 @@ A migration, or a transaction that had read in an earlier request, copied the st
 **Fix.** `IndexGuard` records whether the failed repair could update rows. Only such a failure exempts a write.
 
 **Cost.** One more repair attempt for such a write, whose first attempt can get `SQLITE_BUSY`.
+A model testing the fix found that this repeats in each deferred transaction beside an unrepairable `UNIQUE` expression index: with 200,000 rows,
+its write took 0.07 to 0.14 s instead of under 0.01 s. `BEGIN IMMEDIATE` has no additional delay. The inferred cause is that `BEGIN` clears
+`repair_updates_rows_`, so `HasPermanentRepairError` is false.
 
 **Test.** `test_unrelated_unique_index_allows_stale_write`.

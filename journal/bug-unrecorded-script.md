@@ -41,3 +41,8 @@ of `main`. A temporary trigger of that name had the same effect. Conversely, `DR
 the name, a rename counts as a creation, and the names of indexes and triggers are separate from those of tables.
 **Cost:** a query that drops one temporary table twice, the second time without `temp.`, gets a record.
 **Tests:** `test_drop_without_temporary_table_runs_once`, `test_query_that_reuses_temporary_name_repeats`.
+
+A model testing the fixes found that the index of a dropped temporary table stayed temporary, so a following `DROP INDEX IF EXISTS` got no record,
+and later dropped an index of `main`. Each name now maps to its table, also across a rename, and is removed with it.
+**Cost:** a query that drops an index or trigger without `temp.` after its temporary table gets a record.
+**Test:** `test_drop_of_former_temporary_index_runs_once`.

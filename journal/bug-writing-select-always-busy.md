@@ -13,3 +13,7 @@ Found by a model testing the fixes.
 **Cost.** Another tokenization while indexes are unverified. Such a statement recomputes even if it then writes nothing.
 
 **Test.** `test_writing_select_is_always_busy`.
+
+**Open.** A model testing this fix found that `CallsOptimize` matches tokens, so `WITH optimize(x) AS ...`, `SELECT 1 AS pragma_optimize` and
+`pragma_optimize(-1)` recompute `STORED` values in a read (`test_read_named_optimize_recomputes`). No fix was attempted: it needs name
+resolution and the argument's value, and `ExpectsWrite` does not prepare the statement.

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <map>
 #include <set>
 #include <sstream>
 #include <utility>
@@ -78,17 +79,23 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
 
 // A name in lower case, and whether it is that of an index or trigger.
 using SchemaObjectNames = std::set<std::pair<std::string, bool>>;
+// Maps such a name to that of the object's table. A table or view maps to its own name.
+using TableNamesByObject = std::map<SchemaObjectNames::key_type, std::string>;
 
 // `tokenizer` is behind the keyword ALTER. Applies a RENAME TO of a temporary table.
-void ApplyTableRename(SqlTokenizer tokenizer, SchemaObjectNames& temporary_names,
+void ApplyTableRename(SqlTokenizer tokenizer, TableNamesByObject& temporary_names,
                       SchemaObjectNames& conditional_names) {
   tokenizer.SkipToken("TABLE");
   SqlToken old_name = tokenizer.ReadToken();
   if (tokenizer.SkipToken(".")) old_name = tokenizer.ReadToken();
   if (!tokenizer.SkipToken("RENAME") || !tokenizer.SkipToken("TO")) return;
   const std::string new_name = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
-  temporary_names.erase({ConvertToLowerCase(old_name.GetUnquotedText()), false});
-  temporary_names.emplace(new_name, false);
+  const std::string old_table_name = ConvertToLowerCase(old_name.GetUnquotedText());
+  temporary_names.erase({old_table_name, false});
+  temporary_names[{new_name, false}] = new_name;
+  for (auto& [name, table_name] : temporary_names) {
+    if (table_name == old_table_name) table_name = new_name;
+  }
   conditional_names.erase({new_name, false});
 }
 
@@ -96,7 +103,7 @@ void ApplyTableRename(SqlTokenizer tokenizer, SchemaObjectNames& temporary_names
 // it in a later run. An unqualified name is temporary if a temporary object has it, or if `sql`
 // creates one later.
 bool CanWriteMainSchemaLater(std::string_view sql) {
-  SchemaObjectNames temporary_names;
+  TableNamesByObject temporary_names;
   SchemaObjectNames conditional_names;
   while (HasStatement(sql)) {
     SqlTokenizer tokenizer(ConsumeStatement(sql).text);
@@ -112,13 +119,16 @@ bool CanWriteMainSchemaLater(std::string_view sql) {
     const std::pair name(target.name, target.is_index_or_trigger);
     if (keyword.Matches("CREATE") &&
         (!target.schema_name.empty() || temporary_names.contains({target.table_name, false}))) {
-      temporary_names.insert(name);
+      temporary_names.emplace(name, target.table_name);
       conditional_names.erase(name);
     }
     if (target.is_conditional && target.schema_name.empty() && !temporary_names.contains(name)) {
       conditional_names.insert(name);
     }
-    if (keyword.Matches("DROP")) temporary_names.erase(name);
+    if (keyword.Matches("DROP") && temporary_names.erase(name) && !target.is_index_or_trigger) {
+      std::erase_if(temporary_names,
+                    [&](const auto& entry) { return entry.second == target.name; });
+    }
   }
   return !conditional_names.empty();
 }

@@ -37,9 +37,15 @@ void UpdateSavepointNames(SqlTokenizer tokenizer, std::vector<std::string>& name
   }
 }
 
+// `tokenizer` is at the start of a statement of kind kWrite.
+bool CanForeignKeysAffect(SqlTokenizer tokenizer) {
+  if (tokenizer.SkipToken("DROP")) return tokenizer.SkipToken("TABLE");
+  return !tokenizer.ReadToken().MatchesAny({"CREATE", "ANALYZE", "REINDEX"});
+}
+
 // A migration is one transaction, so this replaces its own BEGIN and COMMIT by spaces, and each
 // PRAGMA foreign_keys=ON that a node would ignore. It sets `ambiguity` for the first write that
-// then has another value of that pragma than it has if a node runs the unchanged file.
+// depends on that pragma, and then has another value of it than if a node runs the unchanged file.
 Status RemoveTransactionStatements(std::string& sql, Status& ambiguity) {
   const auto make_error = [&](std::string_view statement, std::string_view cause) {
     return MakeError(StatusCode::kInvalidArgument, "line {} has {}",
@@ -68,7 +74,8 @@ Status RemoveTransactionStatements(std::string& sql, Status& ambiguity) {
       if (*value != is_on_in_node) remove_statement(text);
       continue;
     }
-    if (kind == StatementKind::kWrite && is_on_in_migration != is_on_in_node && ambiguity.ok()) {
+    if (kind == StatementKind::kWrite && is_on_in_migration != is_on_in_node && ambiguity.ok() &&
+        CanForeignKeysAffect(tokenizer)) {
       ambiguity = make_error(text,
                              "a write after a transaction that contains PRAGMA foreign_keys=OFF; "
                              "add PRAGMA foreign_keys=ON or OFF after its COMMIT or RELEASE");

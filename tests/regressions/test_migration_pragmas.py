@@ -108,3 +108,16 @@ def test_pragma_of_drizzle_is_not_ambiguous(deployment: Deployment) -> None:
         "1.sql": "BEGIN; PRAGMA foreign_keys=OFF;--> statement-breakpoint\n"
                  "COMMIT; REPLACE INTO parent VALUES (1)"}))
     assert deployment.run_sql("acme", "SELECT count(*) FROM child") == "3"
+
+
+@pytest.mark.parametrize("sql, is_refused", [
+    ("""CREATE INDEX i ON child(id); CREATE VIEW v AS SELECT 1; CREATE TABLE t(x); ANALYZE;
+        REINDEX; DROP INDEX i; DROP VIEW v""", False),
+    ("CREATE INDEX i ON child(id); DROP TABLE parent", True),
+    ("ANALYZE; ALTER TABLE parent RENAME TO t", True)], ids=["independent", "drop", "alter"])
+def test_pragma_is_ambiguous_only_for_dependent_write(deployment: Deployment, sql: str,
+                                                      is_refused: bool) -> None:
+    deployment.import_database("acme", SCHEMA)
+    completed = deployment.try_command("sql", "acme", "--migrations", deployment.write_files(
+        "migrations", {"1.sql": f"BEGIN; PRAGMA foreign_keys=OFF; COMMIT; {sql}"}))
+    assert (completed.returncode != 0) == ("has a write after" in completed.stderr) == is_refused

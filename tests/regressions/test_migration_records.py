@@ -106,3 +106,14 @@ def test_drop_without_temporary_table_runs_once(deployment: Deployment, script: 
     ids=["later_rename", "trigger", "recreated"])
 def test_query_that_reuses_temporary_name_repeats(deployment: Deployment, script: str) -> None:
     test_query_with_renamed_temporary_table_repeats(deployment, script)
+
+
+@pytest.mark.parametrize("drop_sql", ["DROP TABLE r", "ALTER TABLE r RENAME TO s; DROP TABLE s"],
+                         ids=["dropped", "renamed"])
+def test_drop_of_former_temporary_index_runs_once(deployment: Deployment, drop_sql: str) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    script = f"CREATE TEMP TABLE r(x); CREATE INDEX k ON r(x); {drop_sql}; DROP INDEX IF EXISTS k"
+    deployment.run_command("sql", "--all", script)
+    deployment.run_sql("acme", "CREATE UNIQUE INDEX k ON t(x)")
+    deployment.run_command("sql", "--all", script)
+    assert deployment.run_sql("acme", "SELECT count(*) FROM sqlite_schema WHERE name = 'k'") == "1"

@@ -105,3 +105,12 @@ def test_recomputation_exceeds_query_timeout(deployment: Deployment) -> None:
     node = deployment.start_node("--query-timeout", "1s")
     node.send_sql("acme", "INSERT INTO other VALUES (1)")
     assert not node.send_sql("acme", "INSERT INTO other VALUES (1)").error
+
+
+def test_read_named_optimize_recomputes(deployment: Deployment) -> None:
+    deployment.run_python(f"""connect("acme").executescript('''{SCHEMA} {INSERT_SQL}''')""")
+    node = deployment.start_node()
+    expected_rows = node.run_sql("acme", "SELECT total FROM t NOT INDEXED")
+    node.run_sql("acme", "WITH optimize(x) AS (SELECT 1) SELECT * FROM optimize")
+    node.run_sql("acme", "SELECT * FROM pragma_optimize(-1)")
+    assert node.run_sql("acme", "SELECT total FROM t NOT INDEXED") == expected_rows
