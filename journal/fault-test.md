@@ -701,6 +701,18 @@ Each ran on 8 cores of one machine, beside other tests. None had a violation.
 | 5fdaf59, seed 1, upgrade and rollback, a23bdae | 747,992 | 412,672 | 335 | 30.8 s |
 | 5fdaf59, seed 1, upgrade and rollback, 68d8f78 | 989,293 | 563,213 | 335 | 30.7 s |
 
+## Runs of bf0f6bb
+
+Each ran on 8 cores of one machine, beside CI and other tests, at load averages of up to 106.
+
+| Run | Operations | Commits | Faults | Violations |
+|---|---|---|---|---|
+| Seed 1 | 844,239 | 503,618 | 317 | None |
+| Seed 1, upgrade and rollback, a23bdae | 717,394 | 391,552 | 335 | 2 of storage: a [cleanup backlog](bug-cleanup-backlog.md) |
+
+The short run in `make test` of 8460d11 failed on 2 cores of that machine, at a load average of 112: four first writes during overlapping
+faults exceeded 60 s. An import of `test_isolation.py` timed out in the same run. That load caused both is an inference.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and

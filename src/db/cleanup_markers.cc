@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 
 #include "db/backup_exclusion.h"
 #include "format/keys.h"
@@ -88,12 +89,15 @@ void StartMarkerDeletion(EngineContext& engine, std::string key) {
 Status ProcessCleanupMarkers(
     EngineContext& engine, const MarkerSelection& selection,
     const std::function<Result<std::optional<uint64_t>>(const std::string&)>& clean_database) {
-  const auto process_marker = [&](const Marker& marker) -> Status {
-    ASSIGN_OR_RETURN(const auto next_due_time, clean_database(marker.database_name));
-    if (next_due_time) {
-      RETURN_IF_ERROR(WriteCleanupMarker(engine, marker.database_name, *next_due_time));
+  // One cleanup satisfies all markers of its database that were due before it began.
+  const auto process_markers = [&](const std::string& name,
+                                   const std::vector<uint64_t>& due_times) -> Status {
+    ASSIGN_OR_RETURN(const auto next_due_time, clean_database(name));
+    if (next_due_time) RETURN_IF_ERROR(WriteCleanupMarker(engine, name, *next_due_time));
+    for (const uint64_t due_time : due_times) {
+      RETURN_IF_ERROR(SendMarkerRequest(engine, StoreMethod::kDelete, {due_time, name}));
     }
-    return SendMarkerRequest(engine, StoreMethod::kDelete, marker);
+    return {};
   };
   FetchOptions list_options = GetMarkerFetchOptions();
   if (selection.is_brief) list_options.timeout = kBriefRequestTimeout;
@@ -102,7 +106,8 @@ Status ProcessCleanupMarkers(
       {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, list_options,
       [&](const StoreResponse& page) -> Status {
         const uint64_t now = engine.GetUnixMilliseconds();
-        std::vector<Marker> markers;
+        std::vector<std::string> names;  // In the order of their first markers.
+        std::map<std::string, std::vector<uint64_t>> due_times_by_name;
         bool has_future_marker = false;
         for (const ListedObject& object : page.objects) {
           const std::optional<Marker> marker = ParseMarkerKey(object.key);
@@ -111,18 +116,21 @@ Status ProcessCleanupMarkers(
           if (has_future_marker) break;
           const std::chrono::milliseconds overdue_time(now - marker->due_time);
           if (selection.is_selected(marker->database_name, overdue_time)) {
-            markers.push_back(*marker);
+            std::vector<uint64_t>& due_times = due_times_by_name[marker->database_name];
+            if (due_times.empty()) names.push_back(marker->database_name);
+            due_times.push_back(marker->due_time);
             has_selected_marker = true;
           }
         }
         RETURN_IF_ERROR(
-            RunInParallel(engine.runtime, markers.size(), kCleanupConcurrency, [&](size_t index) {
+            RunInParallel(engine.runtime, names.size(), kCleanupConcurrency, [&](size_t index) {
               if (engine.shutdown.IsSet()) return Status(StatusCode::kCancelled, "shutdown");
-              if (const Status marker_status = process_marker(markers[index]);
+              const std::string& name = names[index];
+              if (const Status marker_status = process_markers(name, due_times_by_name.at(name));
                   !marker_status.ok()) {
                 const bool is_busy = marker_status.code() == StatusCode::kBusy;
                 GetLogger().log(is_busy ? spdlog::level::info : spdlog::level::warn,
-                                "cleanup of database {} failed: {}", markers[index].database_name,
+                                "cleanup of database {} failed: {}", name,
                                 marker_status.ToString());
               }
               return Status();

@@ -31,7 +31,7 @@ struct MarkerSelection {
   bool is_brief = false;
 };
 
-// Calls `clean_database` for each selected marker, and removes the marker if
+// Calls `clean_database` once for a database's selected markers in a listing, and removes them if
 // it succeeds. `clean_database` returns the due time of the next marker, if one is needed. Blocks.
 Status ProcessCleanupMarkers(
     EngineContext& engine, const MarkerSelection& selection,
