@@ -120,8 +120,13 @@ revocation, or exactly the idle timeout, as the transaction's end.
 
 **Fix.** A revocation counts only if the lease has `had_url`, which earlier releases omit. The wait for the idle timeout has a margin of 1 s.
 
-**Cost.** After a kill of such a node, each request of its transactions waits 11 s for its error, until a node with that id runs. The same
-applies to a node whose lease an earlier release has revoked, since that drops the field.
+A model testing that change found that each request for such a transaction waited 11 s, even 20 s after a kill. A native client was blocked for 22 to 27 s.
+Now an ended lease and a refused connection together count as the end of the process. Otherwise all waits for the same ended lease share the
+first one's deadline, since a running node replaces that lease (`test_error_waits_for_idle_timeout_of_old_node`).
+
+**Cost.** If such a node is paused or its host fails, the first errors still wait 11 s (the case `pause-1`, an expected failure). If it serves clients
+although its lease has ended and no peer reaches it, a transaction can again outlast its error. Both also
+apply to a node whose lease an earlier release has revoked, since that drops the field.
 
 **Open.** A holder that is paused throughout the wait can run a `COMMIT` before it closes its expired streams, which 2 of 6 runs showed. No wait
 of the entry node prevents that. The case `pause` is an expected failure.

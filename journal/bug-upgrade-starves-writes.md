@@ -16,9 +16,10 @@ operator's change preempts it. Its request then gets the usual 3 s to finish, so
 | 3 s | 4.7 to 5.2 s in 4 runs | 0 |
 
 **Cost:** a release that is requested directly after a takeover takes up to 3 s longer, also for a command or an extension.
+A model testing the fix measured 5 s instead of 2 s for a CLI write beside 12 clients with slow transactions.
 
 **Open:** a queue of more than 3 s is still reordered. With 12 transaction clients, 1 of 136 writes got `FENCED`
 (`test_streams_of_previous_release_starve_long_queue`, an expected failure). An unlimited period was not tried: the requester's timeout of 10 s
-would then fail its write instead.
+would then fail its write instead. The model testing the fix also saw `FENCED` without any old node, beside repeated CLI or extension writes and those 12 clients.
 
 **Test:** `test_streams_of_previous_release_starve_writes`.

@@ -43,8 +43,10 @@ port open until `--drain-timeout`. **Test:** `test_port_closes_during_rerouted_s
 
 A model checking a cluster's record found two more cases on a16b310. A transaction that moved after a lone `BEGIN` did not count as moved.
 And `--drain-time` ran from the end of the query, so a slow download used it up. The rule is now that the port outlasts the idle timeout of
-a transaction that moved during the drain, by either route. The node counts such transactions from the statements that it forwards.
+a transaction that moved during the drain, by either route. The node tracks such a transaction by the baton of each reply.
+
+The first version counted them per database, from their SQL. A model testing it found that the port closed after a failed `COMMIT` or a skipped `ROLLBACK`.
+So it did after another transaction's `COMMIT`.
 
 **Cost:** if the node does not forward the transaction's end, as behind a load balancer, its exit takes up to `--transaction-idle-timeout` longer,
-within `--drain-timeout`. **Limit:** the count is per database. A `COMMIT` of a transaction that began through another node lowers it too, which leaves
-only `--drain-time`. Following each reply's baton would be exact, and is untested. **Tests:** `test_moved_transactions.py`.
+within `--drain-timeout`. **Tests:** `test_moved_transactions.py`.

@@ -361,17 +361,29 @@ HttpResponse Router::MakeProbeResponse() const {
 
 std::string Router::GetProcessName() const {
   const Member& member = membership_.GetLocalMember();
-  return fmt::format("{} {} {}", member.node_id, member.url, process_nonce_);
+  return fmt::format("{} {} {} {}", member.node_id, member.url, process_nonce_,
+                     engine_.GetContext().lease->GetIncarnation());
 }
 
 bool Router::IsProcessRunning(const std::string& process_name) {
-  if (process_name == GetProcessName()) return true;
+  const std::string prefix = process_name.substr(0, process_name.rfind(' ') + 1);
+  if (GetProcessName().starts_with(prefix)) return true;
   // A node that began to drain before this one started is no member.
   Member member;
-  std::istringstream(process_name) >> member.node_id >> member.url;
+  uint64_t nonce = 0;
+  uint64_t incarnation = 0;
+  std::istringstream(process_name) >> member.node_id >> member.url >> nonce >> incarnation;
   PeerRequest request = MakeProbeRequest(kLongInactivityTimeout);
   request.target = kProcessNamePath;
-  return transport_.Send(member, request).response.body == process_name;
+  if (transport_.Send(member, request).response.body.starts_with(prefix)) return true;
+  if (incarnation == 0) return false;
+
+  // Only the network may have failed. A running process removes a request from its lease.
+  LeaseRevoker& revoker = engine_.GetContext().revoker;
+  const Owner holder = GetHolder({.node_id = member.node_id, .incarnation = incarnation});
+  const Result<std::optional<LeaseRecord>> record = revoker.ReadOwnerLease(holder);
+  return record.ok() && record->has_value() &&
+         revoker.StartRequest(holder, "").WaitForValue().code() == StatusCode::kBusy;
 }
 
 bool Router::IsOutageShared() {

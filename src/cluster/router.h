@@ -74,9 +74,10 @@ class Router {
   bool IsStalled() const;
   // Does not block.
   HttpResponse MakeProbeResponse() const;
-  // Returns "NODE_ID URL NONCE", where the nonce differs after a restart.
+  // Returns "NODE_ID URL NONCE INCARNATION". The first three identify the process.
   std::string GetProcessName() const;
-  // Returns whether the process with that GetProcessName replies. Blocks for one request at most.
+  // Returns whether the process with that GetProcessName replies, directly or through its lease.
+  // Blocks, and revokes the lease of a process that does neither.
   bool IsProcessRunning(const std::string& process_name);
   // Calls SetIsolated. Call it periodically, from one thread. Blocks for a probe at most.
   void UpdateIsolation();

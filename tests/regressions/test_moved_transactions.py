@@ -79,3 +79,30 @@ def test_port_closes_after_slow_download(deployment: Deployment) -> None:
             time.sleep(0.035)
     queued_stream.baton = json.loads(b"".join(chunks))["baton"]
     queued_stream.run_sql("COMMIT")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("variant", ["failed_commit", "skipped_rollback", "other_commit"])
+def test_port_stays_open_until_moved_transaction_ends(deployment: Deployment, variant: str) -> None:
+    owner, successor = deployment.start_nodes(2, "--transaction-idle-timeout", "60s")
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE parent(id INTEGER PRIMARY KEY);"
+                          "CREATE TABLE child(id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)")
+    stream = owner.open_stream(name)
+    stream.run_sql("BEGIN")
+    owner.process.terminate()
+    wait_until(lambda: successor.get_member_ids() == {successor.node_id})
+    stream.run_sql("INSERT INTO child VALUES (1)")
+    if variant == "failed_commit":
+        assert stream.run_each("COMMIT")
+    elif variant == "skipped_rollback":
+        stream.run_sql({"type": "batch", "batch": {"steps": [
+            {"stmt": {"sql": "SELECT 1"}},
+            {"condition": {"type": "error", "step": 0}, "stmt": {"sql": "ROLLBACK"}}]}})
+    else:
+        other_stream = successor.open_stream(name)
+        other_stream.run_sql("BEGIN TRANSACTION READONLY", "SELECT * FROM parent")
+        assert owner.send_sql(name, "COMMIT", baton=other_stream.baton).status == 200
+    time.sleep(5)  # Exceeds the default --drain-time.
+    stream.run_sql("INSERT INTO parent VALUES (1)", "COMMIT")
+    assert owner.process.wait(30) == 0

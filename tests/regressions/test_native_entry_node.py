@@ -6,8 +6,10 @@ import time
 import pytest
 
 from support.deployment import Deployment
+from support.haproxy import run_haproxy
 from support.http_mock import forward_request
 from support.javascript import needs_npm_packages
+from support.processes import wait_until
 
 pytestmark = needs_npm_packages
 
@@ -110,3 +112,38 @@ def test_native_transaction_outlasts_drain_time_of_entry_node(deployment: Deploy
     assert client.run_statements("INSERT INTO items VALUES (2)", "COMMIT") == ["ok", "ok"]
     assert owner_node.run_sql(name, SELECT_IDS) == [(1,), (2,)]
     assert entry_node.process.wait(60) == 0
+
+
+def test_native_transaction_survives_unreachable_entry_node(deployment: Deployment) -> None:
+    owner_node = deployment.start_node(*LONG_IDLE_TIMEOUT)
+    proxy = deployment.start_proxy()
+    entry_node = deployment.start_node("--advertise", proxy.url)
+    proxy.server_port = entry_node.port
+    wait_until(lambda: all(len(node.get_member_ids()) == 2 for node in (owner_node, entry_node)))
+    name = owner_node.find_placed_name()
+    owner_node.create_database(name, SCHEMA)
+    urls = [entry_node.url]
+    balancer = deployment.start_mock(lambda request: forward_request(request, urls[-1]))
+    client = NativeClient(deployment, balancer.url, name)
+    assert client.run_statements("BEGIN", "INSERT INTO items VALUES (1)") == ["ok", "ok"]
+    proxy.is_closing_connections = True
+    urls.append(owner_node.url)
+    assert client.run_statements("INSERT INTO items VALUES (2)", "COMMIT") == ["ok", "ok"]
+    assert owner_node.run_sql(name, SELECT_IDS) == [(1,), (2,)]
+
+
+@pytest.mark.slow
+def test_native_rollback_reaches_failed_node(deployment: Deployment) -> None:
+    owner_node, other_node = deployment.start_nodes(2, *LONG_IDLE_TIMEOUT)
+    name = owner_node.find_placed_name()
+    owner_node.create_database(name, SCHEMA)
+    with run_haproxy([owner_node, other_node], deployment.work_directory) as url:
+        client = NativeClient(deployment, url, name)
+        # After these statements, round-robin balancing selects `other_node`.
+        assert set(client.run_statements("BEGIN", "INSERT INTO items VALUES (1)",
+                                         "SELECT 1")) == {"ok"}
+        other_node.pause()
+        time.sleep(0.2)  # SIGSTOP is delivered asynchronously.
+        assert client.run_statements("ROLLBACK") == ["error"]
+        is_acknowledged = client.run_statements("INSERT INTO items VALUES (2)") == ["ok"]
+    assert owner_node.run_sql(name, SELECT_IDS) == [(2,)] * is_acknowledged

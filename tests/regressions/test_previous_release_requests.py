@@ -136,3 +136,23 @@ def test_unreachable_old_node_keeps_stream(deployment: Deployment, previous_rele
     assert {refusal.result().status for refusal in refusals} == {400}
     assert {json.load(connection.getresponse()).get("code")
             for connection in connections} == {"STREAM_EXPIRED"}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fault, request_count", [("kill", 1), ("pause", 1), ("pause", 2)])
+def test_error_waits_for_idle_timeout_of_old_node(
+        deployment: Deployment, previous_release: Programs, fault: str, request_count: int) -> None:
+    """The last of `request_count` errors must not wait for the default idle timeout of 10 s."""
+    old_node = deployment.start_node(executable=previous_release.executable)
+    entry_node, _ = deployment.start_nodes(2)
+    name = old_node.find_placed_name()
+    old_node.create_database(name, "CREATE TABLE t(a)")
+    stream = old_node.open_stream(name)
+    stream.run_sql("BEGIN", "INSERT INTO t VALUES (1)")
+    getattr(old_node, fault)()
+    entry_node.run_sql(name, "INSERT INTO t VALUES (2)")
+    for _ in range(request_count):
+        start_time = time.monotonic()
+        reply = entry_node.send_sql(name, "ROLLBACK", baton=stream.baton)
+        assert reply.error_code == "STREAM_EXPIRED"
+    assert time.monotonic() - start_time < 10

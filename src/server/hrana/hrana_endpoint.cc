@@ -399,7 +399,7 @@ HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& ac
   RoutedQuery routed_query(node_, exchange, query, std::move(history));
   try {
     Result<HttpResponse> response = routed_query.Run(exchange.GetPath().ends_with("/cursor"));
-    if (!query.is_forwarded) node_.runner.RecordQueryEnd(query);
+    if (!query.is_forwarded) node_.runner.RecordQueryEnd(query, response);
     if (response.ok()) {
       AdaptResponseToClient(exchange.GetHead(), *response);
       if (!query.is_forwarded && IsNativeLibsqlClient(exchange.GetHead())) {

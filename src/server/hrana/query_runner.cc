@@ -8,6 +8,7 @@
 #include "db/routing_state.h"
 #include "db/settings.h"
 #include "fleet/statement_fingerprint.h"
+#include "server/api/baton_scanner.h"
 #include "server/hrana/moved_stream.h"
 #include "server/hrana/pipeline_encoder.h"
 #include "server/hrana/request_fingerprint.h"
@@ -379,34 +380,25 @@ void QueryRunner::DetachStream(Query& query, size_t body_bytes) {
   sessions_.ReleaseSession(std::move(stream->session));
 }
 
-void QueryRunner::RecordQueryEnd(const Query& query) {
+void QueryRunner::RecordQueryEnd(const Query& query, const Result<HttpResponse>& response) {
   if (!engine_.GetContext().is_draining) return;
   const std::optional<std::string>& baton = query.pipeline.baton;
-  const std::string& name = query.database_name;
   const bool has_moved =
       (query.is_detached_stream || !query.can_leave_queue) && !query.has_local_stream;
   const MutexLock lock(moved_stream_mutex_);
   if (has_moved || (baton && rerouted_reply_time_)) {
     rerouted_reply_time_ = GetSystemRuntime().GetTime();
   }
-  if (!has_moved && !moved_transaction_counts_.contains(name)) return;
-  if (query.has_local_stream || (baton && FindBatonNode(*baton, name) == node_id_)) return;
-  const bool was_open = baton && IsTransactionBaton(*baton);
-  bool is_open = was_open || query.stream_state.has_empty_transaction;
-  // A pipeline whose baton names another node has not been analyzed.
-  for (const auto& statement : query.pipeline.statements) {
-    const SqlAnalysis analysis = AnalyzeSql(statement.sql);
-    is_open = analysis.may_leave_transaction_open || (is_open && !analysis.ends_transaction);
-  }
-  is_open = is_open && !ClosesStream(query.pipeline);
-  if (is_open != was_open && (moved_transaction_counts_[name] += is_open ? 1 : -1) == 0) {
-    moved_transaction_counts_.erase(name);
+  const bool was_open = baton && moved_transaction_batons_.erase(*baton) != 0;
+  if ((has_moved || was_open) && response.ok()) {
+    std::string next_baton = FindHeldBaton(response->body);
+    if (IsTransactionBaton(next_baton)) moved_transaction_batons_.insert(std::move(next_baton));
   }
 }
 
 std::optional<TimePoint> QueryRunner::GetReroutedReplyTime() const {
   const MutexLock lock(moved_stream_mutex_);
-  if (!rerouted_reply_time_ || moved_transaction_counts_.empty()) return rerouted_reply_time_;
+  if (!rerouted_reply_time_ || moved_transaction_batons_.empty()) return rerouted_reply_time_;
   return *rerouted_reply_time_ + options_.transaction_idle_timeout;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <atomic>
-#include <map>
+#include <set>
 
 #include "cluster/request_quarantine.h"
 #include "server/admission/admission_controller.h"
@@ -92,7 +92,7 @@ class QueryRunner {
   // kFenced, so that it does not delay the release of its database.
   void SetReroutesWaiters(bool reroutes_waiters) { reroutes_waiters_ = reroutes_waiters; }
   // Call it when a query of this node's own client ends, wherever it ran.
-  void RecordQueryEnd(const Query& query);
+  void RecordQueryEnd(const Query& query, const Result<HttpResponse>& response);
   // If a stream has moved during the drain, returns when the last reply for such a stream counts as
   // delivered: at the end of its query, or after the idle timeout while a transaction can be open.
   std::optional<TimePoint> GetReroutedReplyTime() const;
@@ -160,8 +160,8 @@ class QueryRunner {
   std::atomic<bool> reroutes_waiters_ = false;
   mutable Mutex moved_stream_mutex_;
   std::optional<TimePoint> rerouted_reply_time_ GUARDED_BY(moved_stream_mutex_);
-  // By database. Includes the transactions that were forwarded beside a moved one. Has no zeros.
-  std::map<std::string, int> moved_transaction_counts_ GUARDED_BY(moved_stream_mutex_);
+  // The last baton that this node has delivered for each moved transaction that can be open.
+  std::set<std::string> moved_transaction_batons_ GUARDED_BY(moved_stream_mutex_);
   std::atomic<TimePoint> min_start_time_ = TimePoint::min();
 };
 

@@ -1,6 +1,7 @@
 #include "server/hrana/stream_closer.h"
 
 #include <algorithm>
+#include <system_error>
 
 #include "cluster/peer_protocol.h"
 #include "server/api/baton_scanner.h"
@@ -40,6 +41,11 @@ bool SendClosePipeline(PeerTransport& transport, const Member& holder, const std
   request.body = body;
   const int status_code = GetStatusCode(transport.Send(holder, request));
   return status_code == 200 || status_code == 400;
+}
+
+bool IsPortClosed(PeerTransport& transport, const Member& member) {
+  const PeerReply reply = transport.Send(member, MakeProbeRequest(kProbeTimeout));
+  return reply.error.message().ends_with(std::generic_category().message(ECONNREFUSED));
 }
 
 }  // namespace
@@ -82,6 +88,12 @@ void StreamCloser::WaitForTransactionEnd(const std::string& baton, TimePoint dea
     if (const auto record = lease.ok() ? lease->record : std::nullopt) {
       if (EndsTransactionsOnRevocation(*record)) incarnation = record->incarnation;
       peers.push_back({node_id, record->url});
+      if (record->state == LeaseState::kEnded) {
+        // A process without a lease and without a port has ended.
+        if (IsPortClosed(transport_, peers.back())) return;
+        deadline = std::min(deadline, ShareDeadline(node_id, *lease, deadline));
+        if (runtime.GetTime() >= deadline) return;
+      }
       // As for a write, these revoke the lease of a node that has failed.
       locator_.LocateOwner(context, GetHolder(*record));
       if (peers.size() == 1) context.revoker.StartRequest(GetHolder(*record), "");
@@ -91,6 +103,14 @@ void StreamCloser::WaitForTransactionEnd(const std::string& baton, TimePoint dea
       if (context.revoker.HasEnded(incarnation)) return;
     }
   }
+}
+
+TimePoint StreamCloser::ShareDeadline(const std::string& node_id, const ObservedLease& lease,
+                                      TimePoint deadline) {
+  const MutexLock lock(mutex_);
+  auto& entry = shared_deadlines_[node_id];
+  if (entry.first != lease.etag) entry = {lease.etag, deadline};
+  return entry.second;
 }
 
 HttpResponse StreamCloser::HandleRequest(std::string_view path) {

@@ -36,6 +36,10 @@ class StreamCloser {
   bool TryCloseStream(const std::string& baton);
   // For a stream whose node TryCloseStream has not reached.
   void WaitForTransactionEnd(const std::string& baton, TimePoint deadline);
+  // Returns the `deadline` of the first call for `lease`, which must have ended. A running holder
+  // would have replaced it, so all of its transactions share one idle timeout.
+  TimePoint ShareDeadline(const std::string& node_id, const ObservedLease& lease,
+                          TimePoint deadline);
   // Returns whether one of `peers` has closed the stream. One that does not hold it relays.
   bool SendCloseRequests(const std::vector<Member>& peers, const std::string& baton);
 
@@ -45,6 +49,9 @@ class StreamCloser {
   OwnerLocator& locator_;
   StreamRegistry& streams_;
   const Duration transaction_idle_timeout_;
+  Mutex mutex_;
+  // By node id: the ETag of its ended lease, and the result of ShareDeadline.
+  std::map<std::string, std::pair<std::string, TimePoint>> shared_deadlines_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage
