@@ -10,6 +10,10 @@ unindexed `VIRTUAL` column.
 **Fix.** [A `CREATE INDEX` takes no part in the `UPDATE`](bug-recomputation-rewrites-indexes.md). After a constraint's conflict, a pass with
 `OR IGNORE` updates the other rows, and the `UPDATE` is repeated, up to 64 times. `VIRTUAL` columns that no `STORED` column reads are constants meanwhile.
 
+A model reviewing that fix predicted a new corruption, which the case `virtual_beside_input` shows: the `UPDATE` wrote such a constant into the index of
+`UNIQUE (successor, net)`. The inputs of constraints now keep their expressions if one of them is assigned and a constraint has several columns.
+Keeping them always was tried, and corrupted the index of `virtual_constraint`.
+
 **Cost.** Two more scans of the table for each pass, only after a conflict.
 
 **Remaining.** A constraint with the application's function or collation still causes a refusal in a `WITHOUT ROWID` table, or if every ordinary

@@ -939,6 +939,25 @@ struct StoredColumnUpdate {
   std::string table_sql;
 };
 
+// Returns whether a UNIQUE constraint of `table` has several columns.
+Result<bool> HasCompositeConstraint(sqlite3* connection, const SchemaEntry& table,
+                                    const ComputedIndex& index) {
+  enum { kName = 1, kOrigin = 3 };
+  std::vector<std::vector<std::string>> index_rows;
+  RETURN_IF_ERROR(ReadTextRows(connection, index,
+                               FormatSql("PRAGMA main.index_list(%Q)", table.name.c_str()),
+                               {kName, kOrigin}, index_rows));
+  for (const std::vector<std::string>& row : index_rows) {
+    if (row[1] != "u") continue;
+    std::vector<std::vector<std::string>> column_rows;
+    RETURN_IF_ERROR(ReadTextRows(connection, index,
+                                 FormatSql("PRAGMA main.index_info(%Q)", row[0].c_str()), {0},
+                                 column_rows));
+    if (column_rows.size() > 1) return true;
+  }
+  return false;
+}
+
 Result<StoredColumnUpdate> PlanStoredColumnUpdate(sqlite3* connection, const SchemaEntry& table,
                                                   const ComputedIndex& index) {
   enum { kName = 1, kKeyPosition = 5 };
@@ -958,7 +977,12 @@ Result<StoredColumnUpdate> PlanStoredColumnUpdate(sqlite3* connection, const Sch
                       unique_inputs.contains(ConvertToLowerCase(column.name)));
   });
   std::set<std::string> needed_names = ListReachableColumns(columns, &DeclaredColumn::is_stored);
-  if (!non_key_names.contains(assigned.name)) needed_names.merge(unique_inputs);
+  // No index that the UPDATE maintains may contain a column that became a constant.
+  ASSIGN_OR_RETURN(const bool has_composite, HasCompositeConstraint(connection, table, index));
+  if (!non_key_names.contains(assigned.name) ||
+      (has_composite && unique_inputs.contains(ConvertToLowerCase(assigned.name)))) {
+    needed_names.merge(unique_inputs);
+  }
   StoredColumnUpdate update{assigned.name};
   const char* position = table.sql.data();
   for (const DeclaredColumn& column : columns) {

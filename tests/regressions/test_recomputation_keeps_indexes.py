@@ -24,6 +24,12 @@ SCHEMAS = {
     "virtual_function": f"""(id INT, net REAL, name TEXT, key TEXT AS (normalize(name)) NOT NULL,
                              bytes BLOB AS (CAST(key AS BLOB)), {TOTAL}) STRICT""",
     "virtual_input": "(id, name, net, rounded AS (round(net, 2)), total AS ([Rounded]) STORED)",
+    "virtual_beside_total": f"""(id INTEGER PRIMARY KEY, net, name, successor AS (id + 1), {TOTAL},
+                                 UNIQUE (successor, total, name))""",
+    "virtual_beside_input": f"""(id INTEGER PRIMARY KEY, net, name, successor AS (id + 1), {TOTAL},
+                                 UNIQUE (successor, net, name))""",
+    "virtual_beside_foreign_key": f"""(id INTEGER PRIMARY KEY, parent_id REFERENCES t, net, name,
+                                       successor AS (id + 1) UNIQUE, {TOTAL})""",
     # The new key of the first row is the old key of the second.
     "transient_conflict": f"(id INTEGER PRIMARY KEY, net, name UNIQUE, {TOTAL} UNIQUE)",
     "transient_index_conflict": TABLE + "CREATE UNIQUE INDEX j ON t(total)",
