@@ -8,6 +8,9 @@
 **Cause.** After a failed `CREATE`, SQLite checks the schema cookie. The extension answered with a placeholder page, whose purpose is to make
 SQLite discard a loaded schema. That version then replaces the error code, even if it has loaded none.
 
-**Fix.** The lock after a main database's failed schema load reports its own error. There was no other attempt, and it has no cost.
+**Fix.** The lock after a main database's failed schema load reports its own error. It has no cost.
+
+**Failed attempt.** 124367d called `IsLoadingSchema` after every failed lock, also a busy one. A writer's busy timeout then never ended, which
+`test_writer_blocks_other_process_until_it_is_killed` and two other tests showed in CI.
 
 **Test.** `test_failed_schema_load_keeps_error_code`.

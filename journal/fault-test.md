@@ -710,6 +710,8 @@ Each ran on 8 cores of one machine, beside CI and other tests, at load averages 
 | Seed 1 | 844,239 | 503,618 | 317 | None |
 | Seed 1, upgrade and rollback, a23bdae | 717,394 | 391,552 | 335 | 2 of storage: a [cleanup backlog](bug-cleanup-backlog.md) |
 
+With that fix, the same upgrade of cbacd68 had 669,488 operations, 366,922 commits, 335 faults and no violation. Its storage check took 4 s.
+
 The short run in `make test` of 8460d11 failed on 2 cores of that machine, at a load average of 112: four first writes during overlapping
 faults exceeded 60 s. An import of `test_isolation.py` timed out in the same run. That load caused both is an inference.
 

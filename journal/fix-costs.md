@@ -51,3 +51,15 @@ Three of those commands ran at the same time, on separate cores. The replays had
 | Commits a second of one client, 80 MB tenant | 9.9, 9.7, 10.3 | 10.5, 9.8, 9.8 |
 | Warm reads a second and core | 10,614, 9,210, 11,247 | 10,135, 11,016, 10,102 |
 | Peak memory of that node, MB | 171, 161, 163 | 195, 189, 175 |
+
+## Commit 4a8fc41
+
+The same three commands ran at the same time. The replays and commits had no wrong answer and no failed request.
+
+| Measure | 68d8f78 | 4a8fc41 |
+|---|---|---|
+| Cold p99, ms | 214, 218, 219 | 217, 222, 221 |
+| Commit p50, ms | 98, 100, 99 | 95, 96, 96 |
+| Commit p99, ms | 150, 151, 151 | 151, 151, 151 |
+| Node CPU for 1,000 warm reads, ms | 85, 103, 107 | 99, 104, 121 |
+| Peak memory of that node, MB | 175, 169, 178 | 168, 184, 152 |

@@ -365,9 +365,9 @@ int ApplicationFile::Lock(int level) {
   // sqlite3_step unlocks the file, and runs the statement again.
   if (ShouldRestartStatement(result_code)) return SQLITE_SCHEMA;
   // There is then no schema to discard, and SQLite 3.40 would replace its error by SQLITE_SCHEMA.
-  const bool follows_failed_schema_load =
-      std::exchange(has_failed_schema_load_,
-                    result_code != SQLITE_OK && !IsAttached() && GetHost().IsLoadingSchema());
+  const bool follows_failed_schema_load = std::exchange(
+      has_failed_schema_load_, IsUnreadable(result_code) && !IsLocked() && !IsAttached() &&
+                                   IsLockTransient(GetHost()) && GetHost().IsLoadingSchema());
   // A backup with one page per step would otherwise restart forever.
   if (!std::exchange(has_unreported_lock_error_, false) && !follows_failed_schema_load &&
       CanDeferLockError(result_code)) {
