@@ -121,12 +121,14 @@ revocation, or exactly the idle timeout, as the transaction's end.
 **Fix.** A revocation counts only if the lease has `had_url`, which earlier releases omit. The wait for the idle timeout has a margin of 1 s.
 
 A model testing that change found that each request for such a transaction waited 11 s, even 20 s after a kill. A native client was blocked for 22 to 27 s.
-Now an ended lease and a refused connection together count as the end of the process. Otherwise all waits for the same ended lease share the
-first one's deadline, since a running node replaces that lease (`test_error_waits_for_idle_timeout_of_old_node`).
+cbacd68 therefore counted an ended lease with a refused connection as the end of the process, and let all waits for one ended lease share a deadline.
+A model reviewing it saved a write after a 400 through each of these rules, on a node of a23bdae that served its client but could not replace its lease.
+A stopped proxy also refuses connections, and a client can keep a second transaction active during the first one's wait.
+Both rules are removed (`test_old_node_without_lease_keeps_stream`). An entry node only remembers the batons whose wait has ended, so a repeated one does not wait again.
 
-**Cost.** If such a node is paused or its host fails, the first errors still wait 11 s (the case `pause-1`, an expected failure). If it serves clients
-although its lease has ended and no peer reaches it, a transaction can again outlast its error. Both also
-apply to a node whose lease an earlier release has revoked, since that drops the field.
+**Cost.** If such a node is killed or paused, the first error of each transaction takes 11 s on each entry node, until a node with that id runs.
+The cases `kill-1` and `pause-1` of `test_error_waits_for_idle_timeout_of_old_node` are expected failures. The same
+applies to a node whose lease an earlier release has revoked, since that drops the field.
 
 **Open.** A holder that is paused throughout the wait can run a `COMMIT` before it closes its expired streams, which 2 of 6 runs showed. No wait
 of the entry node prevents that. The case `pause` is an expected failure.

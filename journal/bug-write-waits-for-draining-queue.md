@@ -48,5 +48,9 @@ a transaction that moved during the drain, by either route. The node tracks such
 The first version counted them per database, from their SQL. A model testing it found that the port closed after a failed `COMMIT` or a skipped `ROLLBACK`.
 So it did after another transaction's `COMMIT`.
 
+The same model found that the port closed during a moved stream's second transaction. Between the two, the stream has a stateless baton, which identifies no stream.
+After the first move, the node therefore tracks every transaction that it forwards (the case `second_transaction`). A suspicion that a cursor's reply
+hides its baton was wrong, since the node buffers the whole reply (the case `cursor`).
+
 **Cost:** if the node does not forward the transaction's end, as behind a load balancer, its exit takes up to `--transaction-idle-timeout` longer,
 within `--drain-timeout`. **Tests:** `test_moved_transactions.py`.

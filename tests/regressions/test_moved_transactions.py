@@ -82,7 +82,8 @@ def test_port_closes_after_slow_download(deployment: Deployment) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("variant", ["failed_commit", "skipped_rollback", "other_commit"])
+@pytest.mark.parametrize("variant", ["failed_commit", "skipped_rollback", "other_commit",
+                                     "second_transaction", "cursor"])
 def test_port_stays_open_until_moved_transaction_ends(deployment: Deployment, variant: str) -> None:
     owner, successor = deployment.start_nodes(2, "--transaction-idle-timeout", "60s")
     name = owner.find_placed_name()
@@ -99,6 +100,13 @@ def test_port_stays_open_until_moved_transaction_ends(deployment: Deployment, va
         stream.run_sql({"type": "batch", "batch": {"steps": [
             {"stmt": {"sql": "SELECT 1"}},
             {"condition": {"type": "error", "step": 0}, "stmt": {"sql": "ROLLBACK"}}]}})
+    elif variant == "second_transaction":
+        assert stream.run_each("ROLLBACK", "BEGIN") is None
+    elif variant == "cursor":
+        steps = [{"stmt": {"sql": "SELECT zeroblob(4000000)"}}]
+        response = owner.send_request("POST", f"/db/{name}/v3/cursor", json.dumps(
+            {"baton": stream.baton, "batch": {"steps": steps}}).encode())
+        stream.baton = json.loads(response.body.splitlines()[0])["baton"]
     else:
         other_stream = successor.open_stream(name)
         other_stream.run_sql("BEGIN TRANSACTION READONLY", "SELECT * FROM parent")

@@ -156,3 +156,45 @@ def test_error_waits_for_idle_timeout_of_old_node(
         reply = entry_node.send_sql(name, "ROLLBACK", baton=stream.baton)
         assert reply.error_code == "STREAM_EXPIRED"
     assert time.monotonic() - start_time < 10
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("variant", ["refused_connection", "earlier_error"])
+def test_old_node_without_lease_keeps_stream(deployment: Deployment, previous_release: Programs,
+                                             variant: str) -> None:
+    """The old node serves its client, but no peer reaches it and it cannot replace its lease."""
+    options = ["--transaction-idle-timeout", "8s"]
+    proxy = deployment.start_proxy()
+    old_node = deployment.start_node("--advertise", proxy.url, *options,
+                                     executable=previous_release.executable)
+    proxy.server_port = old_node.port
+    old_node.create_database("acme")
+    entry_node, _ = deployment.start_nodes(2, *options)
+    name = old_node.find_placed_name()
+    old_node.create_database(name, "CREATE TABLE t(a)")
+    earlier_stream, stream = old_node.open_stream(name), old_node.open_stream(name)
+    earlier_stream.run_sql("BEGIN TRANSACTION READONLY", "SELECT * FROM t")
+    # The setting prevents a move to another node.
+    stream.run_sql("PRAGMA recursive_triggers = ON", "BEGIN")
+
+    def send_malformed_request(baton: str | None) -> None:
+        assert entry_node.send_sql(name, {"type": "execute"}, baton=baton).status == 400
+
+    def revoke_lease() -> None:
+        entry_node.run_sql(name, "INSERT INTO t VALUES (1)")
+        if variant == "earlier_error":
+            send_malformed_request(earlier_stream.baton)
+
+    proxy.is_closing_connections = True
+    if variant == "refused_connection":
+        proxy.refuse_connections()
+    with deployment.rig.inject_fault("error", user_agent=f"coldpage/{old_node.node_id}",
+                                     key="*nodes/*"), ThreadPoolExecutor(1) as executor:
+        revocation = executor.submit(revoke_lease)
+        wait_until(lambda: stream.run_sql("SELECT 1") and revocation.done(), 60)
+        revocation.result()
+        send_malformed_request(stream.baton)
+    wait_until(old_node.is_healthy)
+    reply = stream.send_sql("INSERT INTO t VALUES (2)", "COMMIT")
+    assert (reply.error_code, entry_node.run_sql(name, "SELECT * FROM t")) == (
+        "STREAM_EXPIRED", [(1,)])

@@ -11,10 +11,10 @@ import pytest
 from support.cluster import Node
 from support.deployment import Deployment
 from support.node_limits import make_series
-from support.processes import ServerProcess, repeat_for, wait_until
+from support.processes import ServerProcess, measure_seconds, repeat_for, wait_until
 from support.programs import Programs
 from support.sockets import encode_request, start_request
-from support.streams import make_sequence_request
+from support.streams import CLOSE_REQUEST, Stream, make_sequence_request
 
 WRITE_SQL = "INSERT INTO items VALUES (1)"
 
@@ -111,6 +111,34 @@ def test_queued_transactions_move_to_successor(deployment: Deployment) -> None:
 @pytest.mark.slow
 def test_write_waits_for_queued_streams_with_settings(deployment: Deployment) -> None:
     assert measure_write_during_drain(deployment, "PRAGMA recursive_triggers = ON") < 6
+
+
+@pytest.mark.slow
+def test_write_waits_for_pooled_streams_with_settings(deployment: Deployment) -> None:
+    """Three streams that cannot move keep beginning transactions for 10 s of the drain."""
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+    streams = [entry_node.open_stream(name) for _ in range(3)]
+    for stream in streams:
+        stream.run_sql("PRAGMA recursive_triggers = ON")
+
+    def run_transactions(stream: Stream) -> str | None:
+        for _ in repeat_for(11):
+            error_code = stream.run_each("BEGIN IMMEDIATE")
+            time.sleep(0.2)
+            if error_code := error_code or stream.run_each(WRITE_SQL, "COMMIT"):
+                return error_code
+        return stream.send_sql(CLOSE_REQUEST).error_code
+
+    with ThreadPoolExecutor(len(streams)) as executor:
+        error_codes = executor.map(run_transactions, streams)
+        time.sleep(1)
+        owner.process.terminate()
+        wait_until(lambda: not owner.is_healthy())
+        write_seconds = measure_seconds(entry_node.run_sql, name, WRITE_SQL)
+        assert list(error_codes) == [None] * len(streams)
+    assert write_seconds < 6
 
 
 def commit_queue_during_drain(owner: Node, entry_node: Node) -> None:

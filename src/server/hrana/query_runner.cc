@@ -386,14 +386,14 @@ void QueryRunner::RecordQueryEnd(const Query& query, const Result<HttpResponse>&
   const bool has_moved =
       (query.is_detached_stream || !query.can_leave_queue) && !query.has_local_stream;
   const MutexLock lock(moved_stream_mutex_);
-  if (has_moved || (baton && rerouted_reply_time_)) {
-    rerouted_reply_time_ = GetSystemRuntime().GetTime();
-  }
-  const bool was_open = baton && moved_transaction_batons_.erase(*baton) != 0;
-  if ((has_moved || was_open) && response.ok()) {
-    std::string next_baton = FindHeldBaton(response->body);
-    if (IsTransactionBaton(next_baton)) moved_transaction_batons_.insert(std::move(next_baton));
-  }
+  if (!has_moved && !rerouted_reply_time_) return;
+  // A stateless baton identifies no stream, so any later transaction can be that of a moved one.
+  std::string next_baton =
+      response.ok() && !query.has_local_stream ? FindHeldBaton(response->body) : "";
+  const bool is_open = IsTransactionBaton(next_baton);
+  if (has_moved || baton || is_open) rerouted_reply_time_ = GetSystemRuntime().GetTime();
+  if (baton) moved_transaction_batons_.erase(*baton);
+  if (is_open) moved_transaction_batons_.insert(std::move(next_baton));
 }
 
 std::optional<TimePoint> QueryRunner::GetReroutedReplyTime() const {

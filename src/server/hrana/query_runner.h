@@ -160,7 +160,7 @@ class QueryRunner {
   std::atomic<bool> reroutes_waiters_ = false;
   mutable Mutex moved_stream_mutex_;
   std::optional<TimePoint> rerouted_reply_time_ GUARDED_BY(moved_stream_mutex_);
-  // The last baton that this node has delivered for each moved transaction that can be open.
+  // The last baton of each transaction that was forwarded since the first move, and can be open.
   std::set<std::string> moved_transaction_batons_ GUARDED_BY(moved_stream_mutex_);
   std::atomic<TimePoint> min_start_time_ = TimePoint::min();
 };

@@ -1,7 +1,6 @@
 #include "server/hrana/stream_closer.h"
 
 #include <algorithm>
-#include <system_error>
 
 #include "cluster/peer_protocol.h"
 #include "server/api/baton_scanner.h"
@@ -13,6 +12,7 @@ constexpr Duration kCloseRetryInterval = std::chrono::seconds(1);
 // A body that has arrived in parts can restart its stream's idle timeout this much later.
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(1);
 constexpr Duration kLeaseEndPollInterval = std::chrono::milliseconds(20);
+constexpr size_t kMaxEndedBatonCount = 4096;
 
 // False for earlier releases, which omit `had_url`.
 bool EndsTransactionsOnRevocation(const LeaseRecord& record) { return record.had_url.has_value(); }
@@ -43,11 +43,6 @@ bool SendClosePipeline(PeerTransport& transport, const Member& holder, const std
   return status_code == 200 || status_code == 400;
 }
 
-bool IsPortClosed(PeerTransport& transport, const Member& member) {
-  const PeerReply reply = transport.Send(member, MakeProbeRequest(kProbeTimeout));
-  return reply.error.message().ends_with(std::generic_category().message(ECONNREFUSED));
-}
-
 }  // namespace
 
 bool StreamCloser::TryCloseStream(const std::string& baton) {
@@ -70,9 +65,23 @@ void StreamCloser::CloseStream(const std::string& baton, TimePoint request_time)
   // The margin also covers the interval at which earlier releases close expired streams.
   const TimePoint deadline = runtime.GetTime() + transaction_idle_timeout_ + kMaxRenewalDelay;
   if (TryCloseStream(baton) || GetTransactionFingerprint(baton) == 0) return;
-  WaitForTransactionEnd(baton, deadline);
+  if (!HasTransactionEnded(baton)) {
+    WaitForTransactionEnd(baton, deadline);
+    RecordTransactionEnd(baton);
+  }
   runtime.SleepFor(
       std::max<Duration>(request_time + kUnconfirmedCloseDelay - runtime.GetTime(), {}));
+}
+
+bool StreamCloser::HasTransactionEnded(const std::string& baton) {
+  const MutexLock lock(mutex_);
+  return ended_batons_.contains(baton);
+}
+
+void StreamCloser::RecordTransactionEnd(const std::string& baton) {
+  const MutexLock lock(mutex_);
+  if (ended_batons_.size() >= kMaxEndedBatonCount) ended_batons_.clear();
+  ended_batons_.insert(baton);
 }
 
 void StreamCloser::WaitForTransactionEnd(const std::string& baton, TimePoint deadline) {
@@ -88,12 +97,6 @@ void StreamCloser::WaitForTransactionEnd(const std::string& baton, TimePoint dea
     if (const auto record = lease.ok() ? lease->record : std::nullopt) {
       if (EndsTransactionsOnRevocation(*record)) incarnation = record->incarnation;
       peers.push_back({node_id, record->url});
-      if (record->state == LeaseState::kEnded) {
-        // A process without a lease and without a port has ended.
-        if (IsPortClosed(transport_, peers.back())) return;
-        deadline = std::min(deadline, ShareDeadline(node_id, *lease, deadline));
-        if (runtime.GetTime() >= deadline) return;
-      }
       // As for a write, these revoke the lease of a node that has failed.
       locator_.LocateOwner(context, GetHolder(*record));
       if (peers.size() == 1) context.revoker.StartRequest(GetHolder(*record), "");
@@ -103,14 +106,6 @@ void StreamCloser::WaitForTransactionEnd(const std::string& baton, TimePoint dea
       if (context.revoker.HasEnded(incarnation)) return;
     }
   }
-}
-
-TimePoint StreamCloser::ShareDeadline(const std::string& node_id, const ObservedLease& lease,
-                                      TimePoint deadline) {
-  const MutexLock lock(mutex_);
-  auto& entry = shared_deadlines_[node_id];
-  if (entry.first != lease.etag) entry = {lease.etag, deadline};
-  return entry.second;
 }
 
 HttpResponse StreamCloser::HandleRequest(std::string_view path) {

@@ -3,6 +3,8 @@
 // An HTTP error tells a client that its stream has ended, also if the request never reached that
 // stream. Some clients keep their baton, so the stream is closed before the error is sent.
 
+#include <set>
+
 #include "cluster/owner_locator.h"
 #include "server/sessions/stream_registry.h"
 
@@ -36,10 +38,8 @@ class StreamCloser {
   bool TryCloseStream(const std::string& baton);
   // For a stream whose node TryCloseStream has not reached.
   void WaitForTransactionEnd(const std::string& baton, TimePoint deadline);
-  // Returns the `deadline` of the first call for `lease`, which must have ended. A running holder
-  // would have replaced it, so all of its transactions share one idle timeout.
-  TimePoint ShareDeadline(const std::string& node_id, const ObservedLease& lease,
-                          TimePoint deadline);
+  bool HasTransactionEnded(const std::string& baton);
+  void RecordTransactionEnd(const std::string& baton);
   // Returns whether one of `peers` has closed the stream. One that does not hold it relays.
   bool SendCloseRequests(const std::vector<Member>& peers, const std::string& baton);
 
@@ -50,8 +50,8 @@ class StreamCloser {
   StreamRegistry& streams_;
   const Duration transaction_idle_timeout_;
   Mutex mutex_;
-  // By node id: the ETag of its ended lease, and the result of ShareDeadline.
-  std::map<std::string, std::pair<std::string, TimePoint>> shared_deadlines_ GUARDED_BY(mutex_);
+  // Recent batons for which WaitForTransactionEnd has returned. Some clients send them again.
+  std::set<std::string> ended_batons_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage
