@@ -21,6 +21,8 @@ constexpr size_t kMaxFleetStateIntervalCount = 20;
 constexpr Duration kProgramChangeInterval = std::chrono::seconds(10);
 // Dropped caches stay cold for this long.
 constexpr Duration kDroppedPreloadDuration = std::chrono::minutes(10);
+constexpr Duration kDropEvictionTimeout = std::chrono::milliseconds(200);
+constexpr Duration kDropEvictionInterval = std::chrono::milliseconds(10);
 constexpr Duration kStoreFormatInterval = std::chrono::seconds(5);
 constexpr Duration kRetryCheckInterval = std::chrono::milliseconds(50);
 // Longer than the interval between a node's calls of RecordIdleWriter.
@@ -293,7 +295,14 @@ Status Engine::DropCaches(bool keeps_disk_cache) {
     database.WaitForBackgroundTasks();
     return Status();
   }));
+  const TimePoint eviction_time = context_.runtime.GetTime();
   registry_.Evict(kNoDeadline);
+  // A periodic scan of the registry briefly references idle databases too.
+  while (registry_.GetCount() > 0 &&
+         context_.runtime.GetTime() < eviction_time + kDropEvictionTimeout) {
+    context_.runtime.SleepFor(kDropEvictionInterval);
+    registry_.Evict(eviction_time);
+  }
   if (keeps_disk_cache) {
     context_.cache->ClearMemory();
   } else {

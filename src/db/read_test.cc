@@ -182,5 +182,21 @@ TEST_F(ReadTest, DropCachesMakesTheNextReadCold) {
   EXPECT_EQ(node.engine->GetStats().cold_load_count, 2);
 }
 
+TEST_F(ReadTest, DropCachesEvictsADatabaseThatAScanReferences) {
+  TestProcess& node = StartNode("a");
+  ASSERT_OK(node.Increment(100));
+  node.connections.clear();
+  auto scanned_databases = node.engine->GetRegistry().ListDatabases();
+  // This call finishes the background work, so the next one sends no store request.
+  ASSERT_OK(node.engine->DropCaches(false));
+  EXPECT_EQ(node.engine->GetStats().open_database_count, 1);
+  runtime_.Spawn([this, databases = std::move(scanned_databases)]() mutable {
+    runtime_.SleepFor(50ms);
+    databases.clear();
+  });
+  ASSERT_OK(node.engine->DropCaches(false));
+  EXPECT_EQ(node.engine->GetStats().open_database_count, 0);
+}
+
 }  // namespace
 }  // namespace coldpage
