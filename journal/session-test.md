@@ -114,8 +114,11 @@ stopped the test at seed 3002374. The inferred cause is an outdated member direc
 
 A model that had not written them ran their rules on the unmodified bundled SQLite.
 
-- Seeds 90313, 1401 and 1040691 pass only because the reference changed.
-- For `describe` of a virtual table, the reference models [a documented difference](bug-describe-takes-snapshot.md). A new stock connection
+- Seeds 90313, 1401 and 1040691 passed only because the reference changed.
+- For `describe` of a virtual table, the reference modelled [a documented difference](bug-describe-takes-snapshot.md). A new stock connection
   takes a snapshot there, and its later write gets `SQLITE_BUSY`.
-- A stock connection that has read before `BEGIN` keeps its old schema, where the reference verifies its own. After another connection's
-  `ADD COLUMN`, the stock one describes the old columns and refuses an `INSERT` with the new column. The reference has the new column.
+- A stock connection that has read before `BEGIN` keeps its old schema, where the reference verified its own. After another connection's
+  `ADD COLUMN`, the stock one describes the old columns and refuses an `INSERT` with the new column. The reference had the new column.
+
+Both changes are undone, so the reference is that of a16b310 again. The three seeds and 5000196 are expected failures, and a long run can
+find others of [these](bug-describe-takes-snapshot.md) [two](bug-schema-before-first-read.md) bugs.

@@ -1,5 +1,10 @@
 """Answers that depend on a connection's history, or on a limitation of SQLite."""
 
+import sqlite3
+import uuid
+from contextlib import closing
+from pathlib import Path
+
 import pytest
 
 from support.cluster import Node
@@ -59,16 +64,19 @@ def test_new_stream_defers_no_foreign_keys(client: HranaClient, sql: str) -> Non
     assert client.execute("PRAGMA defer_foreign_keys") == [(0,)]
 
 
-@pytest.mark.parametrize("begin_sql", ["BEGIN", pytest.param(
-    "SAVEPOINT first", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                               reason="only a rollback ends a snapshot"))])
+@pytest.mark.parametrize("begin_sql", [
+    "BEGIN", "SAVEPOINT first", "BEGIN; SELECT 1", "PRAGMA defer_foreign_keys = ON; BEGIN",
+    "BEGIN; SAVEPOINT first; ROLLBACK TO first; RELEASE first",
+    pytest.param("CREATE TEMP TABLE scratch(x); BEGIN; INSERT INTO scratch VALUES (1)",
+                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                         reason="only a rollback ends a snapshot"))])
 def test_describe_of_connected_virtual_table_takes_no_snapshot(node: Node, client: HranaClient,
                                                                begin_sql: str) -> None:
     name, write_sql = client.database_name, "INSERT INTO search VALUES ('tea')"
     stream, other_stream = node.open_stream(name), node.open_stream(name)
     stream.run_sql("CREATE VIRTUAL TABLE search USING fts5(label)", write_sql)
     other_stream.run_sql("PRAGMA recursive_triggers = ON")  # It keeps the pooled connection.
-    stream.run_sql(begin_sql)
+    stream.run_sql(*begin_sql.split("; "))
     for sql in ("SELECT * FROM items", write_sql):
         stream.run_sql({"type": "describe", "sql": sql})
     other_stream.run_sql("DELETE FROM items", CLOSE_REQUEST)
@@ -104,3 +112,79 @@ def test_described_pragma_does_not_affect_later_stream(node: Node, client: Hrana
     stream.run_sql("BEGIN", {"type": "describe", "sql": "SELECT * FROM search"})
     other_stream.run_sql(write_sql, CLOSE_REQUEST)
     assert stream.send_sql(write_sql, "COMMIT", CLOSE_REQUEST).error_code is None
+
+
+def test_describe_of_virtual_table_keeps_savepoints(node: Node, client: HranaClient) -> None:
+    name = client.database_name
+    stream, other_stream = node.open_stream(name), node.open_stream(name)
+    other_stream.run_sql("CREATE VIRTUAL TABLE search USING fts5(label)",
+                         "PRAGMA recursive_triggers = ON")  # It keeps the pooled connection.
+    stream.run_sql("SAVEPOINT earlier", "COMMIT", "SAVEPOINT first -- comment",
+                   'SAVEPOINT "second;" /* comment', "SAVEPOINT third", "RELEASE third")
+    assert stream.send_sql("RELEASE unknown").error_code == "SQLITE_ERROR"
+    stream.run_sql({"type": "describe", "sql": "SELECT * FROM search"})
+    other_stream.run_sql("INSERT INTO search VALUES ('other')", CLOSE_REQUEST)
+    for savepoint_name in ("earlier", "third"):
+        assert stream.send_sql(f"RELEASE {savepoint_name}").error_code == "SQLITE_ERROR"
+    stream.run_sql("INSERT INTO search VALUES ('undone')", 'ROLLBACK TO "second;"',
+                   "INSERT INTO search VALUES ('saved')", "RELEASE first", CLOSE_REQUEST)
+    assert client.execute("SELECT * FROM search") == [("other",), ("saved",)]
+
+
+def test_describe_of_virtual_table_keeps_temporary_rows(node: Node, client: HranaClient) -> None:
+    name = client.database_name
+    stream, other_stream = node.open_stream(name), node.open_stream(name)
+    other_stream.run_sql("CREATE VIRTUAL TABLE search USING fts5(label)",
+                         "PRAGMA recursive_triggers = ON")  # It keeps the pooled connection.
+    stream.run_sql("CREATE TEMP TABLE scratch(x)", "BEGIN", "INSERT INTO scratch VALUES (1)",
+                   {"type": "describe", "sql": "SELECT * FROM search"})
+    assert stream.run_sql("SELECT * FROM scratch", CLOSE_REQUEST) == [(1,)]
+    other_stream.run_sql(CLOSE_REQUEST)
+
+
+@pytest.mark.parametrize("first_sql", ["PRAGMA recursive_triggers = ON", pytest.param(
+    "SELECT * FROM notes", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a stream does not keep an outdated schema"))])
+def test_schema_before_first_read_matches_sqlite(node: Node, client: HranaClient, tmp_path: Path,
+                                                 first_sql: str) -> None:
+    stream = node.open_stream(client.database_name)
+    with (closing(sqlite3.connect(tmp_path / "local.db")) as connection,
+          closing(sqlite3.connect(tmp_path / "local.db")) as other_connection):
+        for executor in (client, other_connection):
+            executor.execute("CREATE TABLE notes(body)")
+        for sql in (first_sql, "BEGIN"):
+            connection.execute(sql).fetchall()
+            stream.run_sql(sql)
+        for executor in (client, other_connection):
+            executor.execute("ALTER TABLE notes ADD COLUMN author")
+        write_sql, expected_error_code = "INSERT INTO notes VALUES (1, 2)", None
+        try:
+            connection.execute(write_sql)
+        except sqlite3.OperationalError as error:
+            expected_error_code = error.sqlite_errorname
+    assert stream.send_sql(write_sql, CLOSE_REQUEST).error_code == expected_error_code
+
+
+@pytest.mark.parametrize("mode", ["WAL", "MEMORY", "OFF", "TRUNCATE"])
+@pytest.mark.parametrize("first_sql", [
+    "BEGIN IMMEDIATE", "BEGIN; CREATE TABLE notes(body)",
+    "PRAGMA journal_mode = MEMORY; BEGIN IMMEDIATE",
+    "PRAGMA journal_mode = PERSIST; CREATE TABLE notes(body); BEGIN; INSERT INTO notes VALUES (1)",
+    "PRAGMA journal_mode = PERSIST; CREATE TABLE notes(body)"])
+def test_journal_mode_after_change_matches_sqlite(node: Node, tmp_path: Path, first_sql: str,
+                                                  mode: str) -> None:
+    name = f"empty-{uuid.uuid4().hex}"
+    node.create_database(name)
+    stream = node.open_stream(name)
+    with closing(sqlite3.connect(tmp_path / "local.db", isolation_level=None)) as connection:
+        for sql in (*first_sql.split("; "), f"PRAGMA journal_mode = {mode}", "SAVEPOINT last",
+                    "COMMIT", "PRAGMA journal_mode"):
+            assert stream.run_sql(sql) == connection.execute(sql).fetchall(), sql
+    stream.run_sql(CLOSE_REQUEST)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the VFS only emulates WAL mode")
+def test_change_to_wal_mode_fails_in_transaction(node: Node, client: HranaClient) -> None:
+    stream = node.open_stream(client.database_name)
+    reply = stream.send_sql("BEGIN", "PRAGMA journal_mode = WAL", CLOSE_REQUEST)
+    assert reply.error_code == "SQLITE_ERROR"

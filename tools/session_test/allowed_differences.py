@@ -35,8 +35,6 @@ class AllowedDifferences:
         self.protocol_version = protocol_version
         self.counts: Counter[str] = Counter()
         self.is_transaction_closed = False
-        self.has_run_only_begin = False
-        self.has_set_defer_foreign_keys = False
         self.are_foreign_keys_suspended = False
         self.orphans_before_drop: dict[str, Counter[SqlValue]] = {}  # By parent table and key.
         self.schema_version_before_drop = 0
@@ -46,24 +44,10 @@ class AllowedDifferences:
 
     def begin_request(self) -> None:
         # Difference: current version.
-        # If SQLite cannot load a schema, the request's statements report that.
-        with suppress(SqlError):
-            if self.connection.is_autocommit():
+        if self.connection.is_autocommit():
+            # If SQLite cannot load a schema, the request's statements report that.
+            with suppress(SqlError):
                 self.connection.query_rows("SELECT 1 FROM sqlite_schema LIMIT 0")
-            elif not self.connection.has_snapshot():
-                # An unknown name makes SQLite verify its schema, and takes no snapshot.
-                self.connection.query_rows("SELECT unknown_column FROM sqlite_schema")
-
-    def describe_statement(self, sql: str) -> Outcome:
-        had_snapshot = self.connection.has_snapshot()
-        try:
-            return self.connection.describe_statement(sql)
-        finally:
-            # Difference: locks.
-            if (self.has_run_only_begin and not self.has_set_defer_foreign_keys
-                    and self.connection.has_snapshot() and not had_snapshot):
-                self.connection.query_rows("ROLLBACK")
-                self.connection.query_rows("BEGIN")
 
     def execute_sequence(self, statements: Sequence[Statement]) -> Outcome:
         pending = [Statement(statement.sql, returns_rows=False) for statement in statements]
@@ -82,13 +66,9 @@ class AllowedDifferences:
         self.counts["statements"] += 1
         continues_transaction = not (self.connection.is_autocommit()
                                      or TRANSACTION_PATTERN.match(statement.sql))
-        self.has_run_only_begin = False
-        self.has_set_defer_foreign_keys |= statement.sql.startswith("PRAGMA defer_foreign_keys =")
         try:
             self.check_transaction_is_open(statement.sql)
-            outcome = self.execute_with_foreign_keys(statement)
-            self.has_run_only_begin = statement.sql.startswith("BEGIN")
-            return outcome
+            return self.execute_with_foreign_keys(statement)
         except UnicodeDecodeError:
             raise SqlError("UNSUPPORTED") from None  # Difference: invalid UTF-8.
         except SqlError as error:

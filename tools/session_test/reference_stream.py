@@ -47,7 +47,7 @@ class ReferenceStream:
             outcomes.append(
                 capture_outcome(lambda: self.executor.execute_sequence(pipeline.statements)))
         elif pipeline.request_type == "describe":
-            outcomes = [capture_outcome(lambda: self.executor.describe_statement(statement.sql))
+            outcomes = [capture_outcome(lambda: self.connection.describe_statement(statement.sql))
                         for statement in pipeline.statements]
         else:
             for index, step in enumerate(pipeline.statements):

@@ -16,7 +16,7 @@ SQLITE_ROW = 100
 SQLITE_DONE = 101
 SQLITE_INTEGER, SQLITE_FLOAT, SQLITE_TEXT, SQLITE_BLOB, SQLITE_NULL = range(1, 6)
 SQLITE_TRANSIENT = c_void_p(-1)
-SQLITE_TXN_NONE, SQLITE_TXN_READ = range(2)
+SQLITE_TXN_READ = 1
 SQLITE_DBCONFIG_ENABLE_FKEY = 1002
 SQLITE_DBSTATUS_DEFERRED_FKS = 10
 ERROR_NAMES = {1: "ERROR", 4: "ABORT", 5: "BUSY", 6: "LOCKED", 8: "READONLY", 11: "CORRUPT",
@@ -65,9 +65,6 @@ class SqliteConnection:
 
     def is_autocommit(self) -> bool:
         return bool(self.library.sqlite3_get_autocommit(self.handle))
-
-    def has_snapshot(self) -> bool:
-        return bool(self.library.sqlite3_txn_state(self.handle, b"main") != SQLITE_TXN_NONE)
 
     def is_in_read_transaction(self) -> bool:
         return bool(self.library.sqlite3_txn_state(self.handle, b"main") == SQLITE_TXN_READ)

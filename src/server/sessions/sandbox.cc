@@ -66,6 +66,16 @@ bool IsTemporarySchema(const char* schema_name) {
   return schema_name != nullptr && sqlite3_stricmp(schema_name, "temp") == 0;
 }
 
+// SQLite keeps a database's journal mode from its first change to the end of the transaction. In an
+// empty database, BEGIN IMMEDIATE already writes the first page.
+bool HasOpenJournal(sqlite3* connection, const char* schema_name) {
+  sqlite3_file* journal = nullptr;
+  sqlite3_file_control(connection, schema_name, SQLITE_FCNTL_JOURNAL_POINTER,
+                       static_cast<void*>(&journal));
+  return sqlite3_txn_state(connection, schema_name) == SQLITE_TXN_WRITE && journal != nullptr &&
+         journal->pMethods != nullptr;
+}
+
 // Returns zero after an error.
 int64_t QueryIntegerPragma(sqlite3* connection, const std::string& sql) {
   int64_t value = 0;
@@ -147,6 +157,11 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
           ContainsName({"data_version"}, first) && (!is_stepping_ || schema_name == nullptr);
       if (second != nullptr && ContainsName({"cache_size"}, first)) {
         resized_schema_names_.insert(schema_name != nullptr ? schema_name : "main");
+      }
+      // The VFS would report an emulated mode as set.
+      if (second != nullptr && !ignores_settings_ && ContainsName({"journal_mode"}, first) &&
+          !IsTemporarySchema(schema_name) && HasOpenJournal(connection_, "main")) {
+        return SQLITE_IGNORE;
       }
       return AuthorizePragma(first, second);
     case SQLITE_ANALYZE:

@@ -27,6 +27,8 @@ constexpr size_t kMaxErrorMessageBytes = 64 * kKiB;
 constexpr size_t kMaxCachedColumnBytes = 256;
 // Of a stream's memory. A statement can have several page caches and sorters of this size.
 constexpr int64_t kMaxCacheSizeDivisor = 16;
+// Of SqlSession::transaction_start_sql_, which no account covers.
+constexpr size_t kMaxTransactionStartBytes = 4 * kKiB;
 
 // SQLite parses the READONLY of libSQL's BEGIN TRANSACTION READONLY as the transaction's name, and
 // reports it nowhere. A reserved word in its place is a syntax error exactly if it is a token, and
@@ -345,7 +347,6 @@ void SqlSession::ValidateStatementCache() {
 
 StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary& summary) {
   const bool was_autocommit = IsAutocommit();
-  has_run_only_begin_ = false;
   StatementResult result = ExecuteSingle(call, summary);
   FinishStatement(call, was_autocommit, result);
   return result;
@@ -395,7 +396,6 @@ std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call
     const bool was_autocommit = IsAutocommit();
     StatementResult result{PrepareFirst(sql, prepared)};
     if (!result.error && !prepared.handle) continue;
-    has_run_only_begin_ = false;
     if (!result.error) result = RunStatement(call, prepared, nullptr, sql);
     FinishStatement(call, was_autocommit, result);
     return result;
@@ -408,9 +408,10 @@ std::optional<ApiError> SqlSession::Describe(size_t statement_index, std::string
   const StatementCall call{.index = statement_index};
   SelectStatement(call, /*is_write=*/false);
   const bool was_autocommit = IsAutocommit();
-  // A rollback would reset PRAGMA defer_foreign_keys.
-  const bool can_restart_transaction =
-      has_run_only_begin_ && !was_autocommit && !may_have_deferred_keys_ && !HasSnapshot();
+  // A rollback would undo the changes of temporary tables.
+  const bool can_restart_transaction = !was_autocommit && !transaction_start_sql_.empty() &&
+                                       !HasSnapshot() &&
+                                       sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_WRITE;
   const bool had_deferred_keys = may_have_deferred_keys_;
   sandbox_.SetIgnoresSettings(true);
   StatementResult result{DescribeStatement(statement_index, description_json, reserve_bytes)};
@@ -421,13 +422,42 @@ std::optional<ApiError> SqlSession::Describe(size_t statement_index, std::string
   // connection, so that snapshot must not become the stream's.
   if (can_restart_transaction && !IsAutocommit() && HasSnapshot() && !IsInterrupted() &&
       !HasStatementFailed()) {
-    if (Status status = RunInternalSql("ROLLBACK; BEGIN"); !status.ok()) {
-      interruption_ = std::move(status);
-    }
+    if (Status status = RestartTransaction(); !status.ok()) interruption_ = std::move(status);
     if (IsInterrupted()) result.error = ToApiError(interruption_);
   }
   FinishStatement(call, was_autocommit, result);
   return std::move(result.error);
+}
+
+Status SqlSession::RestartTransaction() {
+  // A rollback resets this pragma.
+  bool defers_foreign_keys = false;
+  if (may_have_deferred_keys_) {
+    std::string_view sql = "PRAGMA defer_foreign_keys";
+    const StatementHandle pragma = PrepareFirstStatement(handle_, sql).statement;
+    if (!pragma || sqlite3_step(pragma.get()) != SQLITE_ROW) {
+      return MakeSqliteError(sqlite3_errcode(handle_)).ToStatus();
+    }
+    defers_foreign_keys = sqlite3_column_int(pragma.get(), 0) != 0;
+  }
+  const std::string sql = "ROLLBACK;" + transaction_start_sql_ +
+                          (defers_foreign_keys ? "PRAGMA defer_foreign_keys = ON" : "");
+  return RunInternalSql(sql.c_str());
+}
+
+void SqlSession::UpdateTransactionStartSql(std::string_view sql, bool was_autocommit,
+                                           bool has_succeeded) {
+  const bool is_complete = was_autocommit || !transaction_start_sql_.empty();
+  // After a failed allocation, the member must not omit a statement.
+  std::string start_sql = std::exchange(transaction_start_sql_, {});
+  if (!is_complete || IsAutocommit() || HasSnapshot()) return;
+  if (was_autocommit) start_sql.clear();
+  const auto [text, kind] = ConsumeStatement(sql);
+  if (has_succeeded && (kind == StatementKind::kBegin || kind == StatementKind::kSavepoint)) {
+    if (start_sql.size() + text.size() >= kMaxTransactionStartBytes) return;
+    start_sql.append(text).append(";");
+  }
+  transaction_start_sql_ = std::move(start_sql);
 }
 
 std::optional<ApiError> SqlSession::DescribeStatement(size_t statement_index,
@@ -529,6 +559,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   connection_->SetDefersNextCommit(call.defers_commit);
   const uint32_t earlier_step_count = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, 0);
+  const bool was_autocommit = IsAutocommit();
   StatementResult result = StepWithForeignKeyPolicy(call, prepared, remaining_sql);
   connection_->SetDefersNextCommit(false);
   has_uncommitted_ddl_ |= is_write && !prepared.is_dml && !prepared.is_cacheable;
@@ -542,7 +573,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
       prepared.begins_read_only_transaction && !result.error && !is_explain;
   is_read_only_transaction_ &= !IsAutocommit();
   was_last_statement_begin_ = prepared.actions.begins_transaction && !result.error && !is_explain;
-  has_run_only_begin_ = was_last_statement_begin_;
+  UpdateTransactionStartSql(sqlite3_sql(statement), was_autocommit, !result.error);
   if (result.error || summary == nullptr) return result;
 
   // The step can have recompiled the statement. A write can no longer be refused for its columns.
@@ -675,7 +706,7 @@ Status SqlSession::SetPortableState(const PortableStreamState& state) {
   SetChangeCounts(handle_, state.counts);
   foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
   was_last_statement_begin_ = state.has_empty_transaction;
-  has_run_only_begin_ = state.has_empty_transaction;
+  transaction_start_sql_ = state.has_empty_transaction ? "BEGIN;" : "";
   if (!state.has_empty_transaction) return {};
   const ScopedSqliteAccount account_scope(account_);
   return RunInternalSql("BEGIN");

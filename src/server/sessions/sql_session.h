@@ -160,6 +160,10 @@ class SqlSession {
   bool HasStatementFailed();
   // Ends each statement of the client, also one that was not prepared.
   void FinishStatement(const StatementCall& call, bool was_autocommit, StatementResult& result);
+  // Call it after the step of each statement `sql`.
+  void UpdateTransactionStartSql(std::string_view sql, bool was_autocommit, bool has_succeeded);
+  // Ends the snapshot of a transaction without changes, and runs `transaction_start_sql_` again.
+  Status RestartTransaction();
   // Call it after a statement has failed.
   void CompleteRollback(bool was_in_write_transaction);
   // Runs SQL that is not the client's.
@@ -189,7 +193,8 @@ class SqlSession {
   bool has_uncommitted_ddl_ = false;
   bool is_read_only_transaction_ = false;
   bool was_last_statement_begin_ = false;
-  bool has_run_only_begin_ = false;  // The same, but it stays true after Describe.
+  // In a transaction without a snapshot, its BEGIN and savepoint statements. Empty if unknown.
+  std::string transaction_start_sql_;
   // SQLite has rolled back a transaction that the client still considers open.
   bool has_undetected_rollback_ = false;
   // After a failed commit, the VFS changes the schema cookie that this connection sees.
