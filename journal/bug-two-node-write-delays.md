@@ -16,3 +16,4 @@ No regression was found, and no code was changed. Each run had two nodes and the
 The first two rows agree with the documented 3.5 s, and memory pressure alone delayed no write. The last three rows are one run of each build.
 On a16b310, the busiest tenant had 2 to 8 interactive transactions in progress at each sample, and its other writes probably waited behind
 them. That cause was not isolated. So writes resume within 6 s, but a single write to a contended tenant can take longer.
+[Later measurements](bug-write-waits-for-draining-queue.md#open-streams-that-cannot-move) with another load show two causes of such delays.

@@ -16,10 +16,6 @@ has waited for the release now renews the writers' leases.
 
 **Cost:** a moved transaction loses its position in the queue, and its wait of at most 10 s starts again.
 
-**Open:** a stream with a setting or temporary object cannot move, so the release still waits for all of those
-(`test_write_waits_for_queued_streams_with_settings`, an expected failure). A limit on that wait was not tried: it would replace the
-delay by `SQLITE_BUSY`, on both nodes. Neither was routing new writes to the draining owner, which changes the routing protocol.
-
 **Tests:** `test_write_waits_for_queue_of_draining_owner`, `test_queued_transactions_move_to_successor` and
 `test_first_read_follows_write_that_waited_for_release`.
 
@@ -54,3 +50,29 @@ hides its baton was wrong, since the node buffers the whole reply (the case `cur
 
 **Cost:** if the node does not forward the transaction's end, as behind a load balancer, its exit takes up to `--transaction-idle-timeout` longer,
 within `--drain-timeout`. **Tests:** `test_moved_transactions.py`.
+
+## Open: streams that cannot move
+
+A stream with a setting or temporary object cannot move, so the release still waits for all of those
+(`test_write_waits_for_queued_streams_with_settings`). If several keep beginning transactions, the queue is never empty, and writes wait until
+`--drain-timeout` (`test_write_waits_for_pooled_streams_with_settings`). Both tests are expected failures.
+
+The slowest autocommit write beside transactions that pause for 200 ms, with two nodes and the `reference` profile. Each range covers six
+runs: 3 or 8 clients, with deferred, immediate or mixed transactions.
+
+| Streams of the transactions | Without a fault | After SIGTERM |
+|---|---|---|
+| No setting | 0.6 to 2.5 s | 0.6 to 5.2 s |
+| A setting, and one transaction each | 0.6 to 2.5 s | 1.3 to 7.4 s |
+| A setting, and reused | 0.7 to 2.6 s | 14.0 to 15.6 s |
+
+Without a setting, the slowest transaction of eight mixed clients took 9.8 s instead of 4.7 s, as a move restarts its wait.
+
+Two fixes were built, and run three times each. Both fail requests that fit in the drain timeout, so neither was kept.
+
+| Attempt | Slowest write beside three reused streams | Failure |
+|---|---|---|
+| The queue delays a release for only 3 s | 3.1 to 4.2 s | Queued transactions got `SQLITE_BUSY` in each run |
+| A stream expires at its next transaction, if a writer waits for the release | 4.1 to 4.7 s | Streams that would have finished in time got `STREAM_EXPIRED` in each run. The first test still failed |
+
+Routing new writes to the draining owner was not built. It changes the routing protocol, and `--drain-timeout` would then stop those writes too.

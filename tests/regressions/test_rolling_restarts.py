@@ -14,7 +14,7 @@ from support.node_limits import make_series
 from support.processes import ServerProcess, measure_seconds, repeat_for, wait_until
 from support.programs import Programs
 from support.sockets import encode_request, start_request
-from support.streams import CLOSE_REQUEST, Stream, make_sequence_request
+from support.streams import CLOSE_REQUEST, Stream, encode_pipeline, make_sequence_request
 
 WRITE_SQL = "INSERT INTO items VALUES (1)"
 
@@ -356,3 +356,25 @@ def test_finalize_saved_with_exit_4(deployment: Deployment, previous_release: Pr
     with deployment.rig.inject_fault("lost_reply", method="PUT", key="*/format"):
         exit_code = deployment.try_command("upgrade", "--finalize").returncode
     assert exit_code in (0, 5) or deployment.run_command("upgrade").stdout == earlier_status
+
+
+@pytest.mark.slow
+def test_entry_node_check_revokes_slow_lease(deployment: Deployment) -> None:
+    """The owner cannot connect to the entry node, whose store requests take 1.5 s."""
+    options = ["--transaction-idle-timeout", "60s"]
+    owner, proxy = deployment.start_node(*options), deployment.start_proxy()
+    entry_node = deployment.start_node("--advertise", proxy.url, *options)
+    proxy.server_port = entry_node.port
+    wait_until(lambda: all(len(node.get_member_ids()) == 2 for node in (owner, entry_node)))
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+    baton = owner.open_stream(name).send_sql("BEGIN", WRITE_SQL).body["baton"]
+    proxy.is_closing_connections = True
+    deployment.rig.add_fault("delay", user_agent=f"coldpage/{entry_node.node_id}", delay_ms=1500)
+    headers = {"X-Libsql-Client-Version": "libsql-remote-0.9.0"}  # The native libsql package.
+    for index, node in enumerate([entry_node, owner] * 6):
+        response = node.send_request("POST", f"/db/{name}/v3/pipeline",
+                                     encode_pipeline(WRITE_SQL, baton=baton), headers=headers)
+        assert response.status == 200
+        baton = response.parse_json()["baton"]
+        time.sleep(0.1 * index)  # Varies the offset from the entry node's lease polls.
