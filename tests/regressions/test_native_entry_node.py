@@ -1,13 +1,17 @@
 """The native libsql package keeps its baton after a connection error, even one of ROLLBACK."""
 
 import itertools
+import json
 import time
+from types import SimpleNamespace
+from typing import cast
 
 import pytest
 
+from support.cluster import Node
 from support.deployment import Deployment
 from support.haproxy import run_haproxy
-from support.http_mock import forward_request
+from support.http_mock import MockRequest, MockResponse, forward_request
 from support.javascript import needs_npm_packages
 from support.processes import wait_until
 
@@ -147,3 +151,82 @@ def test_native_rollback_reaches_failed_node(deployment: Deployment) -> None:
         assert client.run_statements("ROLLBACK") == ["error"]
         is_acknowledged = client.run_statements("INSERT INTO items VALUES (2)") == ["ok"]
     assert owner_node.run_sql(name, SELECT_IDS) == [(2,)] * is_acknowledged
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("statements", [["BEGIN"], ["BEGIN", "INSERT INTO items VALUES (1)"]],
+                         ids=["empty", "written"])
+def test_native_rollback_is_lost_behind_haproxy(deployment: Deployment,
+                                                statements: list[str]) -> None:
+    node = deployment.start_node(*LONG_IDLE_TIMEOUT)
+    node.create_database("acme", SCHEMA)
+    proxy = deployment.start_proxy(node.port)
+    server = cast(Node, SimpleNamespace(address=proxy.url.removeprefix("http://")))
+    with run_haproxy([server], deployment.work_directory) as url:
+        client = NativeClient(deployment, url, "acme")
+        assert set(client.run_statements(*statements)) == {"ok"}
+        proxy.refuse_connections()
+        assert client.run_statements("ROLLBACK") == ["error"]
+        proxy.accept_connections()
+        wait_until(lambda: client.run_statements("SELECT 1") != ["error"])
+        assert client.run_statements(
+            "INSERT INTO items VALUES (2)", "INSERT INTO items VALUES (3) RETURNING id", "ROLLBACK",
+            "INSERT INTO items VALUES (4)") == ["STREAM_EXPIRED", "STREAM_EXPIRED", "ok", "ok"]
+    assert node.run_sql("acme", SELECT_IDS) == [(4,)]
+
+
+def test_native_rollback_is_lost_in_haproxy_restart(deployment: Deployment) -> None:
+    nodes = deployment.start_nodes(2, *LONG_IDLE_TIMEOUT)
+    nodes[0].create_database("acme", SCHEMA)
+    with run_haproxy(nodes, deployment.work_directory) as url:
+        proxy = deployment.start_proxy(int(url.rpartition(":")[2]))
+        client = NativeClient(deployment, proxy.url, "acme")
+        assert client.run_statements("BEGIN", "INSERT INTO items VALUES (1)") == ["ok", "ok"]
+    assert client.run_statements("ROLLBACK") == ["error"]
+    with run_haproxy(nodes, deployment.work_directory) as url:
+        proxy.server_port = int(url.rpartition(":")[2])
+        assert client.run_statements(
+            "INSERT INTO items VALUES (2)", "ROLLBACK",
+            "INSERT INTO items VALUES (3)") == ["STREAM_EXPIRED", "ok", "ok"]
+    assert nodes[0].run_sql("acme", SELECT_IDS) == [(3,)]
+
+
+def test_haproxy_keeps_native_transactions(deployment: Deployment) -> None:
+    nodes = deployment.start_nodes(2)
+    nodes[0].create_database("acme", "CREATE TABLE items(text NOT NULL)")
+    with run_haproxy(nodes, deployment.work_directory) as url:
+        deployment.run_javascript("""
+            import assert from "assert";
+            import Database from "libsql";
+            const database = new Database(process.argv[2]);
+            const sql = "INSERT INTO items VALUES (?) RETURNING text";
+            const cachedStatement = database.prepare(sql);
+            [1, 900, 16000, 300000].forEach(database.transaction((size) => {
+              assert.equal(database.prepare(sql).get("x".repeat(size)).text.length, size);
+              assert.throws(() => cachedStatement.run("x"), /did not run/);  // Keeps the baton.
+              assert.throws(() => database.exec("INSERT INTO items VALUES (NULL)"), /NOT NULL/);
+            }));""", f"{url}/db/acme/")
+    assert nodes[0].run_sql("acme", "SELECT count(*) FROM items") == [(4,)]
+
+
+def test_native_requests_are_equal_after_lost_rollback(deployment: Deployment) -> None:
+    """If a version of the client fails this test, a node can detect its lost ROLLBACK."""
+    node = deployment.start_node(*LONG_IDLE_TIMEOUT)
+    node.create_database("acme", SCHEMA)
+    transcripts: list[list[object]] = []
+
+    def handle_request(request: MockRequest) -> MockResponse:
+        if b"ROLLBACK" in request.body:
+            return MockResponse(502)
+        body = json.loads(request.body)
+        transcripts[-1].append((request.target, request.headers | {"content-length": ""},
+                                body | {"baton": bool(body["baton"])}))
+        return forward_request(request, node.url)
+
+    client = NativeClient(deployment, deployment.start_mock(handle_request).url, "acme")
+    insert = "INSERT INTO items VALUES (NULL)"
+    for lost_statements in [], ["ROLLBACK"]:
+        transcripts.append([])
+        assert client.run_statements("BEGIN", insert, *lost_statements, insert,
+                                     insert + " RETURNING id", "COMMIT").count("ok") == 5
+    assert transcripts[0] == transcripts[1]

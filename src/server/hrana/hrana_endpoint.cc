@@ -18,6 +18,8 @@ namespace coldpage {
 namespace {
 
 constexpr std::string_view kPathPrefix = "/db/";
+// From a load balancer: an earlier request with this baton can have failed. See haproxy.cfg.
+constexpr std::string_view kStaleBatonField = "Coldpage-Stale-Baton";
 
 std::optional<uint64_t> GetTokenIssueTime(const HttpHead& head, const Access& access) {
   if (!access.is_admin) return access.grant.issue_milliseconds;
@@ -141,7 +143,7 @@ class RoutedQuery {
     query_.ResolveStatelessBaton();
     if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
     CloseStreamOfEndedEntryProcess();
-    node_.runner.DetachStream(query_, body.size());
+    if (!HasStaleBaton()) node_.runner.DetachStream(query_, body.size());
 
     Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
     if (response.ok() && !is_forwarded_ && IsStreamExpiredResponse(*response)) {
@@ -189,6 +191,13 @@ class RoutedQuery {
         !node_.router.IsProcessRunning(process_name)) {
       streams.TakeStream(baton);
     }
+  }
+
+  // A request with a key can repeat one that has committed, and must get that reply.
+  bool HasStaleBaton() const {
+    return query_.pipeline.baton && IsTransactionBaton(*query_.pipeline.baton) &&
+           !exchange_.GetHead().FindField(kStaleBatonField).empty() &&
+           !(identity_ && identity_->key);
   }
 
   // Returns whether the request has a key that a node of the previous release could ignore.
@@ -250,6 +259,11 @@ class RoutedQuery {
     const std::optional<std::string_view> node_id =
         FindBatonNode(*query_.pipeline.baton, query_.database_name);
     if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
+    if (HasStaleBaton()) {
+      return MakeStreamExpiredResponse(
+          "the load balancer has lost a request of its transaction, or did not deliver its baton; "
+          "send ROLLBACK, and route each client through one instance of the load balancer");
+    }
     const bool is_local = *node_id == node_.membership.GetLocalMember().node_id;
     request_.can_commit = query_.allows_writes;
     RETURN_IF_ERROR(CheckMembersSaveKeys());
