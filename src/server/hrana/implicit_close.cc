@@ -67,21 +67,43 @@ bool HasUnusedForeignKeysOff(const Pipeline& pipeline) {
   return is_unused;
 }
 
+bool HasOpenTransaction(const Pipeline& pipeline, std::string_view database_name) {
+  const std::string baton = pipeline.baton.value_or("");
+  const std::optional<PortableStreamState> state = DecodeStatelessBaton(baton, database_name);
+  return state ? state->has_empty_transaction : GetTransactionFingerprint(baton) != 0;
+}
+
+std::optional<HttpResponse> RefuseBeginInCursor(const Pipeline& pipeline,
+                                                std::string_view database_name) {
+  const std::string baton = pipeline.baton.value_or("");
+  if (pipeline.statements.size() != 1 || IsTransactionBaton(baton) ||
+      HasOpenTransaction(pipeline, database_name) ||
+      !LeavesTransactionOpen(pipeline, /*has_begun=*/false)) {
+    return std::nullopt;
+  }
+  PipelineOutcome outcome{.statements = std::vector<StatementOutcome>(1)};
+  outcome.statements.front().error = ToApiError(
+      Status(StatusCode::kUnsupported,
+             "the statement did not run, because the client would not detect its transaction; "
+             "send BEGIN through exec(), run() or execute(), and before SAVEPOINT"));
+  return EncodePipelineResponse(pipeline, outcome, baton);
+}
+
 }  // namespace
 
 std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipeline& pipeline,
                                                 std::string_view database_name,
                                                 bool enforces_foreign_keys) {
+  if (!IsNativeLibsqlClient(head)) return std::nullopt;
+  if (pipeline.is_cursor) return RefuseBeginInCursor(pipeline, database_name);
   const size_t request_count = pipeline.requests.size();
   if (request_count != 3 || pipeline.requests[1].type != RequestType::kGetAutocommit ||
-      !ClosesStream(pipeline) || !IsNativeLibsqlClient(head)) {
+      !ClosesStream(pipeline)) {
     return std::nullopt;
   }
   const std::string baton = pipeline.baton.value_or("");
-  const std::optional<PortableStreamState> state = DecodeStatelessBaton(baton, database_name);
   std::string_view consequence;
-  if (LeavesTransactionOpen(
-          pipeline, state ? state->has_empty_transaction : GetTransactionFingerprint(baton) != 0)) {
+  if (LeavesTransactionOpen(pipeline, HasOpenTransaction(pipeline, database_name))) {
     consequence =
         "roll back its transaction; prepare each statement after BEGIN, and send BEGIN before "
         "SAVEPOINT";

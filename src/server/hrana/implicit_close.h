@@ -11,6 +11,8 @@ namespace coldpage {
 
 // If the pipeline has such a close request and its text leaves a transaction open, or turns foreign
 // keys off only for later calls, returns a reply that fails each request and keeps the baton valid.
+// The same holds for a cursor that begins a transaction: its reply has no autocommit state, so the
+// client would close the stream in its next call, and its application could omit ROLLBACK.
 // Requires the pipeline as the client sent it. `enforces_foreign_keys` applies to a new stream.
 std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipeline& pipeline,
                                                 std::string_view database_name,
