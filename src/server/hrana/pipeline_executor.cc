@@ -59,9 +59,10 @@ bool DetectsCommitRollback(const Pipeline& pipeline) {
 }
 
 // migrate() of @libsql/client ends with this statement and does not await it, so its error would
-// terminate the client's process. Directly before `close`, it has no effect.
-bool IsPragmaBeforeClose(const Pipeline& pipeline, size_t index) {
-  return index + 1 == pipeline.statements.size() && ClosesStream(pipeline) &&
+// terminate the client's process. An interruption closes the stream, so it would have no effect.
+bool IsLastStepOfMigrate(const Pipeline& pipeline, size_t index) {
+  return index + 1 == pipeline.statements.size() &&
+         pipeline.statements.front().sql == "PRAGMA foreign_keys=off" &&
          pipeline.statements[index].sql == "PRAGMA foreign_keys=on";
 }
 
@@ -198,7 +199,7 @@ class PipelineRun {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
       record_result(session_.Execute(call, outcome.summary));
-      if (session_.IsInterrupted() && IsPragmaBeforeClose(pipeline_, index)) {
+      if (session_.IsInterrupted() && IsLastStepOfMigrate(pipeline_, index)) {
         outcome.error.reset();
         outcome.summary.columns_json = "[]";
       }
