@@ -8,12 +8,12 @@ statement or the commit outlasted `--query-timeout`.
 **Cause:** After an interruption, every later statement of the request fails. The client has no handler for its first and last
 steps, which set `PRAGMA foreign_keys`.
 
-**Fix:** An interrupted `PRAGMA foreign_keys=on` reports success if it is the last statement before `close`. It has no effect there.
+**Fix:** An interrupted `PRAGMA foreign_keys=on` reports success if it ends a request that starts with `PRAGMA foreign_keys=off`. The
+interruption closes the stream, so no statement can rely on it. The first fix required a `close` in the same request, and so missed WebSockets.
 
 **Cost:** None.
 
-**Open:** Over a WebSocket, `close_stream` is another request, so the node cannot know that no statement will rely on the pragma. By the
-code, an interruption before the first step also fails that step.
+**Open:** By the code, an interruption between the start of the request and its first step also fails that step. Six runs with store
+delays of 0.3 to 1.1 s and a timeout of 1 s did not show it.
 
-**Tests:** `test_interrupted_migrate_has_unhandled_rejection`, and `test_commit_of_migrate_outlasts_query_timeout`, whose
-case `ws` is an expected failure.
+**Tests:** `test_interrupted_migrate_has_unhandled_rejection`, `test_commit_of_migrate_outlasts_query_timeout`.

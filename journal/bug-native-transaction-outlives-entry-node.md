@@ -25,10 +25,9 @@ from SIGTERM to the exit under this client's load.
 **Results.** The load above lost nothing in 12 runs. Nine clients with pauses of up to 4 s had no error in a rolling restart of three nodes
 behind a balancer that chose a random node for each request.
 
-**Open.** If a proxy or the network loses the `ROLLBACK` while the entry node runs, the nodes receive the same requests as from a transaction
-that continues. Only the connection differs, which a load balancer also changes. Nodes of earlier releases neither send nor check the name.
+**Open.** Nodes of earlier releases neither send nor check the name.
 
-**Tests.** `test_native_entry_node.py`, in which `test_native_writes_after_lost_rollback[proxy]` is an expected failure.
+**Tests.** `test_native_entry_node.py`.
 
 ## A running entry node that the holder cannot reach
 
@@ -44,18 +43,41 @@ An unreachable node that has ended its lease in a drain still counts as ended.
 
 **Test.** `test_native_transaction_survives_unreachable_entry_node`.
 
-## Open: the ROLLBACK reaches another node, which fails
+## The ROLLBACK reaches another node, which fails
 
 The same model lost acknowledged writes behind the packaged HAProxy, also on 68d8f78. `balance roundrobin` sent the `ROLLBACK` to a node that was paused, or
 killed with the request in flight. The node that had delivered the baton still ran, so the stream continued. No running node has seen that request.
+
+**Fix.** HAProxy sees both uses of the baton. A stick table marks a baton's hash when a reply delivers it, and clears the mark at the next request. A request
+of this client without the mark gets `Coldpage-Stale-Baton`, and the entry node ends its transaction. An unknown baton counts as stale, which also covers a
+restart of HAProxy, a change to another instance, and a full table. Balancing stays round-robin.
+
+**Results.** Eight clients ran for 60 s on three nodes, with 8 or 9 pauses and kills. Nodes that ignore the header lost 111 and 287 of about 3,600 acknowledged
+inserts in two runs. With the fix, two runs lost none of 7,694, and a rolling restart caused no error.
+
+**Cost.** A reload of HAProxy ends this client's open transactions. Several instances need affinity by client: of 2,002 requests in one transaction, 100 changed
+the connection with `get()`, 123 with `all()`, and none with `run()`. An entry takes about 210 bytes, so a full table takes about 100 MiB. Nodes of earlier
+releases ignore the header.
 
 These options were not built:
 
 | Option | Risk |
 |---|---|
-| `balance source` with `hash-type consistent`, so that the node that delivered the baton also gets the `ROLLBACK` | All clients behind one address use one entry node. Other balancers keep the bug |
+| `balance source` with `hash-type consistent`, so that the node that delivered the baton also gets the `ROLLBACK` | It misses a node that resumes, or that only HAProxy cannot reach. All clients behind one address use one entry node |
 | Let HAProxy repeat a request that contains only `ROLLBACK` | It must buffer and match bodies, and a false match repeats a write |
 | Close this client's transactions when any member fails | The next write can precede the detection, and every failure ends transactions on all nodes |
 | Probe every member before each request | The cost grows with the fleet, and a pause that has ended is missed |
 
-**Test.** `test_native_rollback_reaches_failed_node`, an expected failure.
+**Tests.** `test_native_rollback_reaches_failed_node`, `test_native_rollback_is_lost_behind_haproxy`, `test_native_rollback_is_lost_in_haproxy_restart`,
+`test_haproxy_keeps_native_transactions`.
+
+## Open: another proxy, or the network before it, loses the ROLLBACK
+
+No server can detect this. In the client's `libsql/src/hrana/stream.rs`, `send_requests` and `open_cursor` return at a transport error or a status other
+than 200, before they change the baton, the URLs or the autocommit state. A request has no sequence number, and `hyper.rs` sends only constant headers.
+
+`test_native_requests_are_equal_after_lost_rollback` confirms that with 0.5.29. A proxy answers the `ROLLBACK` with status 502, and the node then receives the same
+requests as from a transaction that never sent one. In a separate run, the client even kept its TCP connection. One program needs its next write inside the
+transaction and the other needs it outside, so the only safe reply would refuse every transaction of several requests.
+
+**Test.** `test_native_writes_after_lost_rollback[proxy]`, an expected failure.
