@@ -16,8 +16,18 @@ Keeping them always was tried, and corrupted the index of `virtual_constraint`.
 
 **Cost.** Two more scans of the table for each pass, only after a conflict.
 
-**Remaining.** A constraint with the application's function or collation still causes a refusal in a `WITHOUT ROWID` table, or if every ordinary
-column is in a constraint. The cases `constraint_without_rowid` and `only_unique_columns` are expected to fail. An index that has both such a
-collation and a changed column cannot be rebuilt. The passes cannot resolve rows that exchange their keys.
+## Constraints take no part either
+
+A model reviewing those fixes predicted that a chain of over 64 conflicts is refused. `test_recomputation_resolves_long_conflict_chain` showed that.
+
+**Fix.** During the `UPDATE`, the table's definition has no `UNIQUE` constraint and no indexed primary key, and their indexes are renamed and get
+`WHERE 0` like the others. The key of a `WITHOUT ROWID` table is restated from `PRAGMA index_xinfo`, because it can have the sort order of an equal
+`UNIQUE` constraint. The later `REINDEX` checks uniqueness. This replaces the passes, and the rules for the assigned column and for composite constraints.
+
+**Check.** Of 1,005 generated files with random constraints, import had refused 257 and corrupted 64. It now refuses 195 and corrupts none. Every file
+that was imported correctly still is. The refusals include those of [a replaced function](bug-recomputation-rewrites-indexes.md).
+
+**Cost.** None measured. **Remaining.** An index that has both the application's collation or function and a changed column cannot be rebuilt. For a
+`WITHOUT ROWID` table with such a collation, SQLite reports `no query solution`. The case `constraint_without_rowid` is expected to fail.
 
 **Tests.** `test_recomputation_keeps_indexes`, `test_recomputation_with_equal_keys_is_undone`.

@@ -19,7 +19,15 @@ renumbers their indexes.
 [that of the refusals](bug-recomputation-refusals.md), import refused 734 and corrupted 69. Now it refuses 79 and corrupts 4, of which it had
 refused 2. No file that was imported correctly fails. For 22 accepted files, 3.40.1's `integrity_check` gives the same error as for the source.
 
-**Remaining.** An index that has both a replaced text function and a changed column is rebuilt with the built-in function. So is a
-constraint's entry, if every ordinary column is in the primary key. The cases `replaced_beside_total` and `only_key_columns` are expected to fail.
-
 **Test.** `test_recomputation_keeps_indexes`.
+
+## An index with a replaced function and a changed column
+
+Those 4 files had such an index, which was rebuilt with the built-in function, or a constraint on that function in a table whose ordinary columns were all
+in the primary key. The `UPDATE` now [changes no constraint's index](bug-recomputation-refusals.md#constraints-take-no-part-either). Before any write, the table's
+other indexes on `STORED` columns are checked. A recomputation that would rebuild one with the application's keys is undone, and import refuses the file.
+
+**Rejected.** Keeping the application's keys while changing one column of each entry needs direct writes to the index, and is impossible for a row that enters a partial index.
+
+**Cost.** A scan for each of those indexes, and the refusal. **Test.** `test_recomputation_refuses_to_replace_application_keys` replaces the expected failure
+`replaced_beside_total`, which required an import.

@@ -907,14 +907,13 @@ Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
   return hashes;
 }
 
-// Returns the lower-case names of the `columns` with `is_root`, and of all that they can read.
-std::set<std::string> ListReachableColumns(std::span<const DeclaredColumn> columns,
-                                           bool DeclaredColumn::*is_root) {
+// Returns the lower-case names of the STORED `columns`, and of all that they can read.
+std::set<std::string> ListReachableColumns(std::span<const DeclaredColumn> columns) {
   std::map<std::string, std::string_view> expressions;
   std::vector<std::string> pending_names;
   for (const DeclaredColumn& column : columns) {
     expressions[ConvertToLowerCase(column.name)] = column.expression;
-    if (column.*is_root) pending_names.push_back(ConvertToLowerCase(column.name));
+    if (column.is_stored) pending_names.push_back(ConvertToLowerCase(column.name));
   }
   std::set<std::string> names;
   while (!pending_names.empty()) {
@@ -930,87 +929,94 @@ std::set<std::string> ListReachableColumns(std::span<const DeclaredColumn> colum
   return names;
 }
 
-// An UPDATE of any ordinary column recomputes every STORED column of its row. It also rewrites the
-// indexes that read the assigned column, and all indexes if that is in the primary key.
-struct StoredColumnUpdate {
-  std::string assigned_name;
-  // With constants in the VIRTUAL columns that the UPDATE does not need. SQLite compiles all of
-  // them, although they can call the application's functions.
-  std::string table_sql;
-};
-
-// Returns whether a UNIQUE constraint of `table` has several columns.
-Result<bool> HasCompositeConstraint(sqlite3* connection, const SchemaEntry& table,
-                                    const ComputedIndex& index) {
-  enum { kName = 1, kOrigin = 3 };
-  std::vector<std::vector<std::string>> index_rows;
-  RETURN_IF_ERROR(ReadTextRows(connection, index,
-                               FormatSql("PRAGMA main.index_list(%Q)", table.name.c_str()),
-                               {kName, kOrigin}, index_rows));
-  for (const std::vector<std::string>& row : index_rows) {
-    if (row[1] != "u") continue;
-    std::vector<std::vector<std::string>> column_rows;
-    RETURN_IF_ERROR(ReadTextRows(connection, index,
-                                 FormatSql("PRAGMA main.index_info(%Q)", row[0].c_str()), {0},
-                                 column_rows));
-    if (column_rows.size() > 1) return true;
-  }
-  return false;
-}
-
-Result<StoredColumnUpdate> PlanStoredColumnUpdate(sqlite3* connection, const SchemaEntry& table,
-                                                  const ComputedIndex& index) {
-  enum { kName = 1, kKeyPosition = 5 };
-  std::vector<std::vector<std::string>> rows;
-  RETURN_IF_ERROR(ReadTextRows(connection, index,
-                               FormatSql("PRAGMA main.table_info(%Q)", table.name.c_str()),
-                               {kName, kKeyPosition}, rows));
-  std::set<std::string> non_key_names;
-  for (const std::vector<std::string>& row : rows) {
-    if (row[1] == "0") non_key_names.insert(row[0]);
-  }
-  const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table.sql);
-  auto unique_inputs = ListReachableColumns(columns, &DeclaredColumn::is_in_unique_constraint);
-  const DeclaredColumn assigned = std::ranges::min(columns, {}, [&](const DeclaredColumn& column) {
-    return std::tuple(!column.expression.empty(), !non_key_names.contains(column.name),
-                      column.is_in_unique_constraint,
-                      unique_inputs.contains(ConvertToLowerCase(column.name)));
-  });
-  std::set<std::string> needed_names = ListReachableColumns(columns, &DeclaredColumn::is_stored);
-  // No index that the UPDATE maintains may contain a column that became a constant.
-  ASSIGN_OR_RETURN(const bool has_composite, HasCompositeConstraint(connection, table, index));
-  if (!non_key_names.contains(assigned.name) ||
-      (has_composite && unique_inputs.contains(ConvertToLowerCase(assigned.name)))) {
-    needed_names.merge(unique_inputs);
-  }
-  StoredColumnUpdate update{assigned.name};
-  const char* position = table.sql.data();
+// Returns `table_sql` with constants in the VIRTUAL columns that no STORED column reads. An UPDATE
+// compiles all of them, although they can call the application's functions.
+std::string ReplaceUnusedVirtualColumns(std::string_view table_sql) {
+  const std::vector<DeclaredColumn> columns = ParseDeclaredColumns(table_sql);
+  const std::set<std::string> needed_names = ListReachableColumns(columns);
+  std::string sql;
+  const char* position = table_sql.begin();
   for (const DeclaredColumn& column : columns) {
     if (column.expression.empty() || needed_names.contains(ConvertToLowerCase(column.name))) {
       continue;
     }
-    update.table_sql.append(std::exchange(position, column.expression.end()),
-                            column.expression.begin());
+    sql.append(std::exchange(position, column.expression.end()), column.expression.begin());
     // The constant satisfies NOT NULL, and the column's type in a STRICT table.
-    update.table_sql += column.has_text_affinity || column.has_numeric_affinity ? "0" : "x''";
+    sql += column.has_text_affinity || column.has_numeric_affinity ? "0" : "x''";
   }
-  update.table_sql.append(position, table.sql.data() + table.sql.size());
-  return update;
+  return sql.append(position, table_sql.end());
+}
+
+// Returns `table_sql` without UNIQUE constraints, and with `removes_primary_key` without its
+// primary key. Appends `added_constraint` to its list of columns and constraints.
+std::string ReplaceConstraints(std::string_view table_sql, bool removes_primary_key,
+                               std::string_view added_constraint) {
+  std::string sql;
+  const char* position = table_sql.begin();
+  const char* list_end = table_sql.end();
+  SqlTokenizer tokenizer(table_sql);
+  while (SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches(")")) list_end = token.text.begin();
+    if (!token.Matches("UNIQUE") && !(removes_primary_key && token.Matches("PRIMARY"))) continue;
+    sql.append(position, token.text.begin());
+    while (tokenizer.PeekToken().MatchesAny({"KEY", "ASC", "DESC"})) token = tokenizer.ReadToken();
+    // Both replacements have no effect, and accept a constraint name and an ON CONFLICT clause.
+    int depth = int{tokenizer.SkipToken("(")};
+    sql += depth == 0 ? "NULL" : "CHECK (1)";
+    while (depth > 0 && tokenizer.PeekToken()) {
+      token = tokenizer.ReadToken();
+      depth += int{token.Matches("(")} - int{token.Matches(")")};
+    }
+    position = list_end = token.text.end();
+  }
+  return sql.append(position, list_end).append(added_constraint).append(list_end, table_sql.end());
+}
+
+// Returns a definition of `table` with the same record format and row order, but without the
+// indexes of its constraints.
+Result<std::string> FormatUnindexedTable(sqlite3* connection, const SchemaEntry& table,
+                                         const ComputedIndex& index) {
+  enum { kOrigin = 3 };
+  std::vector<std::vector<std::string>> origins;
+  RETURN_IF_ERROR(ReadTextRows(connection, index,
+                               FormatSql("PRAGMA main.index_list(%Q)", table.name.c_str()),
+                               {kOrigin}, origins));
+  // An alias of the rowid has no index.
+  const bool has_key_index =
+      std::ranges::any_of(origins, [](const auto& row) { return row[0] == "pk"; });
+  // Only a WITHOUT ROWID table has these. Its sort order can be that of an equal UNIQUE constraint.
+  enum { kName = 2, kIsDescending = 3, kCollation = 4, kIsKey = 5 };
+  std::vector<std::vector<std::string>> columns;
+  RETURN_IF_ERROR(ReadTextRows(connection, index,
+                               FormatSql("PRAGMA main.index_xinfo(%Q)", table.name.c_str()),
+                               {kIsKey, kName, kCollation, kIsDescending}, columns));
+  std::vector<std::string> keys;
+  for (const std::vector<std::string>& column : columns) {
+    if (column[0] == "0") continue;
+    keys.push_back(fmt::format("{} COLLATE {} {}", QuoteIdentifier(column[1]),
+                               QuoteIdentifier(column[2]), column[3] == "0" ? "ASC" : "DESC"));
+  }
+  return ReplaceConstraints(
+      ReplaceUnusedVirtualColumns(table.sql), has_key_index,
+      keys.empty() ? "" : fmt::format(", PRIMARY KEY ({})", fmt::join(keys, ", ")));
 }
 
 // Calls `run` while each second member of `definitions` replaces the first in sqlite_schema.
 Status RunWithDefinitions(sqlite3* connection, const ComputedIndex& index,
-                          const std::map<std::string, std::string>& definitions,
+                          std::span<const std::pair<SchemaEntry, SchemaEntry>> definitions,
                           const std::function<Status()>& run) {
-  constexpr const char* kUpdateSql = "UPDATE main.sqlite_schema SET sql = %Q WHERE sql = %Q;";
+  const auto format_update = [](const SchemaEntry& source, const SchemaEntry& target) {
+    return FormatSql(
+        "UPDATE main.sqlite_schema SET name = %Q, sql = %Q WHERE name = %Q AND type = %Q;",
+        target.name.c_str(), target.sql.empty() ? nullptr : target.sql.c_str(), source.name.c_str(),
+        source.type.c_str());
+  };
   std::string replace_sql;
   std::string restore_sql;
-  for (const auto& [old_sql, sql] : definitions) {
-    if (sql == old_sql) continue;
-    replace_sql += FormatSql(kUpdateSql, sql.c_str(), old_sql.c_str());
-    restore_sql += FormatSql(kUpdateSql, old_sql.c_str(), sql.c_str());
+  for (const auto& [original, replacement] : definitions) {
+    replace_sql += format_update(original, replacement);
+    restore_sql += format_update(replacement, original);
   }
-  if (replace_sql.empty()) return run();
   const auto update_schema = [&](const std::string& sql) -> Status {
     Status status = RunRebuildSql(connection, index, "PRAGMA writable_schema=ON;" + sql);
     RETURN_IF_ERROR(RunRebuildSql(connection, index, "PRAGMA writable_schema=RESET"));
@@ -1024,46 +1030,70 @@ Status RunWithDefinitions(sqlite3* connection, const ComputedIndex& index,
   return status;
 }
 
-// Updates the rows in which one of `column_names` is stale. It changes no index other than those of
-// constraints.
+// Updates the rows in which one of `column_names` is stale, and changes no index.
 Status UpdateWithoutIndexes(sqlite3* connection, std::span<const SchemaEntry> schema,
                             const ComputedIndex& index, const std::set<std::string>& column_names) {
-  constexpr int kMaxPassCount = 64;
   const SchemaEntry& table = schema[index.table_entry_index];
-  ASSIGN_OR_RETURN(const auto update, PlanStoredColumnUpdate(connection, table, index));
+  // An UPDATE of any ordinary column recomputes every STORED column of its row.
+  enum { kName = 1, kKeyPosition = 5 };
+  std::vector<std::vector<std::string>> columns;
+  RETURN_IF_ERROR(ReadTextRows(connection, index,
+                               FormatSql("PRAGMA main.table_info(%Q)", table.name.c_str()),
+                               {kKeyPosition, kName}, columns));
+  if (columns.empty()) return MakeIndexError(connection, "rebuild", index);
+  // A column outside the primary key lets SQLite overwrite each row in one pass.
+  const std::string column_name = QuoteIdentifier(std::ranges::min(columns)[1]);
   const std::string table_name = QuoteIdentifier(table.name);
-  const std::string column_name = QuoteIdentifier(update.assigned_name);
-  std::map<std::string, std::string> definitions = {{table.sql, update.table_sql}};
+  ASSIGN_OR_RETURN(const std::string table_sql, FormatUnindexedTable(connection, table, index));
+  std::vector<std::pair<SchemaEntry, SchemaEntry>> definitions;
+  definitions.emplace_back(table, table).second.sql = table_sql;
   for (const SchemaEntry& entry : schema) {
-    if (entry.type == "index" && !entry.sql.empty() &&
-        ConvertToLowerCase(entry.table_name) == ConvertToLowerCase(table.name)) {
-      definitions[entry.sql] = fmt::format("CREATE INDEX {} ON {}({}) WHERE 0",
-                                           QuoteIdentifier(entry.name), table_name, column_name);
+    if (entry.type != "index" ||
+        ConvertToLowerCase(entry.table_name) != ConvertToLowerCase(table.name)) {
+      continue;
     }
+    SchemaEntry& replacement = definitions.emplace_back(entry, entry).second;
+    // The primary key of a WITHOUT ROWID table now has the name of the first constraint's index.
+    if (entry.sql.empty()) replacement.name += "_disabled";
+    replacement.sql = fmt::format("CREATE INDEX {} ON {}({} COLLATE BINARY) WHERE 0",
+                                  QuoteIdentifier(replacement.name), table_name, column_name);
   }
-  const std::string is_stale = FormatStoredColumnConditions(table.sql, column_names).is_stale;
-  const auto update_rows = [&](std::string_view conflict_action) {
-    return RunRebuildSql(connection, index,
-                         fmt::format("UPDATE OR {0} main.{1} NOT INDEXED SET {2} = {2} WHERE {3}",
-                                     conflict_action, table_name, column_name, is_stale));
-  };
-  return RunWithDefinitions(connection, index, definitions, [&]() -> Status {
-    for (int pass_count = 1;; ++pass_count) {
-      Status status = update_rows("ABORT");
-      if (status.code() != StatusCode::kInvalidArgument || pass_count == kMaxPassCount) {
-        return status;
-      }
-      // In a UNIQUE constraint, a row's new key can be the old key of a later row.
-      RETURN_IF_ERROR(update_rows("IGNORE"));
-      if (sqlite3_changes(connection) == 0) return status;
-    }
+  const std::string sql =
+      fmt::format("UPDATE OR ABORT main.{0} NOT INDEXED SET {1} = {1} WHERE {2}", table_name,
+                  column_name, FormatStoredColumnConditions(table.sql, column_names).is_stale);
+  return RunWithDefinitions(connection, index, definitions,
+                            [&] { return RunRebuildSql(connection, index, sql); });
+}
+
+// Returns the other indexes that a recomputation for `indexes` can affect, and whose keys only the
+// application computes.
+Result<std::vector<IndexMismatch>> ListApplicationIndexes(PageSource& pages,
+                                                          std::span<const SchemaEntry> schema,
+                                                          std::span<const IndexMismatch> indexes) {
+  std::set<size_t> stale_tables;
+  std::set<size_t> rebuilt_entries;
+  for (const IndexMismatch& index : indexes) {
+    if (index.has_stale_column) stale_tables.insert(index.table_entry_index);
+    rebuilt_entries.insert(index.entry_index);
+  }
+  std::vector<ComputedIndex> other_indexes = ListComputedIndexes(schema);
+  std::erase_if(other_indexes, [&](const ComputedIndex& index) {
+    return !index.uses_stored_column || !stale_tables.contains(index.table_entry_index) ||
+           rebuilt_entries.contains(index.entry_index);
   });
+  if (other_indexes.empty()) return std::vector<IndexMismatch>();
+  ASSIGN_OR_RETURN(auto mismatches, ListMismatchedIndexes(pages, other_indexes));
+  std::erase_if(mismatches, [](const IndexMismatch& index) {
+    return !index.needs_application || !index.has_other_keys;
+  });
+  return mismatches;
 }
 
 // Recomputes the rows in which one of `column_names` is stale. That UPDATE can change any STORED
 // column without updating its indexes, so each index that reads a changed column is rebuilt.
 Status UpdateStaleRows(sqlite3* connection, std::span<const SchemaEntry> schema,
-                       const ComputedIndex& index, const std::set<std::string>& column_names) {
+                       const ComputedIndex& index, const std::set<std::string>& column_names,
+                       std::span<const IndexMismatch> application_indexes) {
   const SchemaEntry& table = schema[index.table_entry_index];
   ASSIGN_OR_RETURN(const auto old_hashes, HashStoredColumns(connection, schema, index));
   RETURN_IF_ERROR(UpdateWithoutIndexes(connection, schema, index, column_names));
@@ -1089,9 +1119,16 @@ Status UpdateStaleRows(sqlite3* connection, std::span<const SchemaEntry> schema,
       column[0] = QuoteIdentifier(column[0]);
       inputs.emplace_back(column[0]);
     }
-    if (std::ranges::any_of(ListStoredDependencies(table.sql, inputs), is_changed)) {
-      RETURN_IF_ERROR(RunRebuildSql(connection, table_index, FormatReindex(table_index)));
+    if (std::ranges::none_of(ListStoredDependencies(table.sql, inputs), is_changed)) continue;
+    if (std::ranges::count(application_indexes, entry.name, &ComputedIndex::name) != 0) {
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "SQLite {} cannot rebuild index {:?}: it needs a function or collation of the "
+          "application, and reads a STORED column that must be recomputed, so make that "
+          "an ordinary column",
+          sqlite3_libversion(), entry.name);
     }
+    RETURN_IF_ERROR(RunRebuildSql(connection, table_index, FormatReindex(table_index)));
   }
   return {};
 }
@@ -1099,14 +1136,17 @@ Status UpdateStaleRows(sqlite3* connection, std::span<const SchemaEntry> schema,
 // Recomputes the table of `index` for its members of `indexes`, and rebuilds the indexes and
 // full-text indexes of the changed columns. After an error, the caller must undo that.
 Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> schema,
-                              const ComputedIndex& index, std::span<const IndexMismatch> indexes) {
+                              const ComputedIndex& index, std::span<const IndexMismatch> indexes,
+                              std::span<const IndexMismatch> application_indexes) {
   const SchemaEntry& table = schema[index.table_entry_index];
   std::set<std::string> column_names;
   for (const IndexMismatch& other : indexes) {
     if (!other.has_stale_column || other.table_entry_index != index.table_entry_index) continue;
     column_names.insert(other.stored_column_names.begin(), other.stored_column_names.end());
   }
-  const auto update_rows = [&] { return UpdateStaleRows(connection, schema, index, column_names); };
+  const auto update_rows = [&] {
+    return UpdateStaleRows(connection, schema, index, column_names, application_indexes);
+  };
   const auto make_error = [&](std::string_view dependent) {
     return MakeError(StatusCode::kInvalidArgument,
                      "SQLite {} cannot rebuild index {:?}: it computes other values for a STORED "
@@ -1225,6 +1265,7 @@ Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages
                                           std::span<const IndexMismatch> indexes) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
+  ASSIGN_OR_RETURN(const auto application_indexes, ListApplicationIndexes(pages, schema, indexes));
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_TRIGGER, 0, nullptr);
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
   sqlite3_db_config(connection, SQLITE_DBCONFIG_DQS_DML, 1, nullptr);
@@ -1245,7 +1286,8 @@ Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages
     if (!index.has_stale_column) continue;
     if (!errors_by_table.contains(index.table_entry_index)) {
       RETURN_IF_ERROR(RunRebuildSql(connection, index, "SAVEPOINT stored_columns"));
-      const Status error = RecomputeStoredColumns(connection, schema, index, indexes);
+      const Status error =
+          RecomputeStoredColumns(connection, schema, index, indexes, application_indexes);
       if (is_fatal(error)) return error;
       if (!error.ok()) {
         RETURN_IF_ERROR(RunRebuildSql(connection, index, "ROLLBACK TO stored_columns"));

@@ -33,7 +33,11 @@ SCHEMAS = {
     # The new key of the first row is the old key of the second.
     "transient_conflict": f"(id INTEGER PRIMARY KEY, net, name UNIQUE, {TOTAL} UNIQUE)",
     "transient_index_conflict": TABLE + "CREATE UNIQUE INDEX j ON t(total)",
-    "replaced_beside_total": TABLE + "CREATE INDEX j ON t(lower(name), total)",
+    "named_constraints": f"""(id INTEGER CONSTRAINT a PRIMARY KEY DESC ON CONFLICT FAIL, net, name,
+        "unique" DEFAULT 'UNIQUE', {TOTAL}, CONSTRAINT b UNIQUE ((net), total) ON CONFLICT REPLACE
+        UNIQUE (name COLLATE reversed)) -- UNIQUE (id)\n""",
+    # The table has the ascending order of the UNIQUE constraint.
+    "merged_primary_key": f"(id UNIQUE, net, name, {TOTAL}, PRIMARY KEY (id DESC)) WITHOUT ROWID",
     "only_key_columns": f"""(id, name TEXT, net, {TOTAL}, key AS (lower(name)) UNIQUE,
                              PRIMARY KEY (id, name, net)) WITHOUT ROWID""",
     "only_unique_columns":
@@ -84,3 +88,37 @@ def test_recomputation_with_equal_keys_is_undone(deployment: Deployment, constra
     assert deployment.run_sql("acme", """CREATE TABLE other(a); SELECT total FROM u;
         SELECT gross, total FROM t ORDER BY rowid; PRAGMA integrity_check""").split() == [
             "2.67", "2.01|1.01", "5.35|2.68", "5.34|2.67", "ok"]
+
+
+@pytest.mark.parametrize("definition", [
+    TABLE + "CREATE INDEX j ON t(lower(name), total)",
+    TABLE + "CREATE INDEX j ON t(lower(name)) WHERE total > 1",
+    f"(id, net, name TEXT, key AS (lower(name)), {TOTAL}, UNIQUE (key, total))"],
+    ids=["key", "condition", "constraint"])
+def test_recomputation_refuses_to_replace_application_keys(deployment: Deployment,
+                                                           definition: str) -> None:
+    path = deployment.work_directory / "source.db"
+    with closing(connect_application(path)) as connection:
+        connection.executescript(f"""
+            CREATE TABLE events(id); CREATE TABLE t{definition}; CREATE INDEX i ON t(total);
+            INSERT INTO t(id, net, name) VALUES (1, 1.015, char(196)), (2, 1.005, 'b')""")
+    result = deployment.run_command("import", path, "imported", exit_code=1)
+    assert "make that an ordinary column" in result.stderr
+    deployment.run_python(f"sqlite3.connect('{path}').backup(connect('copied'))")
+    deployment.run_sql("copied", "INSERT INTO events VALUES (1)")
+    deployment.run_command("export", "copied", path, "--force")
+    with closing(connect_application(path)) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        totals = connection.execute("SELECT total FROM t ORDER BY id").fetchall()
+        assert totals == [(1.02,), (1.01,)]
+
+
+def test_recomputation_resolves_long_conflict_chain(deployment: Deployment) -> None:
+    """The new key of each row is the old key of the next."""
+    deployment.import_database("acme", """
+        CREATE TABLE t(id INTEGER PRIMARY KEY, net,
+                       cents AS (round(round(net, 2) * 100) - id) STORED UNIQUE);
+        WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 1000)
+        INSERT INTO t SELECT n, 2.675 FROM s""")
+    assert deployment.run_sql("acme", """PRAGMA integrity_check;
+        SELECT count(*) FROM t WHERE cents = 267 - id""").split() == ["ok", "1000"]
