@@ -59,6 +59,12 @@ bytes, as without triggers. `test_indirect_writes_of_delete_use_free_pages` cove
 **Open:** statements can still enlarge those same tables, until the free pages are full. A trigger can write the same rows as a statement, so no
 comparison of pages separates them. **Test:** `test_inserts_into_trigger_target_fill_free_pages`, an expected failure.
 
-**Open:** a model reviewing that change found that an updated large row counts as the deleted one. A commit that deletes a row of a few bytes can so enlarge another
-from 1 MB to 16 MB, within the free pages, if a trigger of the table writes that table. Sizes do not identify rows. Counting the smallest lost rows would refuse the delete of a large
-parent with small children. Comparing keys needs memory for each changed row. Neither was built. **Test:** `test_updated_row_counts_as_removed`, an expected failure.
+## An updated row counted as the deleted one
+
+A model reviewing that change found that a commit could delete a row of a few bytes, and enlarge another from 1 MB to 16 MB within the free pages, if a trigger of the
+table writes that table. Sizes do not identify rows. Counting the smallest lost rows would refuse the delete of a large parent with small children.
+
+**Fix:** a table has removed at most the bytes of the rows whose rowids are gone. **Cost:** one map entry for each changed leaf, and a second read of it.
+**Test:** `test_updated_row_counts_as_removed`.
+
+**Open:** an index or a `WITHOUT ROWID` table still counts its largest lost entries. **Test:** `test_updated_row_without_rowid_counts_as_removed`, an expected failure.

@@ -29,9 +29,38 @@ class TreeChange {
     byte_increase_ += row_count * payload_size;
   }
 
+  void AddNewLeaf(const BtreePage& leaf, PageNumber page_number) {
+    if (const auto cell = leaf.GetCell(leaf.GetCellCount() - 1)) {
+      new_leaves_by_last_rowid_[cell->rowid] = page_number;
+    }
+  }
+
+  // Measures the rows of `leaf` whose rowids are in no leaf of AddNewLeaf.
+  Status AddOldLeaf(const BtreePage& leaf, PageSource& new_pages, uint32_t usable_size) {
+    int64_t deleted_bytes = deleted_bytes_.value_or(0);
+    PageNumber page_number = 0;
+    Bytes image;
+    for (size_t index = 0; index < leaf.GetCellCount(); ++index) {
+      const Cell cell = leaf.GetCell(index).value_or(Cell());
+      std::optional<Cell> new_cell;
+      const auto new_leaf = new_leaves_by_last_rowid_.lower_bound(cell.rowid);
+      if (new_leaf != new_leaves_by_last_rowid_.end()) {
+        if (std::exchange(page_number, new_leaf->second) != new_leaf->second) {
+          ASSIGN_OR_RETURN(image, new_pages.ReadPage(page_number));
+        }
+        const auto page = BtreePage::Parse(image.view(), page_number, usable_size);
+        if (page) new_cell = page->GetCell(page->FindRowidLowerBound(cell.rowid));
+      }
+      if (!new_cell || new_cell->rowid != cell.rowid) deleted_bytes += cell.payload_size;
+    }
+    deleted_bytes_ = deleted_bytes;
+    return {};
+  }
+
   int64_t GetByteIncrease() const { return byte_increase_; }
 
-  // A tree can lose rows and grow. Its deleted rows then count as the largest that it has lost.
+  // A tree can lose rows and grow. Its deleted rows then count as the largest that it has lost,
+  // unless rowids show that they were smaller.
   int64_t EstimateRemovedBytes() const {
     int64_t removed_bytes = 0;
     int64_t remaining_count = -row_increase_;
@@ -40,11 +69,14 @@ class TreeChange {
       removed_bytes += row_count * payload_size;
       remaining_count -= row_count;
     }
-    return std::max(removed_bytes, -byte_increase_);
+    return std::max(std::min(removed_bytes, deleted_bytes_.value_or(removed_bytes)),
+                    -byte_increase_);
   }
 
  private:
   std::map<uint32_t, int64_t, std::greater<>> row_increases_by_size_;
+  std::map<int64_t, PageNumber> new_leaves_by_last_rowid_;
+  std::optional<int64_t> deleted_bytes_;  // Unknown in a tree without rowids.
   int64_t row_increase_ = 0;
   int64_t byte_increase_ = 0;
 };
@@ -95,11 +127,12 @@ Result<RowPages> ListRowPages(PageSource& pages) {
 }
 
 // Adds the rows of `row_pages`, times `sign`, to `trees`. Omits the pages that are in
-// `other_row_pages` too and not in `changed_page_numbers`.
+// `other_row_pages` too and not in `changed_page_numbers`. The rows of `new_pages` must be added
+// first.
 Status AddDifferingPayloadBytes(PageSource& pages, const RowPages& row_pages,
                                 const RowPages& other_row_pages,
                                 const std::vector<PageNumber>& changed_page_numbers, int64_t sign,
-                                TreeChanges& trees) {
+                                PageSource& new_pages, TreeChanges& trees) {
   std::vector<PageNumber> page_numbers;
   for (const RowPage& row_page : row_pages) {
     if (!std::ranges::binary_search(other_row_pages, row_page) ||
@@ -109,6 +142,7 @@ Status AddDifferingPayloadBytes(PageSource& pages, const RowPages& row_pages,
   }
   if (page_numbers.empty()) return {};
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
+  ASSIGN_OR_RETURN(const DatabaseHeader new_header, ReadDatabaseHeader(new_pages));
   return pages.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) {
     TreeChange& tree = trees[std::ranges::lower_bound(row_pages, RowPage(page_number, 0))->second];
     const auto page = BtreePage::Parse(image.view(), page_number, header.usable_size);
@@ -116,6 +150,9 @@ Status AddDifferingPayloadBytes(PageSource& pages, const RowPages& row_pages,
       const uint32_t payload_size = page->GetCell(index).value_or(Cell()).payload_size;
       if (payload_size != 0) tree.AddRows(payload_size, sign);  // Zero in a table's interior page.
     }
+    if (!page || page->GetType() != PageType::kTableLeaf) return Status();
+    if (sign < 0) return tree.AddOldLeaf(*page, new_pages, new_header.usable_size);
+    tree.AddNewLeaf(*page, page_number);
     return Status();
   });
 }
@@ -125,9 +162,10 @@ Result<TreeChanges> MeasureTreeChanges(PageSource& base, PageChanges& changes) {
   ASSIGN_OR_RETURN(const RowPages new_pages, ListRowPages(changes));
   const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
   TreeChanges trees;
-  RETURN_IF_ERROR(AddDifferingPayloadBytes(base, base_pages, new_pages, changed_pages, -1, trees));
   RETURN_IF_ERROR(
-      AddDifferingPayloadBytes(changes, new_pages, base_pages, changed_pages, 1, trees));
+      AddDifferingPayloadBytes(changes, new_pages, base_pages, changed_pages, 1, changes, trees));
+  RETURN_IF_ERROR(
+      AddDifferingPayloadBytes(base, base_pages, new_pages, changed_pages, -1, changes, trees));
   return trees;
 }
 

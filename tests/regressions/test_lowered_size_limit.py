@@ -163,10 +163,10 @@ def test_inserts_into_trigger_target_fill_free_pages(deployment: Deployment) -> 
         CREATE TRIGGER log_job AFTER DELETE ON jobs BEGIN INSERT INTO files VALUES (1); END""")
 
 
-def test_updated_row_counts_as_removed(deployment: Deployment) -> None:
+def test_updated_row_counts_as_removed(deployment: Deployment, suffix: str = "") -> None:
     node = deployment.start_node()
-    node.create_database("acme", """
-        CREATE TABLE notes(id INTEGER PRIMARY KEY, time, body);
+    node.create_database("acme", f"""
+        CREATE TABLE notes(id INTEGER PRIMARY KEY, time, body) {suffix};
         INSERT INTO notes VALUES (1, NULL, zeroblob(100000)), (2, NULL, 'x');
         CREATE TRIGGER set_time AFTER INSERT ON notes BEGIN
           UPDATE notes SET time = date() WHERE id = new.id; END;
@@ -175,3 +175,7 @@ def test_updated_row_counts_as_removed(deployment: Deployment) -> None:
     reply = node.send_sql("acme", "BEGIN", "DELETE FROM notes WHERE id = 2",
                           "UPDATE notes SET body = zeroblob(1600000) WHERE id = 1", "COMMIT")
     assert reply.error_code == "LIMIT_EXCEEDED"
+
+
+def test_updated_row_without_rowid_counts_as_removed(deployment: Deployment) -> None:
+    test_updated_row_counts_as_removed(deployment, "WITHOUT ROWID")
