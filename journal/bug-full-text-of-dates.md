@@ -15,15 +15,21 @@ content. Any other difference gives a warning.
 
 **Cost.** For such a table, a copy of the file and an `integrity-check`, and a warning if its index is partial. One more scan of each checked table.
 
-**Remaining.** If the tokens differ in more than digits, as with `%F`, for which 3.40.1 returns NULL, the index cannot be distinguished from a
-partial one. `test_import_rebuilds_full_text_of_new_date_format` is expected to fail. A host's writes are not checked, as for real numbers.
+## Other functions, filters and `TMPDIR`
 
-**Also open**, found by a model testing the fixes. No fix was attempted.
+A model testing that fix found more cases. Import neither rebuilt nor warned for `->>` or `json_extract` with an escaped key, or `unixepoch` of a fraction that
+rounds up. A view's `WHERE date(created) > ...` hid April 31, because the substitute function returned NULL. `%F` gave only a warning. The copy made the import of a
+correct table fail without a usable `TMPDIR`.
 
-- Import neither rebuilds nor warns for `->>` or `json_extract` with an escaped key, or `unixepoch` of a fraction that rounds up, since those
-  calls start no check. A view's `WHERE date(created) > ...` hides April 31 from the scan, because the substitute function returns NULL.
-  `test_imported_full_text_misses_row` is expected to fail.
-- Since this fix, the copy makes the import of a correct table fail without a usable `TMPDIR`.
-  `test_full_text_check_needs_temporary_directory` is expected to fail.
+**Fix.** Any function call in a view or `VIRTUAL` column starts the check. `integrity-check` runs on the source's pages, and a copy is made only for a rebuild, for
+rounded content or real numbers, or if that check cannot run. The substitutes in `src/pack/legacy_functions.cc` call the built-in functions, and reproduce the known
+results of 3.40. An index that passes `integrity-check` with them is complete, so it is rebuilt. An inexact substitute can only leave a warning.
+
+**Rejected.** Rebuilding every differing index that has all rows. Its tokens do not distinguish another version from an application that indexes other text, as in
+`test_valid_dates_cause_no_rebuild_of_custom_index`.
+
+**Cost.** Three scans of the content replace one. More tables are checked, and get a warning if they are partial.
+
+**Remaining.** Other differences, such as text after `\u0000` in a JSON string, give only the warning. `test_imported_full_text_misses_text_after_nul` is expected to fail.
 
 **Tests.** `test_full_text_of_dates.py`.

@@ -12,6 +12,7 @@ namespace {
 struct PageSourceFile {
   sqlite3_file base;
   PageSource* pages;
+  bool is_immutable;
 };
 
 // Passes the source to OpenFile. Nothing blocks between its assignment and that call.
@@ -42,6 +43,10 @@ int GetFileSize(sqlite3_file* file, sqlite3_int64* size) {
   return SQLITE_OK;
 }
 
+int GetDeviceCharacteristics(sqlite3_file* file) {
+  return reinterpret_cast<PageSourceFile*>(file)->is_immutable ? SQLITE_IOCAP_IMMUTABLE : 0;
+}
+
 const sqlite3_io_methods kFileMethods = {
     .iVersion = 1,
     .xClose = [](sqlite3_file*) { return SQLITE_OK; },
@@ -55,15 +60,15 @@ const sqlite3_io_methods kFileMethods = {
     .xCheckReservedLock = [](sqlite3_file*, int* is_locked) { return *is_locked = 0; },
     .xFileControl = [](sqlite3_file*, int, void*) { return SQLITE_NOTFOUND; },
     .xSectorSize = [](sqlite3_file*) { return 512; },
-    .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_IMMUTABLE; },
+    .xDeviceCharacteristics = GetDeviceCharacteristics,
 };
 
 int OpenFile(sqlite3_vfs* /*vfs*/, const char* /*name*/, sqlite3_file* file, int flags,
              int* output_flags) {
   file->pMethods = nullptr;
   if (opening_source == nullptr || (flags & SQLITE_OPEN_MAIN_DB) == 0) return SQLITE_CANTOPEN;
-  *reinterpret_cast<PageSourceFile*>(file) = {{&kFileMethods},
-                                              std::exchange(opening_source, nullptr)};
+  *reinterpret_cast<PageSourceFile*>(file) = {
+      {&kFileMethods}, std::exchange(opening_source, nullptr), (flags & SQLITE_OPEN_READONLY) != 0};
   if (output_flags != nullptr) *output_flags = flags;
   return SQLITE_OK;
 }
@@ -106,9 +111,7 @@ int AuthorizeAction(void* /*context*/, int action, const char* name, const char*
   return SQLITE_OK;
 }
 
-}  // namespace
-
-Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages) {
+Result<SqliteHandle> OpenWithAccessMode(PageSource& pages, int access_mode) {
   if (sqlite3_api->set_authorizer == nullptr) {
     return MakeError(StatusCode::kUnsupported, "SQLite was built with SQLITE_OMIT_AUTHORIZATION");
   }
@@ -118,7 +121,7 @@ Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages) {
   if (code == SQLITE_OK) {
     opening_source = &pages;
     code = sqlite3_open_v2("pages", &raw_connection,
-                           SQLITE_OPEN_READONLY | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_PRIVATECACHE,
+                           access_mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_PRIVATECACHE,
                            kPageSourceVfsName);
     opening_source = nullptr;
   }
@@ -133,6 +136,16 @@ Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages) {
   sqlite3_collation_needed(raw_connection, nullptr, CreatePlaceholderCollation);
   sqlite3_set_authorizer(raw_connection, AuthorizeAction, nullptr);
   return connection;
+}
+
+}  // namespace
+
+Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages) {
+  return OpenWithAccessMode(pages, SQLITE_OPEN_READONLY);
+}
+
+Result<SqliteHandle> OpenIntegrityCheckConnection(PageSource& pages) {
+  return OpenWithAccessMode(pages, SQLITE_OPEN_READWRITE);
 }
 
 }  // namespace coldpage

@@ -21,4 +21,8 @@ inline constexpr std::chrono::seconds kMaxSchemaCpuTime(5);
 // virtual table fails only the statements that use it.
 Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages);
 
+// Like OpenPageSourceConnection, but it can run a write statement that changes no page, such as the
+// 'integrity-check' command of a full-text table.
+Result<SqliteHandle> OpenIntegrityCheckConnection(PageSource& pages);
+
 }  // namespace coldpage

@@ -1,8 +1,5 @@
 #include "pack/full_text_import.h"
 
-#include <array>
-#include <charconv>
-#include <chrono>
 #include <map>
 #include <set>
 
@@ -10,6 +7,7 @@
 #include "btree/page_source_connection.h"
 #include "btree/virtual_table_definition.h"
 #include "pack/index_check.h"
+#include "pack/legacy_functions.h"
 #include "pack/sqlite_file.h"
 #include "sql/cpu_limit.h"
 #include "util/checksum.h"
@@ -18,7 +16,6 @@ namespace coldpage {
 namespace {
 
 constexpr int kRealDigitsVersion = 3'052'000;  // The first version with SetRealDigitCount.
-constexpr std::array kDateFunctionNames = {"date", "datetime", "strftime", "time"};
 
 // FTS5 takes an abbreviation for the first option that starts with it, and `content` precedes
 // `content_rowid`.
@@ -143,14 +140,17 @@ bool RenamesAllColumns(const SchemaEntry& view) {
   return token.Matches("(") && ListLowerCaseTokens(view.sql).contains("*");
 }
 
-// json_extract is omitted, as in the classification of computed indexes.
-bool CallsDateOrJsonFunction(std::string_view sql) {
+// Any function can differ between versions of SQLite.
+bool CallsFunction(std::string_view sql) {
   SqlTokenizer tokenizer(sql);
+  // A view's name can precede a column list.
+  if (tokenizer.SkipToken("CREATE")) {
+    while (tokenizer.PeekToken() && !tokenizer.SkipToken("AS")) tokenizer.ReadToken();
+  }
   while (const SqlToken token = tokenizer.ReadToken()) {
-    if (!tokenizer.PeekToken().Matches("(")) continue;
-    const std::string name = ConvertToLowerCase(token.GetUnquotedText());
-    if (std::ranges::count(kDateFunctionNames, name) != 0 ||
-        (name.starts_with("json") && name != "json_extract")) {
+    if (token.MatchesAny({"->", "->>"}) ||
+        (token.IsName() && tokenizer.PeekToken().Matches("(") &&
+         sqlite3_keyword_check(token.text.data(), static_cast<int>(token.text.size())) == 0)) {
       return true;
     }
   }
@@ -160,9 +160,9 @@ bool CallsDateOrJsonFunction(std::string_view sql) {
 bool HasUnstableCallInSources(const SchemaEntry& table, std::span<const SchemaEntry> schema) {
   return std::ranges::any_of(ListContentSources(table, schema), [](const SchemaEntry* source) {
     if (CallsRoundingFunction(source->sql)) return true;
-    if (source->type == "view") return CallsDateOrJsonFunction(source->sql);
+    if (source->type == "view") return CallsFunction(source->sql);
     return std::ranges::any_of(ParseDeclaredColumns(source->sql), [](const DeclaredColumn& column) {
-      return !column.is_stored && CallsDateOrJsonFunction(column.expression);
+      return !column.is_stored && CallsFunction(column.expression);
     });
   });
 }
@@ -426,47 +426,55 @@ std::string FormatIndexedColumnQuery(sqlite3* connection, const SchemaEntry& tab
   return fmt::format("SELECT {}{}", fmt::join(columns, ", "), from_clause);
 }
 
-// Returns whether `text` has hour 24, or a day after the end of its month.
-bool IsOverflowingDate(const char* text) {
-  if (sqlite3_strglob("24:*", text) == 0 || sqlite3_strglob("*-[0-3][0-9][ T]24:*", text) == 0) {
-    return true;
-  }
-  if (sqlite3_strglob("[0-9][0-9][0-9][0-9]-[01][0-9]-[23][0-9]*", text) != 0) return false;
-  const auto parse_field = [&](size_t offset, size_t size) {
-    int value = 0;
-    std::from_chars(text + offset, text + offset + size, value);
-    return value;
-  };
-  return !(std::chrono::year(parse_field(0, 4)) / parse_field(5, 2) / parse_field(8, 2)).ok();
-}
+enum class FullTextRepair {
+  kNone,
+  kRebuild,         // The index has exactly the content that an older SQLite computes.
+  kCompareRounded,  // Any digits of the content can depend on the version.
+  kCompareReals,
+};
 
-// Returns whether the content of `table` is seen to pass such a date to a date function. Versions
-// of SQLite then return other digits, as they do for a rounded number.
-bool FormatsOverflowingDate(PageSource& pages, const SchemaEntry& table) {
-  bool is_found = false;
-  const Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
-  if (!connection.ok()) return false;
-  // The result is NULL, which ends a recursive view of dates.
-  const auto check_arguments = [](sqlite3_context* context, int count, sqlite3_value** arguments) {
-    for (sqlite3_value* argument : std::span(arguments, count)) {
-      const auto* text = reinterpret_cast<const char*>(sqlite3_value_text(argument));
-      *static_cast<bool*>(sqlite3_user_data(context)) |= text != nullptr && IsOverflowingDate(text);
-    }
+// Needs no temporary file. Returns kUnsupported for a differing index that no rebuild may replace.
+Result<FullTextRepair> ChooseRepair(PageSource& pages, const SchemaEntry& table,
+                                    std::span<const SchemaEntry> schema) {
+  bool is_rounded = HasRoundedContent(table, schema);
+  const auto get_comparison = [&] {
+    return is_rounded ? FullTextRepair::kCompareRounded : FullTextRepair::kCompareReals;
   };
-  for (const char* name : kDateFunctionNames) {
-    sqlite3_create_function(connection->get(), name, -1,
-                            SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, &is_found,
-                            check_arguments, nullptr, nullptr);
+  if (!HasUnstableCallInSources(table, schema)) return get_comparison();
+  ASSIGN_OR_RETURN(const SqliteHandle current, OpenIntegrityCheckConnection(pages));
+  ASSIGN_OR_RETURN(const SqliteHandle legacy, OpenIntegrityCheckConnection(pages));
+  LegacyFunctions functions(legacy.get(), current.get());
+  const std::string query = FormatIndexedColumnQuery(current.get(), table);
+  const auto hash = HashIndexedText(current.get(), table, query, kRealDigitCount);
+  const auto old_hash = HashIndexedText(current.get(), table, query, kOldRealDigitCount);
+  // Only a connection to a copy can sort in temporary files.
+  if (!hash.ok() || !old_hash.ok()) return get_comparison();
+  const auto legacy_hash = HashIndexedText(legacy.get(), table, query, kOldRealDigitCount);
+  if (legacy_hash.ok() && *legacy_hash != *old_hash) {
+    const Result<bool> is_legacy =
+        RunFullTextCommand(legacy.get(), table, "integrity-check", kOldRealDigitCount);
+    if (is_legacy.ok() && *is_legacy) return FullTextRepair::kRebuild;
   }
-  const std::string query = FormatIndexedColumnQuery(connection->get(), table);
-  sqlite3_exec(connection->get(), query.c_str(), nullptr, nullptr, nullptr);
-  return is_found;
+  is_rounded |= functions.HasFormattedOverflowingDate();
+  if (is_rounded || *hash != *old_hash) return get_comparison();
+  const Result<bool> is_current =
+      RunFullTextCommand(current.get(), table, "integrity-check", kRealDigitCount);
+  // A copy would lack the same tokenizer or function.
+  if (sqlite3_errcode(current.get()) == SQLITE_ERROR) RETURN_IF_ERROR(is_current);
+  if (!is_current.ok()) return get_comparison();
+  if (!*is_current) return MakeContentMismatchError(table);
+  return FullTextRepair::kNone;
 }
 
 // Like RebuildIfComplete, but also returns kUnsupported for a differing index whose content has the
 // same text in each version of SQLite.
 Result<bool> RebuildIfVersionDependent(sqlite3* connection, const SchemaEntry& table,
-                                       bool is_rounded) {
+                                       FullTextRepair repair) {
+  if (repair == FullTextRepair::kRebuild) {
+    RETURN_IF_ERROR(RebuildFullTextIndex(connection, table, kRealDigitCount));
+    return true;
+  }
+  const bool is_rounded = repair == FullTextRepair::kCompareRounded;
   ASSIGN_OR_RETURN(const bool is_rebuilt, RebuildIfComplete(connection, table, is_rounded));
   if (!is_rebuilt || is_rounded) return is_rebuilt;
   const std::string query = FormatIndexedColumnQuery(connection, table);
@@ -545,12 +553,19 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
       ListAffectedTables(*pages, max_cpu_time, HasUnstableCallInSources, schema, warnings);
   RETURN_IF_ERROR(tables);
   for (const SchemaEntry& table : *tables) {
+    Result<FullTextRepair> repair = FullTextRepair::kNone;
+    RETURN_IF_ERROR(
+        RunWithSqliteCpuLimit(max_cpu_time, [&] { repair = ChooseRepair(*pages, table, schema); }));
+    if (IsCheckImpossible(repair.status())) {
+      warnings.push_back(DescribeUncheckedIndex(repair.status().message()));
+      continue;
+    }
+    RETURN_IF_ERROR(repair);
+    if (*repair == FullTextRepair::kNone) continue;
     Result<bool> is_rebuilt = false;
     auto copy = CreateModifiedCopy(*pages, [&](sqlite3* connection) -> Status {
       RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_cpu_time, [&] {
-        const bool is_rounded =
-            HasRoundedContent(table, schema) || FormatsOverflowingDate(*pages, table);
-        is_rebuilt = RebuildIfVersionDependent(connection, table, is_rounded);
+        is_rebuilt = RebuildIfVersionDependent(connection, table, *repair);
       }));
       // Bounds the total time of the tables that reach the limit.
       if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time /= 2;
@@ -564,7 +579,8 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     if (!*is_rebuilt) continue;
     pages = *std::move(copy);
     warnings.push_back(fmt::format(
-        "full-text table {:?} has real numbers or dates for which SQLite before 3.52 indexes other "
+        "full-text table {:?} has real numbers, dates or JSON for which SQLite before 3.52 indexes "
+        "other "
         "tokens; it was rebuilt, so such a program must run its 'rebuild' command before it writes",
         table.name));
   }

@@ -61,7 +61,18 @@ def test_valid_dates_cause_no_rebuild_of_custom_index(deployment: Deployment) ->
 @pytest.mark.parametrize("expression", ["strftime('%F', due)", "date(due, 'floor')"])
 def test_import_warns_of_new_date_format(deployment: Deployment, content: str,
                                          expression: str) -> None:
-    assert "differs from" in import_dates(deployment, content, expression, "2023-04-30")
+    assert "was rebuilt" in import_dates(deployment, content, expression, "2023-04-30")
+    assert deployment.run_sql("acme", SEARCH_SQL) == "2"
+
+
+def test_import_keeps_partial_full_text_of_new_date_format(deployment: Deployment) -> None:
+    expression = "coalesce(strftime('%F', due), 'none')"
+    assert "differs from" in import_dates(deployment, "v", expression, "2023-04-30", "id = 1")
+    assert deployment.run_sql("acme", "SELECT rowid FROM f('none OR 12')") == "1"
+
+
+def test_import_checks_full_text_of_any_function(deployment: Deployment) -> None:
+    assert "differs from" in import_dates(deployment, "v", "hex(due)", "2023-04-30", "id = 1")
 
 
 def test_import_warns_of_full_text_of_json(deployment: Deployment) -> None:
@@ -77,9 +88,10 @@ def test_import_rebuilds_full_text_of_new_date_format(deployment: Deployment) ->
 
 @pytest.mark.parametrize("expression, condition, value, token", [
     ("body ->> '$.é'", "1", '{"\\u00e9":"word"}', "word"),
+    ("json_extract(body, '$.a.b/c')", "1", '{"a":{"b\\/c":"word"}}', "word"),
     ("unixepoch(body)", "1", "2023-04-30 10:00:59.999612", "1682848859"),
     ("date(body)", "date(created) > '2000'", "2023-04-31", "05"),
-], ids=["escaped_key", "unixepoch", "date_filter"])
+], ids=["escaped_key", "json_extract", "unixepoch", "date_filter"])
 def test_imported_full_text_misses_row(deployment: Deployment, expression: str, condition: str,
                                        value: str, token: str) -> None:
     deployment.import_database("acme", f"""
@@ -98,3 +110,8 @@ def test_full_text_check_needs_temporary_directory(deployment: Deployment) -> No
         CREATE VIEW v AS SELECT id, date(due) AS day FROM t;
         CREATE VIRTUAL TABLE f USING fts5(day, content=v, content_rowid=id);
         INSERT INTO f(f) VALUES ('rebuild')""")
+
+
+def test_imported_full_text_misses_text_after_nul(deployment: Deployment) -> None:
+    """SQLite 3.40.1 ends a JSON string at an escaped NUL."""
+    test_imported_full_text_misses_row(deployment, "body ->> 'a'", "1", '{"a":"x\\u0000 y"}', "y")
