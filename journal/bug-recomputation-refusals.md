@@ -24,7 +24,7 @@ A model reviewing those fixes predicted that a chain of over 64 conflicts is ref
 `WHERE 0` like the others. The key of a `WITHOUT ROWID` table is restated from `PRAGMA index_xinfo`, because it can have the sort order of an equal
 `UNIQUE` constraint. The later `REINDEX` checks uniqueness. This replaces the passes, and the rules for the assigned column and for composite constraints.
 
-**Check.** Of 1,005 generated files with random constraints, import had refused 257 and corrupted 64. It now refuses 195 and corrupts none. Every file
+**Check.** Of 1,005 generated files with random constraints, import had refused 266 and corrupted 64. It now refuses 204 and corrupts none. Every file
 that was imported correctly still is. The refusals include those of [a replaced function](bug-recomputation-rewrites-indexes.md).
 
 **Cost.** None measured. **Remaining.** An index that has both the application's collation or function and a changed column cannot be rebuilt. For a

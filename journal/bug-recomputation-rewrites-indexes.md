@@ -29,5 +29,8 @@ other indexes on `STORED` columns are checked. A recomputation that would rebuil
 
 **Rejected.** Keeping the application's keys while changing one column of each entry needs direct writes to the index, and is impossible for a row that enters a partial index.
 
-**Cost.** A scan for each of those indexes, and the refusal. **Test.** `test_recomputation_refuses_to_replace_application_keys` replaces the expected failure
+**Cost.** A scan for each of those indexes, and the refusal. As after any undone recomputation, nodes refuse writes to a database in which a host has recorded its
+version, until that index is dropped.
+
+**Test.** `test_recomputation_refuses_to_replace_application_keys` replaces the expected failure
 `replaced_beside_total`, which required an import.
