@@ -9,11 +9,21 @@
 namespace coldpage {
 namespace {
 
-// Returns the argument counts of each built-in function that `connection` defines again.
-//
+// Operators such as LIKE and -> call the function of their name.
+void AddCalledFunctions(std::string_view sql, std::set<std::string>& names) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"LIKE", "GLOB", "->", "->>"}) || tokenizer.PeekToken().Matches("(")) {
+      names.insert(ConvertToLowerCase(token.GetUnquotedText()));
+    }
+  }
+}
+
+}  // namespace
+
 // The program of the pragma only loads constants, which EXPLAIN lists. Running it would call the
 // host's progress handler, which could stop it, or the statement whose commit has been saved.
-std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) {
+ReplacedFunctions ListReplacedFunctions(sqlite3* connection) {
   enum { kOpcode = 1, kP1 = 2, kP2 = 3, kP4 = 5 };
   enum { kNameRegister = 1, kIsBuiltInRegister = 2, kArgumentCountRegister = 5 };
   if (connection == nullptr) return {};
@@ -31,7 +41,7 @@ std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) 
     return std::string_view(text);
   };
   std::set<std::string> built_in_names;
-  std::map<std::string, std::set<int>> functions;
+  ReplacedFunctions functions;
   std::string name;
   bool is_built_in = false;
   while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
@@ -54,18 +64,6 @@ std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) 
                 [&](const auto& entry) { return !built_in_names.contains(entry.first); });
   return functions;
 }
-
-// Operators such as LIKE and -> call the function of their name.
-void AddCalledFunctions(std::string_view sql, std::set<std::string>& names) {
-  SqlTokenizer tokenizer(sql);
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.MatchesAny({"LIKE", "GLOB", "->", "->>"}) || tokenizer.PeekToken().Matches("(")) {
-      names.insert(ConvertToLowerCase(token.GetUnquotedText()));
-    }
-  }
-}
-
-}  // namespace
 
 Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection) {
   constexpr int kVersionBitCount = 22;

@@ -266,6 +266,17 @@ bool ApplicationFile::CanReadOpeningVersion() const {
           ListBusyStatements(GetHost().GetHandle()).empty() && GetHost().IsLoadingSchema());
 }
 
+// SQLite reports neither the registration of a function nor the use of a cached root page.
+void ApplicationFile::CheckReplacedFunctions() {
+  // A file that bypasses the filter has no page cache.
+  if (!GetIndexGuard().HasOpenedRootPage() || GetHost().BypassesPragmaFilter()) return;
+  GetHost().CallKeepingBusyCount(GetHost().FindSchemaIndex(), [this] {
+    if (GetIndexGuard().UpdateReplacedFunctions(GetHost().GetHandle())) {
+      GetInvalidator().InvalidatePageCache();
+    }
+  });
+}
+
 // SQLite can answer these pragmas without a new transaction or a check of its schema.
 int ApplicationFile::PreparePragma(const SqlToken& name) {
   // sqlite3_serialize prepares its statement with sqlite3_prepare_v2, just before the lock.
@@ -332,6 +343,7 @@ int ApplicationFile::Lock(int level) {
   }
   const bool begins_transaction = !IsLocked();
   if (begins_transaction) {
+    CheckReplacedFunctions();
     transaction_start_time_ = GetSystemRuntime().GetTime();
     reads_opening_version_ = CanReadOpeningVersion();
     if (!reads_opening_version_) opening_version_.reset();

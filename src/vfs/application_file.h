@@ -50,6 +50,7 @@ class ApplicationFile final : public DatabaseFile {
  private:
   static Result<std::unique_ptr<ApplicationFile>> Create(const Source& source);
   bool CanReadOpeningVersion() const;
+  void CheckReplacedFunctions();
   Status ValidateKeptTransaction(uint64_t read_offset);
   // These return a result code.
   int ReadImageForSerialization();
