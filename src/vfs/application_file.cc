@@ -455,7 +455,9 @@ bool ApplicationFile::ShouldRestartStatement(int result_code) const {
 
 Status ApplicationFile::BeginWrite(Duration lock_timeout) {
   RETURN_IF_ERROR(CalibrateClock());
+  const TimePoint deadline = GetSystemRuntime().GetTime() + lock_timeout;
   RETURN_IF_ERROR(machine_lock_.Acquire(lock_timeout));
+  RETURN_IF_ERROR(machine_lock_.WaitForReadTakeover(deadline));
   RETURN_IF_ERROR(DatabaseFile::BeginWrite(lock_timeout));
   RecordWriteBase();
   return {};
@@ -466,6 +468,14 @@ Status ApplicationFile::UpgradeToWrite() {
   // SQLite calls no busy handler for a transaction that has read, so that one ends an optional
   // hold.
   RETURN_IF_ERROR(machine_lock_.Acquire(Duration(GetHost().HasTransaction() ? 1 : 0)));
+  if (machine_lock_.HasReadTakeover()) {
+    // A takeover changes no page, so a transaction that has read can wait too.
+    const Duration busy_timeout = GetHost().GetBusyTimeout();
+    const Status status =
+        machine_lock_.WaitForReadTakeover(GetSystemRuntime().GetTime() + busy_timeout);
+    if (!status.ok() && busy_timeout > Duration()) GetHost().ExpireBusyTimeout(busy_timeout);
+    RETURN_IF_ERROR(status);
+  }
   // SQLite's busy handler can repeat a stale upgrade, but not a refused commit.
   if (machine_lock_.HasCommitSince(transaction_start_time_)) {
     RETURN_IF_ERROR(GetSession().ReadCurrentVersion());

@@ -19,9 +19,12 @@ constexpr off_t kTicketCount = (off_t{1} << kTicketBitCount) - 1;
 // These bytes follow the tickets. They could be the next name's tickets, which only costs time.
 constexpr off_t kOptionalHoldOffset = kTicketCount + 2;
 constexpr off_t kReleaseRequestOffset = kTicketCount + 3;
-constexpr off_t kReadTakeoverOffset = kTicketCount + 4;
-// After this time, the process of a takeover for reads counts as paused.
-constexpr Duration kReadTakeoverTimeout = std::chrono::seconds(1);
+// A takeover for reads locks the byte of its process ID, and one for each ticket until its timeout.
+constexpr off_t kTakeoverProcessOffset = kTicketCount + 4;
+constexpr off_t kProcessIdCount = (off_t{1} << 22) + 1;
+constexpr off_t kTakeoverTicketOffset = kTakeoverProcessOffset + kProcessIdCount;
+// After this time, its process counts as paused. Drivers have a default busy timeout of 5 s.
+constexpr std::chrono::milliseconds kReadTakeoverTimeout = std::chrono::seconds(4);
 // After this time, the holder that ignores a release request counts as paused.
 constexpr Duration kReleaseRequestTimeout = std::chrono::milliseconds(500);
 constexpr off_t kCommitTimeCount = 16384;
@@ -30,9 +33,6 @@ constexpr uint64_t kCalibrationSlotCount = 1024;
 constexpr uint64_t kCalibrationSeed = 1;
 constexpr size_t kCalibrationSlotSize = sizeof(uint64_t) + sizeof(StoreClock::Calibration);
 static_assert(kCalibrationSlotSize == 64 && std::is_trivially_copyable_v<StoreClock::Calibration>);
-// The start times of read takeovers follow those slots, with the same indexes as the commit times.
-constexpr off_t kTakeoverTimesOffset =
-    kCommitTimeCount * sizeof(TimePoint) + kCalibrationSlotCount * kCalibrationSlotSize;
 constexpr Duration kLockPollInterval = std::chrono::milliseconds(2);
 // After this time without a holder, the earlier waiters count as paused.
 constexpr Duration kPausedWaiterTimeout = std::chrono::milliseconds(100);
@@ -82,12 +82,8 @@ off_t GetCalibrationOffset(uint64_t store_hash) {
                             store_hash % kCalibrationSlotCount * kCalibrationSlotSize);
 }
 
-// Returns the start of the latest read takeover, or `max_time` if that is earlier or the read
-// fails.
-TimePoint ReadTakeoverTime(const FileDescriptor& file, off_t slot_offset, TimePoint max_time) {
-  TimePoint time = max_time;
-  std::ignore = pread(file.get(), &time, sizeof(time), kTakeoverTimesOffset + slot_offset);
-  return std::min(time, max_time);
+off_t GetTicket(TimePoint time) {
+  return 1 + static_cast<off_t>(ToMilliseconds(time.time_since_epoch())) % kTicketCount;
 }
 
 }  // namespace
@@ -117,8 +113,7 @@ Status MachineLock::Acquire(Duration timeout) {
   if (!file_.IsOpen()) return {};
   Runtime& runtime = GetSystemRuntime();
   const TimePoint start_time = runtime.GetTime();
-  const off_t ticket =
-      1 + static_cast<off_t>(ToMilliseconds(start_time.time_since_epoch())) % kTicketCount;
+  const off_t ticket = GetTicket(start_time);
   SetByteLock(F_RDLCK, ticket, 1);
   Duration optional_hold_time{};
   for (TimePoint held_time = start_time, now = start_time;; runtime.SleepFor(kLockPollInterval)) {
@@ -134,11 +129,6 @@ Status MachineLock::Acquire(Duration timeout) {
       held_time = now;
     } else if ((now - held_time >= kPausedWaiterTimeout || !IsLockedByOthers(0, ticket)) &&
                SetByteLock(F_WRLCK, 0, 1)) {
-      while (IsLockedByOthers(kReadTakeoverOffset, 1) &&
-             runtime.GetTime() - ReadTakeoverTime(file_, commit_time_offset_, start_time) <
-                 kReadTakeoverTimeout) {
-        runtime.SleepFor(kLockPollInterval);
-      }
       return {};
     }
   }
@@ -151,18 +141,17 @@ Status MachineLock::Acquire(Duration timeout) {
 void MachineLock::Release() {
   if (!file_.IsOpen()) return;
   // Closing would not release the locks while a spawned child has a copy of the descriptor.
-  SetByteLock(F_UNLCK, 0, kReadTakeoverOffset + 1);
+  SetByteLock(F_UNLCK, 0, 0);  // A length of 0 has no end.
   CloseLockDescriptor(file_);
 }
 
 Result<std::shared_ptr<void>> MachineLock::BeginReadTakeover(std::string_view name) {
   auto lock = std::make_unique<MachineLock>(name);
   OpenLockDescriptor(lock->file_);
-  const TimePoint now = GetSystemRuntime().GetTime();
-  std::ignore = pwrite(lock->file_.get(), &now, sizeof(now),
-                       kTakeoverTimesOffset + lock->commit_time_offset_);
-  // Both this function and Acquire lock their byte before they test the other's.
-  lock->SetByteLock(F_RDLCK, kReadTakeoverOffset, 1);
+  // Both a takeover and a writer lock their bytes before they test the other's.
+  lock->SetByteLock(F_RDLCK, kTakeoverProcessOffset + getpid(), 1);
+  lock->SetByteLock(F_RDLCK, kTakeoverTicketOffset + GetTicket(GetSystemRuntime().GetTime()),
+                    kReadTakeoverTimeout.count());
   if (lock->IsLockedByOthers(0, kTicketCount + 1)) {
     return Status(StatusCode::kBusy, "a local connection has a write transaction");
   }
@@ -171,6 +160,25 @@ Result<std::shared_ptr<void>> MachineLock::BeginReadTakeover(std::string_view na
     released_lock->RecordCommit();
     delete released_lock;
   });
+}
+
+bool MachineLock::HasReadTakeover() const {
+  return IsLockedByOthers(kTakeoverTicketOffset + GetTicket(GetSystemRuntime().GetTime()), 1);
+}
+
+Status MachineLock::WaitForReadTakeover(TimePoint deadline) const {
+  Runtime& runtime = GetSystemRuntime();
+  while (HasReadTakeover() && runtime.GetTime() < deadline) runtime.SleepFor(kLockPollInterval);
+  // The commits of this process are queued after its own takeover, which thus replaces none.
+  const off_t process_id = getpid();
+  if (!HasReadTakeover() || !(IsLockedByOthers(kTakeoverProcessOffset, process_id) ||
+                              IsLockedByOthers(kTakeoverProcessOffset + process_id + 1,
+                                               kProcessIdCount - process_id - 1))) {
+    return {};
+  }
+  return {StatusCode::kBusy,
+          "another local process with lease=on is taking the database over for a read; retry, or "
+          "raise the busy timeout"};
 }
 
 void MachineLock::MarkHoldOptional() const { SetByteLock(F_RDLCK, kOptionalHoldOffset, 1); }

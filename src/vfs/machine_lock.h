@@ -26,9 +26,12 @@ class MachineLock {
   void Release();
 
   // A takeover for reads would replace the transaction of the lock's holder. Returns kBusy if the
-  // lock `name` has a holder or waiter. Otherwise Acquire waits for the result's destruction, for a
-  // limited time that does not count against its `timeout`.
+  // lock `name` has a holder or waiter. Otherwise HasReadTakeover is true until the result's
+  // destruction, or until the process counts as paused.
   static Result<std::shared_ptr<void>> BeginReadTakeover(std::string_view name);
+  // These require the lock. The wait returns kBusy if another process has a takeover at `deadline`.
+  bool HasReadTakeover() const;
+  Status WaitForReadTakeover(TimePoint deadline) const;
 
   // Until Release, the time does not count against any waiter's `timeout`. Instead, a waiter whose
   // nonzero `timeout` has passed requests the release, which the holder must poll for.

@@ -88,3 +88,84 @@ def test_paused_reader_delays_every_write(deployment: Deployment) -> None:
         print(min(timeit.repeat(lambda: connection.execute("INSERT INTO notes VALUES (1)"),
                                 number=1, repeat=6)))""").stdout
     assert float(min_seconds) < 0.9
+
+
+def block_manifest_writes(deployment: Deployment) -> tuple[threading.Event, threading.Event]:
+    """Returns an event that the first manifest write of acme sets, and one that resumes all."""
+    is_blocked, is_resumed = threading.Event(), threading.Event()
+
+    def block_write(request: MockRequest) -> MockResponse:
+        if request.method == "PUT" and "acme/manifest" in request.target:
+            is_blocked.set()
+            is_resumed.wait(30)
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(block_write).url
+    return is_blocked, is_resumed
+
+
+@pytest.mark.parametrize("begin_sql", ["BEGIN IMMEDIATE", "BEGIN; SELECT * FROM notes"],
+                         ids=["immediate", "after_read"])
+@pytest.mark.parametrize("busy_seconds", [0, 0.45])
+def test_read_takeover_obeys_busy_timeout(deployment: Deployment, busy_seconds: float,
+                                          begin_sql: str) -> None:
+    deployment.import_database("acme", SCHEMA)
+    is_blocked, is_resumed = block_manifest_writes(deployment)
+    writer = deployment.start_python(f"""
+        import time
+        connect("other").execute("CREATE TABLE calibrates_clock(id)")
+        connection = connect("acme", timeout={busy_seconds})
+        connection.execute("SELECT * FROM notes").fetchall()
+        print("ready")
+        input()
+        start_time = time.monotonic()
+        try:
+            connection.executescript("{begin_sql}; UPDATE notes SET body = 1")
+            print("SQLITE_OK", time.monotonic() - start_time)
+        except sqlite3.Error as error:
+            print(error.sqlite_errorname, time.monotonic() - start_time)
+        connection.rollback()
+        connection.executescript("PRAGMA busy_timeout=30000; UPDATE notes SET body = 2")""")
+    deployment.start_python(READER_PROGRAM + "; input()")
+    assert is_blocked.wait(30) and writer.stdout
+    print(file=writer.stdin, flush=True)
+    result_name, wait_seconds = writer.stdout.readline().split()
+    is_resumed.set()
+    assert result_name == "SQLITE_BUSY"
+    assert busy_seconds <= float(wait_seconds) < 0.9
+    assert writer.wait(60) == 0
+
+
+def test_own_read_takeover_needs_no_busy_timeout(deployment: Deployment) -> None:
+    deployment.import_database("acme", SCHEMA)
+    is_blocked, is_resumed = block_manifest_writes(deployment)
+    writer = deployment.start_python("""
+        connection = connect("acme", "&lease=on", timeout=0)
+        connection.execute("SELECT * FROM notes").fetchall()
+        print("ready")
+        input()
+        connection.execute("UPDATE notes SET body = 1")""")
+    assert is_blocked.wait(30)
+    print(file=writer.stdin, flush=True)
+    time.sleep(0.3)
+    is_resumed.set()
+    assert writer.wait(60) == 0
+    assert deployment.run_sql("acme", "SELECT body FROM notes") == "1"
+
+
+@pytest.mark.slow
+def test_stalled_read_takeover_replaces_no_writer(deployment: Deployment) -> None:
+    deployment.import_database("acme", SCHEMA)
+    is_blocked, is_resumed = block_manifest_writes(deployment)
+    deployment.start_python(READER_PROGRAM + "; input()")
+    assert is_blocked.wait(30)
+    writer = deployment.start_python("""
+        connection = connect("acme", timeout=60)
+        connection.executescript("BEGIN IMMEDIATE; UPDATE notes SET body = 1")
+        print("ready")
+        input()
+        connection.execute("COMMIT")""")
+    is_resumed.set()
+    time.sleep(1)
+    writer.communicate("\n")
+    assert writer.returncode == 0
