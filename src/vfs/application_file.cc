@@ -179,7 +179,7 @@ int ApplicationFile::ReportDeferredLockError() {
 int ApplicationFile::ReadAfterDeferredLockError(uint64_t offset, std::span<char> output) {
   if (offset == CacheInvalidator::kCheckOffset) {
     // SQLite must discard its page cache both now and in the next transaction.
-    GetInvalidator().InvalidateAll();
+    GetInvalidator().InvalidatePageCache();
     GetInvalidator().AnswerCheck(output);
   } else if (offset == 0) {
     const std::optional<DatabaseHeader>& header = GetInvalidator().GetLastHeader();
@@ -188,7 +188,7 @@ int ApplicationFile::ReadAfterDeferredLockError(uint64_t offset, std::span<char>
   } else {
     return ReportDeferredLockError();
   }
-  GetInvalidator().InvalidateAll();
+  GetInvalidator().InvalidatePageCache();
   return SQLITE_OK;
 }
 

@@ -69,6 +69,7 @@ class ApplicationFile final : public DatabaseFile {
   Status UpgradeToWrite() override;
   Status SaveChanges(PageChanges& changes) override;
   Status CheckPageChange() const override { return commit_precheck_.CheckPageChange(); }
+  bool HasPublishedBase() const override { return true; }
   void RecordWriteBase();
   void WaitForOverdueRewrite();
 

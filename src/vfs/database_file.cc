@@ -383,10 +383,11 @@ int DatabaseFile::Truncate(uint64_t size) {
 
 bool DatabaseFile::CommitOnce() {
   if (!commit_error_.ok()) return false;
-  commit_error_ = PublishWriteBuffer();
+  bool keeps_schema = false;
+  commit_error_ = PublishWriteBuffer(keeps_schema);
   if (!commit_error_.ok()) {
     session_.EndWrite();
-    DiscardCachedState();
+    DiscardCachedState(keeps_schema);
     return false;
   }
   write_buffer_.reset();
@@ -440,15 +441,24 @@ int DatabaseFile::CommitInPhaseTwo() {
   return ReportError(GetCommitResultCode(commit_error_.code()), commit_error_);
 }
 
-void DatabaseFile::DiscardCachedState() {
-  invalidator_.InvalidateAll();
+void DatabaseFile::DiscardCachedState(bool keeps_schema) {
+  invalidator_.InvalidatePageCache();
+  if (!keeps_schema) invalidator_.InvalidateAll();
   // Another schema can reuse the cookie of the one that these have cached.
   migration_counter_ = {};
   index_guard_.DiscardCachedState();
   fts5_guard_ = {};
 }
 
-Status DatabaseFile::PublishWriteBuffer() {
+bool DatabaseFile::HasBaseSchemaCookie() {
+  std::array<char, sizeof(uint32_t)> base_cookie{};
+  std::array<char, sizeof(uint32_t)> new_cookie{};
+  return session_.GetFileSize() != 0 && write_buffer_->GetSize() != 0 &&
+         session_.Read(kSchemaCookieOffset, base_cookie).ok() &&
+         write_buffer_->Read(kSchemaCookieOffset, new_cookie).ok() && base_cookie == new_cookie;
+}
+
+Status DatabaseFile::PublishWriteBuffer(bool& keeps_schema) {
   RETURN_IF_ERROR(transaction_error_);
   if (host_.HasOtherChangedFile()) return MakeMultipleFileError();
   RETURN_IF_ERROR(write_buffer_->Finish(session_.CreateConcurrentReader()));
@@ -459,6 +469,8 @@ Status DatabaseFile::PublishWriteBuffer() {
   RETURN_IF_ERROR(migration_counter_.UpdateHeader(session_.GetVersion(), *write_buffer_));
   RETURN_IF_ERROR(index_guard_.UpdateHeader(session_, host_.GetHandle(), *write_buffer_));
   RETURN_IF_ERROR(fts5_guard_.CheckCommit(session_.GetVersion(), *write_buffer_));
+  // After SchemaCookieGuard, equal cookies imply equal schemas.
+  keeps_schema = HasPublishedBase() && HasBaseSchemaCookie();
   RETURN_IF_ERROR(SaveChanges(*write_buffer_));
   invalidator_.RecordOwnCommit(session_.GetVersion(), cookie_increase);
   return {};

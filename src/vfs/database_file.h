@@ -79,6 +79,9 @@ class DatabaseFile : public File {
   // Called before each write of the journal, which precedes the change of a page.
   virtual Status CheckPageChange() const { return {}; }
 
+  // Returns false if the transaction can have read a commit that is not yet saved.
+  virtual bool HasPublishedBase() const { return false; }
+
   // As in Session.
   virtual Status BeginWrite(Duration lock_timeout) { return session_.BeginWrite(lock_timeout); }
   virtual Status UpgradeToWrite() {
@@ -109,9 +112,11 @@ class DatabaseFile : public File {
   int CommitInPhaseTwo();
   // Returns whether the write buffer was saved. After an error, it is never published again.
   bool CommitOnce();
-  Status PublishWriteBuffer();
+  bool HasBaseSchemaCookie();
+  // Sets `keeps_schema` if SQLite's schema is valid even after an error.
+  Status PublishWriteBuffer(bool& keeps_schema);
   // Called when the connection has read or written a state that will never be published.
-  void DiscardCachedState();
+  void DiscardCachedState(bool keeps_schema = false);
   std::optional<BoundStatement> FindBoundStatement() const;
 
   const Duration writer_lock_timeout_;

@@ -39,6 +39,42 @@ def test_retry_after_refused_commit_finds_table(deployment: Deployment, is_repla
     assert process.communicate("\n")[0] == "[]\n"
 
 
+@pytest.mark.parametrize("schema_sql", [
+    "ALTER TABLE tags ADD COLUMN added",
+    "PRAGMA writable_schema=ON; UPDATE sqlite_schema SET sql = 'CREATE TABLE tags(note_id, added)' "
+    "WHERE name = 'tags'; PRAGMA writable_schema=RESET",
+], ids=["alter_table", "writable_schema"])
+def test_refused_commit_discards_its_schema(deployment: Deployment, schema_sql: str) -> None:
+    deployment.import_database("acme", SCHEMA)
+    process = deployment.start_python(PRELUDE + f"""
+        connection.executescript("BEGIN IMMEDIATE; {schema_sql}; SELECT added FROM tags")
+        print("ready")
+        input()
+        assert try_sql("COMMIT") != []
+        connection.rollback()
+        print(try_sql("SELECT added FROM tags"))""")
+    deployment.run_command("sql", "acme", "UPDATE notes SET body = 1")
+    assert process.communicate("\n")[0] == "no such column: added\n"
+
+
+def test_delete_after_failed_backup_finds_table(deployment: Deployment) -> None:
+    deployment.import_database("acme", SCHEMA)
+    process = deployment.start_python(PRELUDE + """
+        connection.executescript("PRAGMA foreign_keys=ON; SELECT * FROM tags")
+        print("ready")
+        input()
+        try:
+            print(connection.backup(sqlite3.connect(":memory:")))
+        except sqlite3.Error:
+            print("error")
+        input()
+        print(try_sql("DELETE FROM notes WHERE id = 1"))""")
+    with deployment.rig.inject_fault("error", method="GET", status=403):
+        print(file=process.stdin, flush=True)
+        assert process.stdout and process.stdout.readline() == "error\n"
+    assert process.communicate("\n")[0] == "[]\n"
+
+
 @pytest.mark.parametrize("has_store_error", [True, False], ids=["store_error", "healthy_store"])
 def test_repeated_table_list_counts_columns(deployment: Deployment, has_store_error: bool) -> None:
     deployment.import_database("acme", SCHEMA)
