@@ -31,6 +31,16 @@ bool IsCheckingIntegrity(sqlite3* connection) {
   });
 }
 
+bool IsListingTables(sqlite3* connection) {
+  sqlite3_stmt* const statement = FindRunningStatement(connection);
+  if (statement == nullptr) return false;
+  SqlTokenizer tokenizer = TokenizeFirstStatement(sqlite3_sql(statement));
+  if (!tokenizer.SkipToken("PRAGMA")) return false;
+  SqlToken name = tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
+  return ConvertToLowerCase(name.GetUnquotedText()) == "table_list";
+}
+
 // Returns whether a prepare or a backup takes the current lock, and so will release it. SQLite
 // would keep the transaction beside a second active statement.
 bool IsLockTransient(const HostConnection& host) {
@@ -220,6 +230,7 @@ int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
   }
   if (offset == 0 && IsLocked() && !assumed_page_size_) assumed_page_size_ = output.size();
   const int result_code = DatabaseFile::Read(offset, output);
+  if (!GetTransactionError().ok() && table_list_status_) table_list_status_ = GetTransactionError();
   if (!GetTransactionError().ok() && IsCheckingIntegrity(GetHost().GetHandle())) {
     sqlite3_interrupt(GetHost().GetHandle());
   }
@@ -279,6 +290,7 @@ void ApplicationFile::CheckReplacedFunctions() {
 
 // SQLite can answer these pragmas without a new transaction or a check of its schema.
 int ApplicationFile::PreparePragma(const SqlToken& name) {
+  if (name.Matches("table_list")) table_list_status_ = Status();
   // sqlite3_serialize prepares its statement with sqlite3_prepare_v2, just before the lock.
   if (name.Matches("page_count")) {
     is_application_page_count_ = IsCalledFromAny(sqlite3_prepare_v3);
@@ -306,6 +318,20 @@ int ApplicationFile::PreparePragma(const SqlToken& name) {
   if (status.ok()) return SQLITE_OK;
   FailTransaction(Status(status));
   return ReportError(SQLITE_IOERR_READ, std::move(status));
+}
+
+// The prepare of PRAGMA table_list ignores errors, and then counts 0 columns. So its execution must
+// fail, and expire the statement, which SQLite does only after a successful lock.
+int ApplicationFile::CheckTableList(int lock_result_code) {
+  const bool is_unreadable = IsUnreadable(lock_result_code);
+  if (table_list_status_ && is_unreadable) table_list_status_ = GetLastError();
+  if (!(table_list_status_ || is_unreadable) || !IsListingTables(GetHost().GetHandle())) {
+    return lock_result_code;
+  }
+  const Status status = std::exchange(table_list_status_, std::nullopt).value_or(Status());
+  if (status.ok() && !is_unreadable) return lock_result_code;
+  if (ListBusyStatements(GetHost().GetHandle()).size() == 1) GetHost().ExpireStatements();
+  return is_unreadable ? lock_result_code : ReportError(SQLITE_IOERR_RDLOCK, status);
 }
 
 // SQLite takes the exclusive lock of every written file before it commits the first one.
@@ -373,6 +399,7 @@ int ApplicationFile::Lock(int level) {
     has_placeholder_layout_ = false;
     commit_precheck_.BeginWrite();
   }
+  result_code = CheckTableList(result_code);
   if (result_code != SQLITE_OK) machine_lock_.Release();
   // sqlite3_step unlocks the file, and runs the statement again.
   if (ShouldRestartStatement(result_code)) return SQLITE_SCHEMA;

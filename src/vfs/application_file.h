@@ -56,6 +56,7 @@ class ApplicationFile final : public DatabaseFile {
   int ReadImageForSerialization();
   int PreparePragma(const SqlToken& name);
   int ConfigureEmptyDatabase(const char* pragma_name, const char* value);
+  int CheckTableList(int lock_result_code);
   int PrecheckCommit();
   void RecordIgnorableCommitError(int result_code);
   bool HasReadableFallbackVersion() const;
@@ -85,6 +86,7 @@ class ApplicationFile final : public DatabaseFile {
   bool has_placeholder_layout_ = false;  // See ConfigureEmptyDatabase.
   Status ignored_commit_error_;          // See RecordIgnorableCommitError.
   int ignored_commit_code_ = SQLITE_OK;
+  std::optional<Status> table_list_status_;  // From the prepare of that pragma until its lock.
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
   std::optional<DatabaseVersion> opening_version_;

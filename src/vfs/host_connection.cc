@@ -119,6 +119,14 @@ bool HostConnection::CompleteRollback() const {
   return true;
 }
 
+void HostConnection::ExpireStatements() const {
+  // The change of any flag has this effect.
+  int is_enabled = 0;
+  sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_TRIGGER_EQP, -1, &is_enabled);
+  sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_TRIGGER_EQP, 1 - is_enabled, nullptr);
+  sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_TRIGGER_EQP, is_enabled, nullptr);
+}
+
 bool HostConnection::HasLeakedReadTransaction() const {
   return sqlite3_get_autocommit(GetHandle()) != 0 && HasTransaction() && !HasWriteTransaction() &&
          !HasOtherWriteTransaction() && ListBusyStatements(GetHandle()).empty();

@@ -49,6 +49,8 @@ class HostConnection {
   // open, SQLite keeps the read transaction. Returns true in that case, and makes the next
   // statement in autocommit mode end it before it reads a table.
   bool CompleteRollback() const;
+  // Makes SQLite compile each statement again. An active one fails when it opens a table.
+  void ExpireStatements() const;
   // Returns whether a read transaction has outlived all statements in autocommit mode.
   bool HasLeakedReadTransaction() const;
   // Runs a query, so that SQLite reloads this file's schema if it is outdated. That also ends a

@@ -91,3 +91,36 @@ def test_repeated_table_list_counts_columns(deployment: Deployment, has_store_er
     assert process.stdout and process.stdout.readline()
     deployment.rig.clear_faults()
     assert process.communicate("\n")[0] == "[]\n"
+
+
+def test_table_list_reports_error_of_its_prepare(deployment: Deployment) -> None:
+    """The store recovers in the trace callback, which is between the prepare and the lock."""
+    deployment.import_database("acme", SCHEMA)
+    process = deployment.start_python(PRELUDE + """
+        try_sql("SELECT * FROM tags")
+        print("ready")
+        input()
+        connection.set_trace_callback(lambda sql: "table_list" in sql and input("prepared\\n"))
+        print(try_sql("PRAGMA table_list"))
+        connection.set_trace_callback(None)
+        print([row[1] for row in connection.execute("PRAGMA table_list") if row[3] == 0])""")
+    with deployment.rig.inject_fault("error", method="GET", status=403):
+        print(file=process.stdin, flush=True)
+        assert process.stdout and process.stdout.readline() == "prepared\n"
+    assert process.communicate("\n")[0] == "disk I/O error\n[]\n"
+
+
+def test_table_list_beside_cursor_counts_columns(deployment: Deployment) -> None:
+    deployment.import_database("acme", SCHEMA)
+    process = deployment.start_python(PRELUDE + """
+        connection.execute("CREATE TEMP TABLE numbers AS VALUES (1), (2), (3)")
+        cursor = connection.execute("SELECT * FROM numbers")
+        print("ready")
+        input()
+        print(try_sql("PRAGMA table_list"))
+        input()
+        print([row[1] for row in connection.execute("PRAGMA table_list") if row[3] == 0])""")
+    with deployment.rig.inject_fault("error", method="GET", status=403):
+        print(file=process.stdin, flush=True)
+        assert process.stdout and process.stdout.readline()
+    assert process.communicate("\n")[0] == "[]\n"
