@@ -25,6 +25,13 @@ A cached `PRAGMA user_version` would then answer from it with no call of the VFS
 (`test_deleted_attachment_reports_cached_schema_beside_two_cursors`, expected to fail). `SQLITE_BUSY`
 needs no handling: only a writer's lock returns it, and this check takes a reader's.
 
+Two attempts were built for that case, and run beside two cursors with the system's and the bundled SQLite. Neither was kept:
+
+| Attempt | The rejected statement gets | Other effects |
+|---|---|---|
+| The placeholder beside any number of statements that have returned a row | `SQLITE_CANTOPEN` | `PRAGMA user_version` returns 0 instead of failing (it was 5), and a query on `main` fails |
+| `SQLITE_IOERR_NOMEM` from that lock | Python's `MemoryError` | None, but that error is as wrong, and is no `sqlite3.Error` |
+
 **Tests.** `test_failed_schema_check_reports_lock_error` and `test_backup_fails_after_source_is_deleted` in `tests/regressions/`.
 
 A model testing this fix found `deleted_attachment_blocks_main`: an attached database without a schema made the main one

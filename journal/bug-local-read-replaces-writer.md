@@ -8,10 +8,9 @@ lock. Among four workers with one such URI, an autocommit write failed despite i
 **Cause.** The takeover that a read starts ignored `MachineLock`.
 
 **Fix.** That takeover is skipped while the lock has a holder or a waiter, and a read after 2 s tries again. During its manifest write it
-locks a separate byte, for which a new holder waits. It does not take the writer lock itself, since a reader would then give
-`SQLITE_BUSY` to writers without a busy timeout.
+locks separate bytes, for which a new holder [waits within its busy timeout](bug-takeover-exceeds-busy-timeout.md). It does not take the
+writer lock itself, for which a deferred transaction that has read cannot wait.
 
-**Cost.** A write waits for a running takeover, also one of its own process, for up to 1 s outside its busy timeout. That limit keeps a
-paused reader from blocking writers, so a slower takeover can still replace a transaction.
+**Cost.** A write waits for a running takeover, also one of its own process.
 
-**Tests.** `test_local_read_takeover.py`, in which the case `slow_takeover` is an expected failure.
+**Tests.** `test_local_read_takeover.py`.

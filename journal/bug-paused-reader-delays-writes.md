@@ -7,8 +7,9 @@ processes then took 1 s, also without a busy timeout.
 
 **Cause.** `MachineLock::Acquire` measured `kReadTakeoverTimeout` from its own start.
 
-**Fix.** The takeover stores its start time in the shared memory object, and the timeout counts from it.
+**Fix.** The timeout counts from the takeover's start. The takeover locks one byte for each millisecond until then, and a writer tests that of the
+current time. A first fix stored the start time in the shared memory object, where another reader's attempt renewed it.
 
-**Cost.** One `pwrite` for each takeover, and up to 128 KiB of shared memory.
+**Cost.** One `fcntl` for each takeover.
 
 **Test.** `test_paused_reader_delays_every_write`.

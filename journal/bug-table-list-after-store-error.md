@@ -1,14 +1,23 @@
 # `PRAGMA table_list` reports no columns after a store error
 
-Found by a model testing the extension. Open. 68d8f78 has it too.
+Found by a model testing the extension. 68d8f78 has it too.
 
 **Symptom.** The pragma fails during a store error. Its first repetition on a healthy store has `ncol` 0 for views (SQLite 3.40.1 and 3.53.4)
 and virtual tables (3.40.1). The next one is correct.
 
-**Cause (inferred).** SQLite counts those columns during the prepare, and ignores errors there. Python caches the statement, which failed before
+**Cause.** SQLite counts those columns during the prepare, and ignores errors there. Python caches the statement, which failed before
 it could expire itself.
 
-**Considered, not built.** The prepare would have to fail, but the VFS sees the pragma only before the reads that fail. `sqlite3_interrupt` at
-such a read would also stop the connection's other statements.
+If the store recovered between the prepare and the execution, that execution had the wrong counts too, with no error at all.
 
-**Test.** `test_repeated_table_list_counts_columns[store_error]` is an expected failure.
+**Fix.** The lock of the pragma fails if a lock or read has failed since its prepare. Each such failure expires the connection's statements. Beside another active
+statement, which that would abort, it changes the schema cookie instead. Always doing so would cause [`no such table`](bug-no-such-table-after-refused-commit.md).
+
+**Rejected by argument.** `sqlite3_interrupt` at the failed read would also stop the connection's other statements.
+
+**Cost.** After that error, each cached statement is compiled again.
+
+**Not covered (read in SQLite's source, not reproduced).** In a transaction that has already read, the pragma takes no lock. And SQLite does not announce a pragma without a
+schema name to an attached file. There, an error that lasts only for the prepare is ignored, as on a local file.
+
+**Tests.** `test_repeated_table_list_counts_columns`, `test_table_list_reports_error_of_its_prepare`, `test_table_list_beside_cursor_counts_columns`.

@@ -330,7 +330,11 @@ int ApplicationFile::CheckTableList(int lock_result_code) {
   }
   const Status status = std::exchange(table_list_status_, std::nullopt).value_or(Status());
   if (status.ok() && !is_unreadable) return lock_result_code;
-  if (ListBusyStatements(GetHost().GetHandle()).size() == 1) GetHost().ExpireStatements();
+  if (ListBusyStatements(GetHost().GetHandle()).size() == 1) {
+    GetHost().ExpireStatements();
+  } else {
+    GetInvalidator().InvalidateAll();
+  }
   return is_unreadable ? lock_result_code : ReportError(SQLITE_IOERR_RDLOCK, status);
 }
 

@@ -106,7 +106,7 @@ def block_manifest_writes(deployment: Deployment) -> tuple[threading.Event, thre
 
 @pytest.mark.parametrize("begin_sql", ["BEGIN IMMEDIATE", "BEGIN; SELECT * FROM notes"],
                          ids=["immediate", "after_read"])
-@pytest.mark.parametrize("busy_seconds", [0, 0.45])
+@pytest.mark.parametrize("busy_seconds", [0, 1.5])
 def test_read_takeover_obeys_busy_timeout(deployment: Deployment, busy_seconds: float,
                                           begin_sql: str) -> None:
     deployment.import_database("acme", SCHEMA)
@@ -132,7 +132,7 @@ def test_read_takeover_obeys_busy_timeout(deployment: Deployment, busy_seconds: 
     result_name, wait_seconds = writer.stdout.readline().split()
     is_resumed.set()
     assert result_name == "SQLITE_BUSY"
-    assert busy_seconds <= float(wait_seconds) < 0.9
+    assert busy_seconds <= float(wait_seconds) < max(2 * busy_seconds, 1)
     assert writer.wait(60) == 0
 
 
