@@ -1,7 +1,6 @@
 #include "cli/export_warnings.h"
 
 #include "btree/computed_index.h"
-#include "btree/sqlite_coding.h"
 #include "cli/terminal.h"
 #include "pack/full_text_import.h"
 #include "pack/index_import.h"
@@ -12,18 +11,21 @@ namespace coldpage {
 namespace {
 
 Result<std::vector<std::string>> ListExportWarnings(const std::string& path) {
-  constexpr size_t kWriterVersionOffset = 96;
   std::vector<std::string> warnings;
   ASSIGN_OR_RETURN(const auto pages, OpenSqliteFile(path));
   if (pages->GetPageCount() == 0) return warnings;
-  ASSIGN_OR_RETURN(const Bytes first_page, pages->ReadPage(1));
-  const uint32_t version = LoadBigEndian32(&first_page.view()[kWriterVersionOffset]);
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
   if (!indexes.empty()) {
     warnings.push_back(fmt::format(
-        "index {:?} can depend on the version of SQLite; unless the application has {}.{}.{}, it "
-        "must first run REINDEX",
-        indexes.front().name, version / 1'000'000, version / 1000 % 1000, version % 1000));
+        "index {:?} can depend on the version of SQLite; the application must first run REINDEX",
+        indexes.front().name));
+  }
+  for (const ComputedIndex& index : indexes) {
+    if (!index.uses_stored_column) continue;
+    warnings.push_back(fmt::format(
+        "index {:?} reads a STORED column, which REINDEX does not recompute; after it, run an "
+        "UPDATE of all rows of its table (SET c = c, for any ordinary column c), and REINDEX again",
+        index.name));
   }
   ASSIGN_OR_RETURN(const auto tables,
                    ListFullTextTablesWithReals(*pages, GetMaxIndexCpuTime(*pages)));

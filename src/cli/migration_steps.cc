@@ -168,7 +168,8 @@ Result<StepOutcome> MarkMigrationsApplied(std::span<const DirectoryMigration> mi
                                           size_t first_index, size_t last_index,
                                           const MigrationTransaction& transaction) {
   Connection& connection = transaction.connection;
-  ASSIGN_OR_RETURN(const std::string entry_name, FindSchemaEntry(connection, "name != ''"));
+  ASSIGN_OR_RETURN(const std::string entry_name, FindSchemaEntry(connection, R"(
+      tbl_name != '_coldpage_migrations' AND name NOT GLOB 'sqlite_*')"));
   if (entry_name.empty()) {
     PrintWarning(connection.GetDatabase().GetName(), "the database is empty, and is not marked");
     return StepOutcome::kSkipped;

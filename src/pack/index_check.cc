@@ -827,42 +827,6 @@ Status ReadTextRows(sqlite3* connection, const ComputedIndex& index, const std::
   return code == SQLITE_DONE ? Status() : MakeIndexError(connection, "rebuild", index);
 }
 
-// Returns the sorted violations in the tables with a foreign key on a generated column of the
-// table of `index`. Fails if SQLite cannot check such a table.
-Result<std::vector<std::vector<std::string>>> ListOrphans(sqlite3* connection,
-                                                          std::span<const SchemaEntry> schema,
-                                                          const ComputedIndex& index) {
-  const SchemaEntry& table = schema[index.table_entry_index];
-  std::set<std::string> generated_names;
-  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
-    if (!column.expression.empty()) generated_names.insert(ConvertToLowerCase(column.name));
-  }
-  const auto is_generated = [&](std::string_view table_name, std::string_view column_name) {
-    return ConvertToLowerCase(table_name) == ConvertToLowerCase(table.name) &&
-           generated_names.contains(ConvertToLowerCase(column_name));
-  };
-  std::vector<std::vector<std::string>> orphans;
-  for (const SchemaEntry& child : schema) {
-    if (child.type != "table" || child.root_page == 0) continue;
-    enum { kParentTable = 2, kChildColumn = 3, kParentColumn = 4 };
-    std::vector<std::vector<std::string>> keys;
-    RETURN_IF_ERROR(ReadTextRows(connection, index,
-                                 FormatSql("PRAGMA main.foreign_key_list(%Q)", child.name.c_str()),
-                                 {kParentTable, kParentColumn, kChildColumn}, keys));
-    if (std::ranges::none_of(keys, [&](const std::vector<std::string>& key) {
-          return is_generated(key[0], key[1]) || is_generated(child.name, key[2]);
-        })) {
-      continue;
-    }
-    enum { kChildTable = 0, kRowid = 1, kKeyId = 3 };
-    RETURN_IF_ERROR(ReadTextRows(connection, index,
-                                 FormatSql("PRAGMA main.foreign_key_check(%Q)", child.name.c_str()),
-                                 {kChildTable, kRowid, kKeyId}, orphans));
-  }
-  std::ranges::sort(orphans);
-  return orphans;
-}
-
 Status RunRebuildSql(sqlite3* connection, const ComputedIndex& index, const std::string& sql) {
   const int code = sqlite3_exec(connection, sql.c_str(), nullptr, nullptr, nullptr);
   return code == SQLITE_OK ? Status() : MakeIndexError(connection, "rebuild", index);
@@ -872,18 +836,12 @@ std::string FormatReindex(const ComputedIndex& index) {
   return fmt::format("REINDEX main.{};", QuoteIdentifier(index.name));
 }
 
-// Returns a hash of the values of each STORED column in the table of `index`, by column name.
-Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
-                                                          std::span<const SchemaEntry> schema,
-                                                          const ComputedIndex& index) {
+// Returns a hash of the values of each expression, in the row order of the table of `index`.
+Result<std::vector<uint64_t>> HashExpressions(sqlite3* connection,
+                                              std::span<const SchemaEntry> schema,
+                                              const ComputedIndex& index,
+                                              std::span<const std::string> expressions) {
   const SchemaEntry& table = schema[index.table_entry_index];
-  std::map<std::string, uint64_t> hashes;
-  std::vector<std::string> quoted_names;
-  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
-    if (column.is_stored) hashes[column.name] = 0;
-  }
-  quoted_names.reserve(hashes.size());
-  for (const auto& [name, hash] : hashes) quoted_names.push_back(QuoteIdentifier(name));
   const StatementHandle index_list =
       PrepareStatement(connection, FormatSql("PRAGMA main.index_list(%Q)", table.name.c_str()));
   if (!index_list) return MakeIndexError(connection, "rebuild", index);
@@ -892,10 +850,11 @@ Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
     return MakeIndexError(connection, "rebuild", index);
   }
   const StatementHandle rows = PrepareStatement(
-      connection, fmt::format("SELECT {} FROM main.{} {}", fmt::join(quoted_names, ", "),
+      connection, fmt::format("SELECT {} FROM main.{} {}", fmt::join(expressions, ", "),
                               QuoteIdentifier(table.name), access_path));
+  std::vector<uint64_t> hashes(expressions.size());
   while (rows && sqlite3_step(rows.get()) == SQLITE_ROW) {
-    for (int column = 0; auto& [name, hash] : hashes) {
+    for (int column = 0; uint64_t & hash : hashes) {
       const Value value = GetResultValue(rows.get(), column++, /*keeps_encoding=*/true);
       // The type is part of the seed, because an expression can distinguish 1 from 1.0.
       hash = HashKeyValue(value, hash + static_cast<uint64_t>(value.type));
@@ -905,6 +864,71 @@ Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
     return MakeIndexError(connection, "rebuild", index);
   }
   return hashes;
+}
+
+// Returns a hash of the values of each STORED column in the table of `index`, by column name.
+Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
+                                                          std::span<const SchemaEntry> schema,
+                                                          const ComputedIndex& index) {
+  std::map<std::string, uint64_t> hashes;
+  std::vector<std::string> quoted_names;
+  for (const DeclaredColumn& column : ParseDeclaredColumns(schema[index.table_entry_index].sql)) {
+    if (column.is_stored) hashes[column.name] = 0;
+  }
+  quoted_names.reserve(hashes.size());
+  for (const auto& [name, hash] : hashes) quoted_names.push_back(QuoteIdentifier(name));
+  ASSIGN_OR_RETURN(const auto values, HashExpressions(connection, schema, index, quoted_names));
+  for (size_t column = 0; auto& [name, hash] : hashes) hash = values[column++];
+  return hashes;
+}
+
+struct ForeignKeyState {
+  std::vector<std::vector<std::string>> orphans;  // Sorted.
+  // Of the table's child keys, and of its parent keys in the rows that have a child.
+  std::vector<uint64_t> key_hashes;
+};
+
+// Covers the tables with a foreign key on a generated column of the table of `index`. Fails if
+// SQLite cannot check such a table.
+Result<ForeignKeyState> ReadForeignKeyState(sqlite3* connection,
+                                            std::span<const SchemaEntry> schema,
+                                            const ComputedIndex& index) {
+  const SchemaEntry& table = schema[index.table_entry_index];
+  std::set<std::string> generated_names;
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
+    if (!column.expression.empty()) generated_names.insert(ConvertToLowerCase(column.name));
+  }
+  const auto is_generated = [&](std::string_view table_name, std::string_view column_name) {
+    return ConvertToLowerCase(table_name) == ConvertToLowerCase(table.name) &&
+           generated_names.contains(ConvertToLowerCase(column_name));
+  };
+  ForeignKeyState state;
+  std::vector<std::string> expressions;
+  for (const SchemaEntry& child : schema) {
+    if (child.type != "table" || child.root_page == 0) continue;
+    enum { kParentTable = 2, kChildColumn = 3, kParentColumn = 4 };
+    std::vector<std::vector<std::string>> keys;
+    RETURN_IF_ERROR(ReadTextRows(connection, index,
+                                 FormatSql("PRAGMA main.foreign_key_list(%Q)", child.name.c_str()),
+                                 {kParentTable, kParentColumn, kChildColumn}, keys));
+    const size_t expression_count = expressions.size();
+    for (const std::vector<std::string>& key : keys) {
+      if (is_generated(child.name, key[2])) expressions.push_back(QuoteIdentifier(key[2]));
+      if (!is_generated(key[0], key[1])) continue;
+      expressions.push_back(fmt::format("CASE WHEN {0} IN (SELECT +{1} FROM main.{2}) THEN {0} END",
+                                        QuoteIdentifier(key[1]), QuoteIdentifier(key[2]),
+                                        QuoteIdentifier(child.name)));
+    }
+    if (expressions.size() == expression_count) continue;
+    enum { kChildTable = 0, kRowid = 1, kKeyId = 3 };
+    RETURN_IF_ERROR(ReadTextRows(connection, index,
+                                 FormatSql("PRAGMA main.foreign_key_check(%Q)", child.name.c_str()),
+                                 {kChildTable, kRowid, kKeyId}, state.orphans));
+  }
+  if (expressions.empty()) return state;
+  std::ranges::sort(state.orphans);
+  ASSIGN_OR_RETURN(state.key_hashes, HashExpressions(connection, schema, index, expressions));
+  return state;
 }
 
 // Returns the lower-case names of the STORED `columns`, and of all that they can read.
@@ -1153,7 +1177,7 @@ Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> 
                      "column of {}, so make that an ordinary column",
                      sqlite3_libversion(), index.name, dependent);
   };
-  ASSIGN_OR_RETURN(const auto old_orphans, ListOrphans(connection, schema, index));
+  ASSIGN_OR_RETURN(const auto old_state, ReadForeignKeyState(connection, schema, index));
   const Status status = PreserveContentlessIndexes(connection, schema, table, [&] {
     return UpdateFullTextContent(connection, schema, table.name, update_rows);
   });
@@ -1161,8 +1185,10 @@ Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> 
     return make_error(fmt::format("a full-text index ({})", status.message()));
   }
   RETURN_IF_ERROR(status);
-  ASSIGN_OR_RETURN(const auto orphans, ListOrphans(connection, schema, index));
-  return std::ranges::includes(old_orphans, orphans) ? Status() : make_error("a foreign key");
+  ASSIGN_OR_RETURN(const auto state, ReadForeignKeyState(connection, schema, index));
+  const bool keeps_parents = state.key_hashes == old_state.key_hashes &&
+                             std::ranges::includes(old_state.orphans, state.orphans);
+  return keeps_parents ? Status() : make_error("a foreign key");
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+# An application that followed the export's warning kept a wrong index
+
+Found by a model testing the operator's tools: `export_reindex_advice`. 68d8f78 prints no warning.
+
+**Symptoms and causes.**
+
+- After `REINDEX` in SQLite 3.40.1, an `UPDATE` corrupted the index of a `STORED` column. `REINDEX` copies the stored values.
+- The warning exempted applications with the SQLite version in the file's header. That is the last writer's, which need not have written the index.
+
+**Fix.** The warning exempts no version. For an index on a `STORED` column, it and the manual also require an `UPDATE` of all rows and a
+second `REINDEX`. The file itself is unchanged, because the export does not know the application's version; that remains a known issue.
+
+**Cost.** An application with the nodes' version is told to run a needless `REINDEX`.
+
+**Tests.** `test_export_reindex_advice.py`.

@@ -1,0 +1,46 @@
+"""An application with SQLite 3.40.1 follows the warning of an export."""
+
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from support.deployment import Deployment
+
+pytestmark = pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 44),
+                                reason="needs the rounding of 3.40.1")
+
+
+def export_and_follow_warning(deployment: Deployment) -> Path:
+    path = deployment.work_directory / "exported.db"
+    warning = deployment.run_command("export", "acme", path).stderr
+    with closing(sqlite3.connect(path)) as connection:
+        if f"unless the application has {sqlite3.sqlite_version}" not in warning:
+            connection.executescript("REINDEX")
+            if "UPDATE" in warning:
+                connection.executescript("UPDATE t SET net = net; REINDEX")
+    return path
+
+
+@pytest.mark.parametrize("net", [2.675, 2.5], ids=["recomputed", "control"])
+def test_stored_column_index_survives_update(deployment: Deployment, net: float) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(id INTEGER PRIMARY KEY, note, net, total AS (round(net, 2)) STORED);
+        CREATE INDEX i ON t(total); INSERT INTO t VALUES (1, '', {net})""")
+    with closing(sqlite3.connect(export_and_follow_warning(deployment))) as connection:
+        connection.executescript("UPDATE t SET note = 'paid'")
+        total = connection.execute("SELECT total FROM t NOT INDEXED").fetchone()
+        assert connection.execute("SELECT id FROM t WHERE total = ?", total).fetchall() == [(1,)]
+        connection.execute("DELETE FROM t WHERE id = 1")
+
+
+@pytest.mark.parametrize("last_writer", ["extension", "control"])
+def test_warning_exempts_no_last_writer(deployment: Deployment, last_writer: str) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE events(id); CREATE TABLE t(net); CREATE INDEX i ON t(round(net, 2));
+        INSERT INTO t VALUES (2.675)""")
+    if last_writer == "extension":
+        deployment.run_python("connect('acme').execute('INSERT INTO events VALUES (1)')")
+    with closing(sqlite3.connect(export_and_follow_warning(deployment))) as connection:
+        assert connection.execute("SELECT net FROM t WHERE round(net, 2) = 2.68").fetchall()
