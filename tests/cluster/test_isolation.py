@@ -8,7 +8,7 @@ import pytest
 from support.cluster import Cluster, Node
 from support.expensive_sql import COUNTER
 from support.hrana import expect_error, send_request
-from support.processes import wait_until
+from support.processes import poll_until, wait_until
 
 pytestmark = pytest.mark.after_cold_scans
 
@@ -34,10 +34,14 @@ def test_repeated_scans_evict_nothing_of_another_tenant(cluster: Cluster, tmp_pa
     import_items(node, tmp_path / "small.db", 5_000)
     large_row_count = 3 * memory_cache_bytes // 2 // ROW_BYTES
     import_items(node, tmp_path / "large.db", large_row_count)
-    assert send_request("POST", f"{node.url}/admin/caches/drop").status == 200
 
-    assert node.connect("small").execute(SCAN) == [(5_000,)]
-    wait_until(lambda: node.read_metric("coldpage_cache_disk_bytes") >= 5_000 * ROW_BYTES)
+    def cache_small_database() -> bool:
+        assert send_request("POST", f"{node.url}/admin/caches/drop").status == 200
+        assert node.connect("small").execute(SCAN) == [(5_000,)]
+        return poll_until(
+            lambda: node.read_metric("coldpage_cache_disk_bytes") >= 5_000 * ROW_BYTES, 10)
+
+    wait_until(cache_small_database)  # A busy node omits writes to its disk cache.
     for _ in range(3):
         assert node.connect("large").execute(SCAN) == [(large_row_count,)]
     assert node.read_metric("coldpage_cache_memory_bytes") <= memory_cache_bytes
