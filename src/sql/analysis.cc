@@ -1,6 +1,8 @@
 #include "sql/analysis.h"
 
+#include <charconv>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "util/text.h"
@@ -64,6 +66,54 @@ std::set<std::string_view> ListCertainNames(const std::vector<SqlToken>& tokens)
   return names;
 }
 
+// `tokenizer` is after the name pragma_optimize. Bit 0 of the mask selects a dry run, and bit 1
+// selects ANALYZE.
+bool HasAnalyzeMask(SqlTokenizer tokenizer) {
+  if (!tokenizer.SkipToken("(") || tokenizer.SkipToken(")")) return true;
+  const bool is_negative = tokenizer.SkipToken("-");
+  const std::string text = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
+  const bool is_hexadecimal = text.starts_with("0x");
+  uint32_t mask = 0;
+  std::from_chars(text.data() + (is_hexadecimal ? 2 : 0), text.data() + text.size(), mask,
+                  is_hexadecimal ? 16 : 10);
+  return tokenizer.SkipToken(")") && (is_negative ? -mask : mask) % 4 == 2;
+}
+
+// Follows the clauses of one statement, to tell a table's name from a name in an expression.
+class ClauseTracker {
+ public:
+  enum class Clause : uint8_t { kOther, kWith, kFrom };
+
+  // Returns kWith or kFrom if `token` can name a table of that clause.
+  Clause AddToken(const SqlToken& token) {
+    const Clause name_clause = next_name_clause_;
+    const bool is_from = token.Matches("FROM") && !previous_token_.Matches("DISTINCT");
+    if (token.Matches("(")) {
+      clauses_.push_back(name_clause);
+    } else if (token.Matches(")") && clauses_.size() > 1) {
+      clauses_.pop_back();
+    } else if (is_from || token.Matches("WITH")) {
+      clauses_.back() = is_from ? Clause::kFrom : Clause::kWith;
+    } else if (token.MatchesAny({"SELECT", "VALUES", "GROUP", "ORDER", "LIMIT"})) {
+      clauses_.back() = Clause::kOther;
+    }
+    if (is_from || token.MatchesAny({"JOIN", "WITH", "RECURSIVE", ",", "("})) {
+      next_name_clause_ = clauses_.back();
+    } else {
+      next_name_clause_ = token.Matches(".") ? previous_name_clause_ : Clause::kOther;
+    }
+    previous_token_ = token;
+    previous_name_clause_ = name_clause;
+    return name_clause;
+  }
+
+ private:
+  std::vector<Clause> clauses_{Clause::kOther};  // One for each level of parentheses.
+  SqlToken previous_token_;
+  Clause previous_name_clause_ = Clause::kOther;
+  Clause next_name_clause_ = Clause::kOther;
+};
+
 }  // namespace
 
 std::optional<bool> ParseForeignKeysAssignment(SqlTokenizer& tokenizer) {
@@ -114,6 +164,29 @@ bool IsReadOnlyPragma(std::string_view sql) {
                           "index_xinfo", "integrity_check", "mmap_size", "query_only",
                           "quick_check", "recursive_triggers", "synchronous", "table_info",
                           "table_list", "table_xinfo", "temp_store"});
+}
+
+bool HasWritingOptimize(std::string_view sql) {
+  using enum ClauseTracker::Clause;
+  SqlTokenizer tokenizer = TokenizeFirstStatement(sql);
+  if (tokenizer.SkipToken("EXPLAIN")) return false;
+  ClauseTracker clauses;
+  bool is_pragma_shadowed = false;
+  SqlToken previous_token;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    const ClauseTracker::Clause clause = clauses.AddToken(token);
+    const bool is_type_or_table = std::exchange(previous_token, token).MatchesAny({"AS", "IN"});
+    if (token.IsLiteral()) continue;
+    const std::string name = ConvertToLowerCase(token.GetUnquotedText());
+    if (name == "pragma_optimize") {
+      is_pragma_shadowed |= clause == kWith;
+      if (clause == kFrom && !is_pragma_shadowed && HasAnalyzeMask(tokenizer)) return true;
+    } else if (name == "optimize" && clause == kOther && !is_type_or_table &&
+               tokenizer.PeekToken().Matches("(")) {
+      return true;
+    }
+  }
+  return false;
 }
 
 SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {

@@ -44,6 +44,10 @@ inline bool HasStatement(std::string_view sql) {
 // It can change a setting of its connection.
 bool IsReadOnlyPragma(std::string_view sql);
 
+// Returns whether the statement `sql` calls optimize() of FTS3 or FTS4, or reads pragma_optimize
+// with no mask or a literal one that allows ANALYZE. Both write within a SELECT.
+bool HasWritingOptimize(std::string_view sql);
+
 // A summary of the statements of one text.
 struct SqlAnalysis {
   // The text holds only queries, read-only pragmas and transaction control, so on a new stream it

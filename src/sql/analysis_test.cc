@@ -94,6 +94,28 @@ TEST(SqlAnalysisTest, RecognizesTransactionsThatBeginWithLock) {
   EXPECT_FALSE(AnalyzeSql("BEGIN; SELECT immediate").begins_with_lock);
 }
 
+TEST(SqlAnalysisTest, RecognizesWritingOptimize) {
+  for (const char* sql :
+       {"SELECT optimize(f) FROM f", "SELECT 1, (\"OPTIMIZE\"(f.f)) FROM f",
+        "WITH a AS (SELECT 1) SELECT * FROM a, (SELECT 1, optimize(f) FROM f)",
+        "SELECT 1 FROM f WHERE (optimize(f))", "SELECT 1 FROM f ORDER BY 1, optimize(f)",
+        "SELECT * FROM pragma_optimize", "SELECT * FROM t, main.pragma_optimize(0x10002)",
+        "SELECT * FROM t JOIN (pragma_optimize('2'))"}) {
+    EXPECT_TRUE(HasWritingOptimize(sql)) << sql;
+  }
+  for (const char* sql :
+       {"WITH optimize(x) AS (SELECT 1) SELECT * FROM optimize",
+        "WITH RECURSIVE a AS (SELECT 1), optimize(x) AS (SELECT 1) SELECT 1",
+        "WITH pragma_optimize AS (SELECT 1) SELECT * FROM pragma_optimize",
+        "SELECT 1 AS pragma_optimize, 1 IS DISTINCT FROM pragma_optimize FROM t",
+        "SELECT * FROM t, main.optimize(t.query)", "SELECT CAST(1 AS optimize(2))",
+        "SELECT * FROM pragma_optimize(-1)", "SELECT * FROM pragma_optimize(2 + 1)",
+        "SELECT * FROM pragma_optimize(?)", "EXPLAIN SELECT optimize(f) FROM f",
+        "SELECT 'optimize(f)'))"}) {
+    EXPECT_FALSE(HasWritingOptimize(sql)) << sql;
+  }
+}
+
 TEST(SqlAnalysisTest, RedactsDoubleQuotedTokensThatCanBeStrings) {
   EXPECT_EQ(
       RedactLiterals(R"(UPDATE "t" SET "a" = "x" WHERE "t"."b" IS DISTINCT FROM "y" OR "a")", 100),

@@ -118,17 +118,6 @@ bool CanProgramUseIndexes(sqlite3_stmt* explain, const IndexGuard::IndexesByRoot
   return sqlite3_reset(explain) != SQLITE_OK;
 }
 
-// The function optimize of FTS3 and FTS4, and the table pragma_optimize, write within a SELECT.
-bool CallsOptimize(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.IsLiteral()) continue;
-    const std::string name = ConvertToLowerCase(token.GetUnquotedText());
-    if (name == "pragma_optimize" || (name == "optimize" && tokenizer.SkipToken("("))) return true;
-  }
-  return false;
-}
-
 bool IsWritingPragma(std::string_view sql) {
   SqlTokenizer tokenizer(sql);
   if (!tokenizer.SkipToken("PRAGMA")) return false;
@@ -183,8 +172,7 @@ bool ExpectsWrite(const RequestOptions& request) {
       if (kind == StatementKind::kNone) break;
       if (temporary_tables.AddStatement(text)) continue;
       if (kind == StatementKind::kWrite || kind == StatementKind::kBeginWithLock ||
-          IsWritingPragma(text) ||
-          (!SqlTokenizer(text).SkipToken("EXPLAIN") && CallsOptimize(text))) {
+          IsWritingPragma(text) || HasWritingOptimize(text)) {
         return true;
       }
     }
@@ -207,7 +195,7 @@ bool CanUseIndexes(PageSource& pages, std::span<const BoundStatement> statements
     const StatementHandle handle(explain);
     // Bound values can make a partial index usable.
     return explain == nullptr || SqlTokenizer(tail).ReadToken() ||
-           sqlite3_stmt_readonly(explain) == 0 || CallsOptimize(statement.sql) ||
+           sqlite3_stmt_readonly(explain) == 0 || HasWritingOptimize(statement.sql) ||
            (has_partial_index && sqlite3_bind_parameter_count(explain) > 0) ||
            CanProgramUseIndexes(explain, indexes);
   });

@@ -114,3 +114,29 @@ def test_read_named_optimize_recomputes(deployment: Deployment) -> None:
     node.run_sql("acme", "WITH optimize(x) AS (SELECT 1) SELECT * FROM optimize")
     node.run_sql("acme", "SELECT * FROM pragma_optimize(-1)")
     assert node.run_sql("acme", "SELECT total FROM t NOT INDEXED") == expected_rows
+
+
+@pytest.mark.parametrize("reader", ["command", "node"])
+def test_other_uses_of_optimize_recompute_nothing(deployment: Deployment, reader: str) -> None:
+    deployment.run_python(f"""connect("acme").executescript('''{SCHEMA} {INSERT_SQL};
+        CREATE VIRTUAL TABLE optimize USING fts5(a)''')""")
+    executor = deployment.start_node() if reader == "node" else deployment
+    for sql in ("SELECT * FROM t, optimize('a')", "SELECT 1 AS pragma_optimize",
+                "WITH pragma_optimize AS (SELECT 1) SELECT * FROM pragma_optimize",
+                "SELECT * FROM pragma_optimize(0x10003)"):
+        executor.run_sql("acme", sql)
+        assert deployment.run_sql("acme", "SELECT total FROM t NOT INDEXED") == "2.68", sql
+
+
+def test_read_of_table_named_pragma_optimize_recomputes(deployment: Deployment) -> None:
+    deployment.run_python(f"""connect("acme").executescript('''{SCHEMA} {INSERT_SQL};
+        CREATE TABLE pragma_optimize(x)''')""")
+    deployment.run_sql("acme", "SELECT * FROM pragma_optimize")
+    assert deployment.run_sql("acme", "SELECT total FROM t NOT INDEXED") == "2.68"
+
+
+def test_optimize_dry_run_is_busy(deployment: Deployment) -> None:
+    deployment.run_python(f"""connect("acme").executescript('''{SCHEMA} {INSERT_SQL};
+        CREATE TABLE other(x UNIQUE)''')""")
+    assert not deployment.start_node().send_sql(
+        "acme", "SELECT net FROM t WHERE total = 1", "SELECT * FROM pragma_optimize(-1)").error
