@@ -81,3 +81,10 @@ requests as from a transaction that never sent one. In a separate run, the clien
 transaction and the other needs it outside, so the only safe reply would refuse every transaction of several requests.
 
 **Test.** `test_native_writes_after_lost_rollback[proxy]`, an expected failure.
+
+## A refusal renewed a stale baton
+
+A model testing the HAProxy fix found `refusal_renews_stale_baton`. After a lost `ROLLBACK`, the `UNSUPPORTED` reply to a statement that was prepared before
+`BEGIN` repeated the baton, so HAProxy accepted it again, and later writes were lost. A stale baton now gets `STREAM_EXPIRED` instead of that refusal, at no cost.
+
+**Test.** `test_refusal_renews_stale_baton`.

@@ -11,6 +11,7 @@ import pytest
 from support.cluster import Node
 from support.deployment import Deployment
 from support.haproxy import run_haproxy
+from support.hrana import send_request
 from support.http_mock import MockRequest, MockResponse, forward_request
 from support.javascript import needs_npm_packages
 from support.processes import wait_until
@@ -29,9 +30,12 @@ class NativeClient:
             import Database from "libsql";
             import readline from "readline";
             const database = new Database(process.argv[2]);
+            let preparedInsert;
             for await (const sql of readline.createInterface({ input: process.stdin })) {
               try {
                 if (sql.includes("RETURNING")) database.prepare(sql).all();
+                else if (sql.includes("?")) preparedInsert = database.prepare(sql);
+                else if (sql === "run") preparedInsert.run(9);
                 else database.exec(sql);
                 console.log("ok");
               } catch (error) {
@@ -173,6 +177,25 @@ def test_native_rollback_is_lost_behind_haproxy(deployment: Deployment,
             "INSERT INTO items VALUES (2)", "INSERT INTO items VALUES (3) RETURNING id", "ROLLBACK",
             "INSERT INTO items VALUES (4)") == ["STREAM_EXPIRED", "STREAM_EXPIRED", "ok", "ok"]
     assert node.run_sql("acme", SELECT_IDS) == [(4,)]
+
+
+@pytest.mark.slow
+def test_refusal_renews_stale_baton(deployment: Deployment) -> None:
+    node = deployment.start_node(*LONG_IDLE_TIMEOUT)
+    node.create_database("acme", SCHEMA)
+    proxy = deployment.start_proxy(node.port)
+    server = cast(Node, SimpleNamespace(address=proxy.url.removeprefix("http://")))
+    with run_haproxy([server], deployment.work_directory) as url:
+        client = NativeClient(deployment, url, "acme")
+        assert set(client.run_statements("INSERT INTO items VALUES (?)", "BEGIN",
+                                         "INSERT INTO items VALUES (1)")) == {"ok"}
+        proxy.refuse_connections()
+        assert client.run_statements("ROLLBACK") == ["error"]
+        proxy.accept_connections()
+        wait_until(lambda: send_request("GET", f"{url}/health").status == 200)
+        # In a transaction, a node refuses a statement that was prepared before BEGIN.
+        assert client.run_statements("run", "INSERT INTO items VALUES (2)") == [
+            "STREAM_EXPIRED", "STREAM_EXPIRED"]
 
 
 def test_native_rollback_is_lost_in_haproxy_restart(deployment: Deployment) -> None:

@@ -132,9 +132,11 @@ class RoutedQuery {
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     query_.pipeline.client_detects_rollback =
         !exchange_.GetPath().ends_with("/v2/pipeline") && !IsNativeCursor();
+    // A refusal repeats the baton, which the load balancer would then accept again.
     if (auto refusal =
             RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name,
-                                node_.runner.EnforcesForeignKeys())) {
+                                node_.runner.EnforcesForeignKeys());
+        refusal && !HasStaleBaton()) {
       return *std::move(refusal);
     }
     if (auto reply = AcceptRollbackWithoutStream(exchange_.GetHead(), query_.pipeline)) {

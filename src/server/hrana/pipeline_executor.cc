@@ -59,7 +59,7 @@ bool DetectsCommitRollback(const Pipeline& pipeline) {
 }
 
 // migrate() of @libsql/client ends with this statement and does not await it, so its error would
-// terminate the client's process. An interruption closes the stream, so it would have no effect.
+// terminate the client's process.
 bool IsLastStepOfMigrate(const Pipeline& pipeline, size_t index) {
   return index + 1 == pipeline.statements.size() &&
          pipeline.statements.front().sql == "PRAGMA foreign_keys=off" &&
@@ -199,7 +199,9 @@ class PipelineRun {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
       record_result(session_.Execute(call, outcome.summary));
-      if (session_.IsInterrupted() && IsLastStepOfMigrate(pipeline_, index)) {
+      // An interruption closes the stream, but an HTTP client can continue on a new one.
+      if (session_.IsInterrupted() && IsLastStepOfMigrate(pipeline_, index) &&
+          (ClosesStream(pipeline_) || options_.enforces_foreign_keys)) {
         outcome.error.reset();
         outcome.summary.columns_json = "[]";
       }
