@@ -376,12 +376,18 @@ Status IndexGuard::CheckStoredColumns() const {
 }
 
 // CREATE INDEX copies the values of a STORED column, which nothing checks while it has no index.
-Status IndexGuard::CheckNewStoredColumnIndexes(PageSource& changes, sqlite3* connection,
+Status IndexGuard::CheckNewStoredColumnIndexes(PageChanges& changes, sqlite3* connection,
                                                std::vector<ComputedIndex> indexes) const {
   std::set<std::pair<std::string_view, uint64_t>> old_indexes;
   for (const auto& [root_page, index] : indexes_) old_indexes.emplace(index.name, index.sql_hash);
+  // An index that is dropped and created again can keep its name, its text and its root page
+  // number.
+  const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
+  const bool is_vacuum = GetRunningKeyword(connection).Matches("VACUUM");
   std::erase_if(indexes, [&](const ComputedIndex& index) {
-    return !index.uses_stored_column || old_indexes.contains({index.name, index.sql_hash});
+    return !index.uses_stored_column ||
+           (old_indexes.contains({index.name, index.sql_hash}) &&
+            (is_vacuum || !std::ranges::binary_search(changed_pages, index.root_page)));
   });
   if (indexes.empty()) return {};
   ASSIGN_OR_RETURN(const auto mismatches,
