@@ -88,3 +88,11 @@ A model testing the HAProxy fix found `refusal_renews_stale_baton`. After a lost
 `BEGIN` repeated the baton, so HAProxy accepted it again, and later writes were lost. A stale baton now gets `STREAM_EXPIRED` instead of that refusal, at no cost.
 
 **Test.** `test_refusal_renews_stale_baton`.
+
+## Open: a failback between two instances of HAProxy
+
+The same model found `haproxy_failback`: the `ROLLBACK` is lost behind a standby instance, and the client's address returns to the first within the idle timeout.
+That instance and the nodes then see the same requests as from a transaction that continues, so neither can refuse them. A `peers` section could share the
+table, but only asynchronously and between reachable instances; it was not tried.
+
+**Test.** `test_rollback_is_lost_in_standby_haproxy[failback]`, an expected failure.

@@ -253,3 +253,25 @@ def test_native_requests_are_equal_after_lost_rollback(deployment: Deployment) -
         assert client.run_statements("BEGIN", insert, *lost_statements, insert,
                                      insert + " RETURNING id", "COMMIT").count("ok") == 5
     assert transcripts[0] == transcripts[1]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fails_back", [True, False], ids=["failback", "no_failback"])
+def test_rollback_is_lost_in_standby_haproxy(deployment: Deployment, fails_back: bool) -> None:
+    node, failed_node = deployment.start_nodes(2, *LONG_IDLE_TIMEOUT)
+    name = node.find_placed_name()
+    node.create_database(name, "CREATE TABLE items(id)")
+    (standby_directory := deployment.work_directory / "standby").mkdir()
+    with run_haproxy([node], deployment.work_directory) as primary_url, \
+            run_haproxy([failed_node, node], standby_directory) as standby_url:
+        urls = [primary_url]
+        floating_address = deployment.start_mock(lambda request: forward_request(request, urls[-1]))
+        client = NativeClient(deployment, floating_address.url, name)
+        assert client.run_statements("BEGIN") == ["ok"]
+        failed_node.pause()
+        assert client.run_statements("INSERT INTO items VALUES (1)") == ["ok"]
+        urls.append(standby_url)
+        assert client.run_statements("ROLLBACK") == ["error"]
+        urls.append(primary_url if fails_back else standby_url)
+        is_acknowledged = client.run_statements("INSERT INTO items VALUES (2)") == ["ok"]
+    assert node.run_sql(name, "SELECT id FROM items") == [(2,)] * is_acknowledged
