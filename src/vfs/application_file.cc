@@ -48,6 +48,12 @@ bool IsLockTransient(const HostConnection& host) {
   return statements.empty() || (statements.size() == 1 && sqlite3_data_count(statements[0]) > 0);
 }
 
+// SQLite 3.40 lacks sqlite3_is_interrupted. A statement must be running.
+bool HasPendingInterrupt(sqlite3* connection) {
+  sqlite3_stmt* statement = nullptr;
+  return sqlite3_prepare_v2(connection, " ", -1, &statement, nullptr) == SQLITE_INTERRUPT;
+}
+
 bool IsUnreadable(int lock_result_code) {
   return lock_result_code == SQLITE_CANTOPEN || lock_result_code == SQLITE_IOERR_RDLOCK;
 }
@@ -398,6 +404,12 @@ int ApplicationFile::Lock(int level) {
     has_placeholder_layout_ &= GetSession().GetFileSize() == 0;
     if (!is_application_page_count_ && GetHost().IsSerializing()) {
       result_code = ReadImageForSerialization();
+    }
+    // The application can have interrupted the connection during the read of the manifest.
+    if (IsReadingRtreeStatistics(GetHost().GetHandle()) &&
+        HasPendingInterrupt(GetHost().GetHandle())) {
+      InvalidateVirtualTables();
+      result_code = SQLITE_INTERRUPT;
     }
   } else if (result_code == SQLITE_OK && begins_write) {
     has_placeholder_layout_ = false;

@@ -156,6 +156,7 @@ int DatabaseFile::Lock(int level) {
   last_lock_timeout_ = {};
   Status status = RaiseLock(level);
   if (status.ok()) return SQLITE_OK;
+  if (IsReadingRtreeStatistics(host_.GetHandle())) InvalidateVirtualTables();
   const Duration excess_wait_time = runtime.GetTime() - start_time - last_lock_timeout_;
   const int result_code = GetLockResultCode(status.code(), excess_wait_time);
   const bool has_timed_out = last_lock_timeout_ > Duration() && excess_wait_time >= Duration() &&
@@ -293,6 +294,11 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
   }
   transferred_bytes_ += output.size();
   const int result_code = ReadRange(offset, output);
+  if (!transaction_error_.ok() && IsLocked() && IsReadingRtreeStatistics(host_.GetHandle())) {
+    InvalidateVirtualTables();
+    // An open cursor delays the next transaction. In that case, this makes the connect fail.
+    sqlite3_interrupt(host_.GetHandle());
+  }
   if (offset == 0 && output.size() >= kDatabaseHeaderSize && IsLocked() && GetSize() != 0 &&
       (result_code == SQLITE_OK || result_code == SQLITE_IOERR_SHORT_READ)) {
     invalidator_.TranslateReadHeader(output);

@@ -46,6 +46,8 @@ class DatabaseFile : public File {
   void FailTransaction(Status&& reason) override;
   const Status& GetTransactionError() const { return transaction_error_; }
   void ClearEndedTransactionError();
+  // Makes the next transaction reload the schema, and so connect each virtual table again.
+  void InvalidateVirtualTables() { invalidator_.InvalidateAll(); }
 
   // The journal must not outlive this file.
   std::unique_ptr<File> CreateJournal();

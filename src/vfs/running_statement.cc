@@ -127,6 +127,26 @@ sqlite3_stmt* FindRunningStatement(sqlite3* connection) {
   return FindBusyStatement(connection, HasNoRow);
 }
 
+bool IsReadingRtreeStatistics(sqlite3* connection) {
+  sqlite3_stmt* const statement = FindRunningStatement(connection);
+  if (statement == nullptr) return false;
+  const std::string_view sql = sqlite3_sql(statement);
+  return sql.starts_with("SELECT stat FROM '") && sql.ends_with("_rowid'");
+}
+
+bool HasModuleStatement(sqlite3* connection) {
+  for (sqlite3_stmt* statement = sqlite3_next_stmt(connection, nullptr); statement != nullptr;
+       statement = sqlite3_next_stmt(connection, statement)) {
+    const char* const sql = sqlite3_sql(statement);
+    // The only statement of an FTS5 table can be its PRAGMA 'main'.data_version.
+    if (sql != nullptr &&
+        (std::string_view(sql).starts_with("PRAGMA '") || IsModuleStatement(statement))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 sqlite3_stmt* FindStatementToPlan(sqlite3* connection) {
   sqlite3_stmt* statement = FindBusyStatement(connection, [](sqlite3_stmt* candidate) {
     return HasNoRow(candidate) && !IsModuleStatement(candidate);

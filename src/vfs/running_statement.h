@@ -20,6 +20,14 @@ bool IsReadOnlyBlob(sqlite3_stmt* statement);
 // Returns the statement that is inside sqlite3_step, or null during a prepare or a backup.
 sqlite3_stmt* FindRunningStatement(sqlite3* connection);
 
+// Returns whether the running statement is the query on sqlite_stat1 of a connecting R-tree. With
+// an auxiliary column, as in every geopoly table, SQLite ignores the error of that query. The table
+// then lacks its prepared statements, so its writes succeed and have no effect.
+bool IsReadingRtreeStatistics(sqlite3* connection);
+
+// Returns whether a virtual table module holds a prepared statement.
+bool HasModuleStatement(sqlite3* connection);
+
 // Returns the application's statement that most probably causes the current read, or null. While it
 // runs, a virtual table module can be stepping statements of its own.
 sqlite3_stmt* FindStatementToPlan(sqlite3* connection);

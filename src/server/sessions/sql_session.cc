@@ -11,6 +11,7 @@
 #include "util/exceptions.h"
 #include "util/text.h"
 #include "vfs/database_file.h"
+#include "vfs/running_statement.h"
 #include "vfs/migration_log.h"
 
 namespace coldpage {
@@ -200,6 +201,10 @@ void SqlSession::FinishStatement(const StatementCall& call, bool was_autocommit,
   if (account_scope_->HoldsReserve() && !IsInterrupted()) interruption_ = account_.GetLastError();
   if (!result.error) return;
   if (has_failed) {
+    if (CheckNotAbandoned(handle_).ok() && HasModuleStatement(handle_)) {
+      FindDatabaseFile(handle_, "main")->InvalidateVirtualTables();
+      has_had_io_error_ = true;
+    }
     statement_cache_.InvalidateStatements();
     if (!IsAutocommit() && !IsInterrupted()) interruption_ = RunInternalSql("ROLLBACK");
     statement_error_ = {};
