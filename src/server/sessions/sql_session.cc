@@ -11,8 +11,8 @@
 #include "util/exceptions.h"
 #include "util/text.h"
 #include "vfs/database_file.h"
-#include "vfs/running_statement.h"
 #include "vfs/migration_log.h"
+#include "vfs/running_statement.h"
 
 namespace coldpage {
 namespace {
