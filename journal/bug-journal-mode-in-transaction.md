@@ -12,4 +12,8 @@ In an empty database, `BEGIN IMMEDIATE` is such a change. No data is affected.
 **Open:** SQLite fails a change to or from `WAL` in a transaction without changes. A node accepts it. That error was not built, because it would
 fail scripts that work on 68d8f78. The extension is unchanged: its manual says that these modes are reported as set.
 
-**Tests:** `test_journal_mode_after_change_matches_sqlite`, and the expected failure `test_change_to_wal_mode_fails_in_transaction`.
+A model testing the fix found `journal_mode_reply`. The query for the reply depended on `full_column_names`, and on a table named `pragma_journal_mode`; it now has
+an alias and a schema name. The ignored pragma also no longer sets the mode of `temp`, which remains open.
+
+**Tests:** `test_journal_mode_after_change_matches_sqlite`, `test_ignored_journal_mode_has_one_column`, and the expected failures
+`test_ignored_journal_mode_reaches_temporary_schema` and `test_change_to_wal_mode_fails_in_transaction`.

@@ -21,3 +21,9 @@ statement, which that would abort, it changes the schema cookie instead. Always 
 schema name to an attached file. There, an error that lasts only for the prepare is ignored, as on a local file.
 
 **Tests.** `test_repeated_table_list_counts_columns`, `test_table_list_reports_error_of_its_prepare`, `test_table_list_beside_cursor_counts_columns`.
+
+## Open: a failed page read
+
+A model testing the fix found `table_list_cold`, with an FTS5 setting of 900 kB; ordinary ones were always cached. If a page read fails while the table connects,
+`pragma_table_list`, or the pragma beside a cursor or on an attached database with `lease=on`, reports 0 columns for a view. The check runs only when a
+`PRAGMA` statement takes a lock. No fix was tried. `test_table_list_function_counts_columns[store_error]` is an expected failure.

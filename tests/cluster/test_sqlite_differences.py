@@ -183,6 +183,28 @@ def test_journal_mode_after_change_matches_sqlite(node: Node, tmp_path: Path, fi
     stream.run_sql(CLOSE_REQUEST)
 
 
+@pytest.mark.parametrize("first_sql", ["PRAGMA full_column_names = ON",
+                                       "CREATE TABLE pragma_journal_mode(value)"])
+def test_ignored_journal_mode_has_one_column(node: Node, client: HranaClient,
+                                             first_sql: str) -> None:
+    stream = node.open_stream(client.database_name)
+    reply = stream.send_sql("BEGIN", first_sql, "CREATE TABLE added(value)",
+                            "PRAGMA journal_mode = TRUNCATE")
+    stream.run_sql(CLOSE_REQUEST)
+    assert reply.error is None
+    assert reply.get_rows() == [("delete",)]
+    assert reply.body["results"][-1]["response"]["result"]["cols"][0]["name"] == "journal_mode"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole pragma is ignored")
+def test_ignored_journal_mode_reaches_temporary_schema(node: Node, client: HranaClient) -> None:
+    stream = node.open_stream(client.database_name)
+    rows = stream.run_sql("CREATE TEMP TABLE state(value)", "BEGIN", "CREATE TABLE added(value)",
+                          "PRAGMA journal_mode = TRUNCATE", "PRAGMA temp.journal_mode")
+    stream.run_sql(CLOSE_REQUEST)
+    assert rows == [("truncate",)]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the VFS only emulates WAL mode")
 def test_change_to_wal_mode_fails_in_transaction(node: Node, client: HranaClient) -> None:
     stream = node.open_stream(client.database_name)

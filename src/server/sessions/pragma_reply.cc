@@ -19,7 +19,10 @@ std::string MakePragmaReplySql(sqlite3_stmt* statement, std::string_view sql) {
     if (name != "journal_mode" || name == column_name) return {};
     return fmt::format("SELECT '{}' AS journal_mode", column_name);
   }
-  if (name == "journal_mode") return "SELECT journal_mode FROM pragma_journal_mode";
+  if (name == "journal_mode") {
+    // The schema name excludes a table of the database with the function's name.
+    return "SELECT journal_mode AS journal_mode FROM temp.pragma_journal_mode";
+  }
   const bool returns_new_value = name_token.MatchesAny(
       {"busy_timeout", "journal_size_limit", "locking_mode", "threads", "wal_autocheckpoint"});
   return returns_new_value ? "PRAGMA " + name : "";
