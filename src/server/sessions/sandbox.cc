@@ -137,6 +137,14 @@ void Sandbox::LimitCacheSizes(sqlite3* connection, int64_t max_bytes) {
   resized_schema_names_.clear();
 }
 
+int Sandbox::ResetSchemas() {
+  is_resetting_schemas_ = true;
+  const int result_code =
+      sqlite3_exec(connection_, "PRAGMA writable_schema = RESET", nullptr, nullptr, nullptr);
+  is_resetting_schemas_ = false;
+  return result_code;
+}
+
 int Sandbox::Deny(std::string reason) {
   denial_reason_ = std::move(reason);
   return SQLITE_DENY;
@@ -180,7 +188,7 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
 }
 
 int Sandbox::AuthorizePragma(const char* name, const char* argument) {
-  if (ContainsName(kStatelessPragmas, name)) return SQLITE_OK;
+  if (is_resetting_schemas_ || ContainsName(kStatelessPragmas, name)) return SQLITE_OK;
   const bool is_portable = ContainsName({"foreign_keys"}, name);  // See PortableStreamState.
   if (is_portable || ContainsName(kSessionPragmas, name)) {
     if (argument == nullptr) return SQLITE_OK;

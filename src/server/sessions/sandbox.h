@@ -32,6 +32,9 @@ class Sandbox {
   // Lowers to `max_bytes` each larger cache_size that SQL has set since the last call. SQLite lets
   // a page cache and each sorter grow to that size, and fails if it cannot allocate it.
   void LimitCacheSizes(sqlite3* connection, int64_t max_bytes);
+  // Makes SQLite load its schemas and connect each virtual table again, and returns a result code.
+  // No write transaction may be open, because a virtual table can have unflushed changes.
+  int ResetSchemas();
   // Returns the actions since the last call.
   StatementActions TakeActions() { return std::exchange(actions_, {}); }
   // Returns and clears the reason for the last refusal.
@@ -47,6 +50,7 @@ class Sandbox {
   std::set<std::string> resized_schema_names_;
   bool is_stepping_ = false;
   bool ignores_settings_ = false;
+  bool is_resetting_schemas_ = false;
   bool has_session_state_ = false;
   bool has_prepared_analyze_ = false;
   bool may_have_changed_fts5_config_ = false;
