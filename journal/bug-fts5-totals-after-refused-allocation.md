@@ -8,12 +8,13 @@ Until a `rebuild`, ranks were wrong, `integrity_check` reported a malformed inde
 **Cause.** `SQLITE_NOMEM` in the nested read of the totals rolls the transaction back. `fts5StorageLoadTotals` then marks the zeroed totals
 as valid, and no second `xRollback` clears them.
 
-**Fix.** If a node fails a statement, and a module holds a prepared statement on its connection, `SqlSession::FinishStatement` changes the
-schema cookie that the connection sees. So the stream's next transaction connects each virtual table again. The connection does not
-return to the pool.
+**Fix.** After a refused allocation, an interruption or an I/O error, `SqlSession::FinishStatement` marks the virtual tables as invalid if a
+module holds a prepared statement. The connection's next prepare, for any stream, first resets all schemas, which disconnects them.
+The CLI closes its connection after any error.
 
-**Cost.** A schema load and a new connection after such a failure. `PRAGMA schema_version` is too high for the rest of that stream.
+**Failed attempt.** A change of the schema cookie that the connection sees. A temporary FTS5 table still saved zeroed totals, and
+`PRAGMA schema_version` was too high for the rest of the stream.
 
-**Not covered (read in the code, not reproduced).** A statement that uses only a temporary virtual table does not compare that cookie.
+**Cost.** A schema load after such a failure.
 
-**Test.** `test_refused_allocation_keeps_fts5_totals`.
+**Tests.** `test_refused_allocation_keeps_fts5_totals`, `test_held_stream_keeps_totals`.

@@ -234,6 +234,14 @@ int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
     if (offset + output.size() == serialized_image_.size()) std::string().swap(serialized_image_);
     return SQLITE_OK;
   }
+  // An R-tree opens its blob again after a failed read, whose rollback can have reset the schema.
+  // It reports a failed schema load as corruption, but the read error of its own page as such.
+  if (!GetTransactionError().ok() && GetLockLevel() == SQLITE_LOCK_SHARED &&
+      offset >= kDatabaseHeaderSize && offset + output.size() <= GetSession().GetFileSize() &&
+      IsCalledFromAny(sqlite3_blob_open) && GetHost().IsLoadingSchema() &&
+      GetSession().Read(offset, output).ok()) {
+    return SQLITE_OK;
+  }
   if (offset == 0 && IsLocked() && !assumed_page_size_) assumed_page_size_ = output.size();
   const int result_code = DatabaseFile::Read(offset, output);
   if (!GetTransactionError().ok() && table_list_status_) table_list_status_ = GetTransactionError();

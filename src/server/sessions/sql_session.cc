@@ -199,17 +199,19 @@ void SqlSession::FinishStatement(const StatementCall& call, bool was_autocommit,
   statement_error_ = {};
   connection_->ClearEndedTransactionError();
   if (account_scope_->HoldsReserve() && !IsInterrupted()) interruption_ = account_.GetLastError();
-  if (!result.error) return;
-  if (has_failed) {
-    if (CheckNotAbandoned(handle_).ok() && HasModuleStatement(handle_)) {
-      FindDatabaseFile(handle_, "main")->InvalidateVirtualTables();
-      has_had_io_error_ = true;
-    }
+  if (has_failed && result.error) {
     statement_cache_.InvalidateStatements();
     if (!IsAutocommit() && !IsInterrupted()) interruption_ = RunInternalSql("ROLLBACK");
     statement_error_ = {};
     is_read_only_transaction_ &= !IsAutocommit();
   }
+  // The error of a module's nested statement rolls the transaction back while the module runs.
+  if ((has_failed || (result.error && has_had_io_error_)) && CheckNotAbandoned(handle_).ok() &&
+      sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_WRITE && HasModuleStatement(handle_)) {
+    has_invalid_virtual_tables_ = true;
+    statement_cache_.InvalidateStatements();
+  }
+  if (!result.error) return;
   has_undetected_rollback_ |= !call.client_detects_rollback && !result.ends_transaction &&
                               !was_autocommit && IsAutocommit();
   if (std::string& message = result.error->message; message.size() > kMaxErrorMessageBytes) {
@@ -291,6 +293,10 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
                                                  PreparedStatement& prepared) {
   if (HandleProgress()) return ToApiError(interruption_);
   was_last_statement_begin_ = false;  // A pragma takes effect when it is prepared.
+  if (has_invalid_virtual_tables_) {
+    if (const int code = sandbox_.ResetSchemas(); code != SQLITE_OK) return MakeSqliteError(code);
+    has_invalid_virtual_tables_ = false;
+  }
   if (const int code = connection_->RefreshSchema(); code != SQLITE_OK) {
     return MakeSqliteError(code);
   }

@@ -199,6 +199,8 @@ class SqlSession {
   bool has_undetected_rollback_ = false;
   // After a failed commit, the VFS changes the schema cookie that this connection sees.
   bool has_had_io_error_ = false;
+  // While it is set, no statement is cached, and PrepareFirst disconnects the virtual tables first.
+  bool has_invalid_virtual_tables_ = false;
   // SQLite then keeps the page size, auto_vacuum and the encoding, also after a rollback.
   bool has_written_empty_database_ = false;
   bool may_have_outdated_statistics_ = false;
