@@ -21,4 +21,5 @@ Tests: `test_read_named_optimize_recomputes`, `test_other_uses_of_optimize_recom
 
 **Open.** The analysis has no schema, so it takes an application's own table `pragma_optimize` for the pragma (`test_read_of_table_named_pragma_optimize_recomputes`).
 A dry run over several tables requests the writer lock, so `pragma_optimize(-1)` gets `SQLITE_BUSY` once its connection knows of the stale values
-(`test_optimize_dry_run_is_busy`). In a trial build that counted `PRAGMA optimize(-1)` as a read, that statement failed for the same reason, so it remains a write.
+(`test_optimize_dry_run_is_busy`). In a trial build that counted `PRAGMA optimize(-1)` as a read, that statement failed for the same reason, so it remains a write
+(`test_optimize_dry_run_recomputes`).

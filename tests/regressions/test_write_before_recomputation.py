@@ -135,6 +135,12 @@ def test_read_of_table_named_pragma_optimize_recomputes(deployment: Deployment) 
     assert deployment.run_sql("acme", "SELECT total FROM t NOT INDEXED") == "2.68"
 
 
+def test_optimize_dry_run_recomputes(deployment: Deployment) -> None:
+    deployment.run_python(f"connect('acme').executescript({SCHEMA + INSERT_SQL!r})")
+    deployment.run_sql("acme", "PRAGMA optimize(-1)")
+    assert deployment.run_sql("acme", "SELECT total FROM t NOT INDEXED") == "2.68"
+
+
 def test_optimize_dry_run_is_busy(deployment: Deployment) -> None:
     deployment.run_python(f"""connect("acme").executescript('''{SCHEMA} {INSERT_SQL};
         CREATE TABLE other(x UNIQUE)''')""")

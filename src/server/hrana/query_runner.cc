@@ -174,6 +174,12 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
        }});
   RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
+  const bool is_read_with_key = copy != nullptr && query.identity->key && !is_new_stream &&
+                                ClassifyPipeline(query.pipeline) == PipelineEffect::kReads &&
+                                !MayCommitChanges(query.pipeline, *stream.session);
+  if (copy != nullptr && copy->IsKeyReused() && !is_read_with_key) {
+    return Status(StatusCode::kAlreadyExists, "the request's key has a record");
+  }
   if (stream.session->IsAutocommit() || !query.pipeline.baton) {
     stream.is_dump = static_cast<bool>(query.consume_row);
     stream.may_have_missed_close = false;
@@ -207,6 +213,8 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
   query.has_store_error =
       HasError(outcome, StatusCode::kUnavailable) || HasError(outcome, StatusCode::kCommitUnknown);
+  // The commit queue returns kOverloaded for a commit whose key has a record.
+  if (is_read_with_key && !HasError(outcome, StatusCode::kOverloaded)) copy->IgnoreKey();
   if (copy != nullptr) RETURN_IF_ERROR(copy->ConfirmOutcome(stream.session->HoldsWriterLock()));
   for (const StatementOutcome& statement : outcome.statements) {
     if (!statement.error) continue;

@@ -1,6 +1,7 @@
 #include "server/hrana/request_copy.h"
 
 #include "db/request_tracking.h"
+#include "db/routing_state.h"
 #include "db/settings.h"
 #include "server/hrana/query_runner.h"
 #include "server/hrana/request_identity.h"
@@ -113,7 +114,8 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
       Status(StatusCode::kUnavailable, "an earlier copy of the request saved nothing");
   if (!admission.ok()) {
     settlement_ = admission;
-  } else if (IsAbsent()) {
+  } else if (IsAbsent() ||
+             (IsKeyReused() && (query_.pipeline.baton || query_.is_detached_stream))) {
     response = run_query();
   }
   const StatusCode code = response.status().code();
@@ -136,6 +138,12 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
                    settlement_->ToString());
 }
 
+void RequestCopy::IgnoreKey() {
+  if (request_.may_have_committed) return;
+  request_.identity.key.reset();
+  if (IsKeyReused()) request_.lookup = {};
+}
+
 Status RequestCopy::ConfirmOutcome(bool holds_writer_lock) {
   if (request_.may_have_committed || !query_.allows_writes) return {};
   if (is_abandoned_) return MakeCancellationError();
@@ -146,6 +154,7 @@ Status RequestCopy::ConfirmOutcome(bool holds_writer_lock) {
 
 Status RequestCopy::SettleRecord(bool holds_writer_lock) {
   using Kind = RequestLookup::Kind;
+  bool needs_owner = false;
   if (!request_.identity.is_resent) {
     if (!request_.identity.key) return {};
     if (IsAbsent()) {
@@ -154,10 +163,24 @@ Status RequestCopy::SettleRecord(bool holds_writer_lock) {
     }
     // A lookup also finds the records of commits that are not saved yet.
     const bool has_record = !IsAbsent() && request_.lookup.kind != Kind::kExpired;
-    if (!has_record && !request_.is_stream_lost) return {};
+    // A request with the same key can be running there.
+    needs_owner = IsAbsent() && !query_.pipeline.baton && !holds_writer_lock && HasRemoteOwner();
+    if (!has_record && !request_.is_stream_lost && !needs_owner) return {};
   }
   RETURN_IF_ERROR(CheckToken());
-  return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
+  Status status =
+      FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
+  if (!needs_owner || status.code() == StatusCode::kFenced) return status;
+  if (status.ok() && !IsAbsent()) return {};
+  // After a takeover, the previous owner routes its waiting requests again.
+  return MakeError(StatusCode::kCommitUnknown,
+                   "another node may be running a request with this Idempotency-Key; repeat it: {}",
+                   status.ok() ? "the owner has changed" : status.ToString());
+}
+
+bool RequestCopy::HasRemoteOwner() const {
+  const KnownOwner owner = FindKnownOwner(engine_, query_.database_name);
+  return !owner.node_id.empty() && owner.incarnation != GetLocalIncarnation(engine_);
 }
 
 Result<HttpResponse> RequestCopy::MakeLookupResponse() const {

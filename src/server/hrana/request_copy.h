@@ -9,6 +9,8 @@
 //  3. A reply names the last commit of an idempotency key only once its record is final.
 //  4. A forwarded copy is not cancelled while another copy waits for its reply. If it is cancelled
 //     before a commit, it leaves neither a reply nor a record, so a later copy runs the request.
+//  5. A new stream's write with a key that commits nothing while another node is the known owner
+//     is routed again, reports the key's record, or is kCommitUnknown.
 
 #include <atomic>
 
@@ -36,6 +38,10 @@ class RequestCopy {
   // Returns whether a later copy gets the reply, because no copy on another node can commit.
   bool IsReplyFinal() const;
   TrackedRequest& GetTrackedRequest() { return request_; }
+  // If true, only a read may run. Its stream's stored SQL and transaction decide whether it is one.
+  bool IsKeyReused() const { return request_.lookup.kind == RequestLookup::Kind::kKeyReused; }
+  // Call it after the statements of a read, so that the key still applies to an unexpected commit.
+  void IgnoreKey();
   // Call it after the statements. After an error, discard their outcome and close the stream.
   Status ConfirmOutcome(bool holds_writer_lock);
 
@@ -47,6 +53,7 @@ class RequestCopy {
   Result<HttpResponse> RunUnlessRecorded(const std::function<Result<HttpResponse>()>& run_query);
   // Fences the other copies if the reply depends on them.
   Status SettleRecord(bool holds_writer_lock);
+  bool HasRemoteOwner() const;
   Result<HttpResponse> MakeLookupResponse() const;
   bool IsAbsent() const { return request_.lookup.kind == RequestLookup::Kind::kAbsent; }
 

@@ -1,0 +1,22 @@
+# The repetition of a key got a definite error while the first request still ran
+
+**Found by:** a model that checked recorded histories.
+
+**Symptom:** a write waited on its paused owner. Its repetition got `PERMISSION_DENIED` from another node, and the write was then saved.
+
+**Cause:** only the node that runs a request serializes its key. A node that suspects the owner runs the repetition itself, and
+reached the owner only through the writer lock. An earlier failure replied at once.
+
+**Fix:** a new stream's write with a key that commits nothing now saves an empty record if another node is the known owner, as a
+resent copy does. That routes it to the owner, where it waits, or takes the database over. Unless it reaches the owner or finds
+the key's record, the outcome is unknown. A first version kept the definite error after a takeover, but the old owner routes its request again.
+
+**Cost:** such an error waits for the owner or its revocation, as a successful write does. If the request that takes over never
+reaches the writer lock, as with a syntax error, it needs one repetition.
+
+**Open:** the first request can be on its way to the owner, as behind a paused entry node or after a takeover, or the failing node can
+be unaware of the owner. No node can see that request. Recording the failure would forbid the documented retry with the same key, and
+reporting every error as unknown would hide SQL errors. Neither was built.
+
+**Tests:** `test_repetition_waits_for_running_request`, `test_error_is_definite_after_owner_is_killed`, and the expected failure
+`test_delayed_request_commits_after_failed_repetition`.
