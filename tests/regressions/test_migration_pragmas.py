@@ -58,15 +58,6 @@ def test_commit_of_migrate_outlasts_query_timeout(deployment: Deployment, scheme
     assert deployment.run_sql("acme", "SELECT count(*) FROM child") == "0"
 
 
-@pytest.mark.slow
-def test_interrupted_migrate_without_default_foreign_keys(deployment: Deployment) -> None:
-    node = deployment.start_node("--query-timeout", "2s", "--foreign-keys", "off")
-    node.create_database("acme", SCHEMA)
-    url = f"{node.url}/db/acme/".replace("http", "ws", 1)
-    with deployment.rig.inject_fault("delay", method="PUT", key="*/manifest", delay_ms=2500):
-        assert deployment.run_javascript(MIGRATE_SOURCE, url, "DELETE FROM child") == "OK"
-
-
 @pytest.mark.parametrize("scheme", ["http", "ws"])
 def test_interrupted_migrate_has_unhandled_rejection(deployment: Deployment, scheme: str) -> None:
     node = deployment.start_node("--query-timeout", "2s")

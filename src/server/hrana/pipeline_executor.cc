@@ -59,10 +59,9 @@ bool DetectsCommitRollback(const Pipeline& pipeline) {
 }
 
 // migrate() of @libsql/client ends with this statement and does not await it, so its error would
-// terminate the client's process.
-bool IsLastStepOfMigrate(const Pipeline& pipeline, size_t index) {
-  return index + 1 == pipeline.statements.size() &&
-         pipeline.statements.front().sql == "PRAGMA foreign_keys=off" &&
+// terminate the client's process. Directly before `close`, it has no effect.
+bool IsPragmaBeforeClose(const Pipeline& pipeline, size_t index) {
+  return index + 1 == pipeline.statements.size() && ClosesStream(pipeline) &&
          pipeline.statements[index].sql == "PRAGMA foreign_keys=on";
 }
 
@@ -199,9 +198,7 @@ class PipelineRun {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
       record_result(session_.Execute(call, outcome.summary));
-      // An interruption closes the stream, but an HTTP client can continue on a new one.
-      if (session_.IsInterrupted() && IsLastStepOfMigrate(pipeline_, index) &&
-          (ClosesStream(pipeline_) || options_.enforces_foreign_keys)) {
+      if (session_.IsInterrupted() && IsPragmaBeforeClose(pipeline_, index)) {
         outcome.error.reset();
         outcome.summary.columns_json = "[]";
       }

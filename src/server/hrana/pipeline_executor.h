@@ -34,7 +34,6 @@ struct ExecutionOptions {
   bool allows_commit = true;                 // See RequestOptions.
   std::optional<uint64_t> token_issue_time;  // See RequestOptions.
   Duration upgrade_lock_timeout{0};          // See RequestOptions.
-  bool enforces_foreign_keys = true;         // The setting with which each stream starts.
   std::shared_ptr<QueryTrace> trace;
   ProgressCheck check_progress;                  // See SqlSession::BeginRequest.
   std::function<Status()> check_index_progress;  // See RequestOptions.

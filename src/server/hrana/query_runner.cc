@@ -540,7 +540,6 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                           .allows_commit = query.allows_commit,
                           .token_issue_time = query.token_issue_time,
                           .upgrade_lock_timeout = query.upgrade_lock_timeout,
-                          .enforces_foreign_keys = EnforcesForeignKeys(),
                           .trace = trace,
                           .check_progress = std::cref(check_statement_progress),
                           .check_index_progress = std::cref(check_index_progress),
