@@ -68,3 +68,12 @@ table writes that table. Sizes do not identify rows. Counting the smallest lost 
 **Test:** `test_updated_row_counts_as_removed`.
 
 **Open:** an index or a `WITHOUT ROWID` table still counts its largest lost entries. **Test:** `test_updated_row_without_rowid_counts_as_removed`, an expected failure.
+
+## The comparison read one leaf per round trip
+
+A model testing that fix found that a commit did not end within 100 s, instead of 2.7 s. With `auto_vacuum`, it deleted rows and dropped a table, which moved the root of
+300,000 uncached rows.
+
+**Cause:** all leaves of a moved tree are compared. The fix read the new version first, and a transaction's pages are not read in batches. Before, the old version had filled the cache.
+
+**Fix:** unchanged pages are read from the old version, in batches. Rowids are looked up only in changed leaves. **Cost:** none. **Test:** `test_size_check_reads_leaves_in_batches`.

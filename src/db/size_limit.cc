@@ -132,18 +132,21 @@ Result<RowPages> ListRowPages(PageSource& pages) {
 Status AddDifferingPayloadBytes(PageSource& pages, const RowPages& row_pages,
                                 const RowPages& other_row_pages,
                                 const std::vector<PageNumber>& changed_page_numbers, int64_t sign,
-                                PageSource& new_pages, TreeChanges& trees) {
+                                PageSource& base, PageSource& new_pages, TreeChanges& trees) {
   std::vector<PageNumber> page_numbers;
+  std::vector<PageNumber> unchanged_page_numbers;
   for (const RowPage& row_page : row_pages) {
-    if (!std::ranges::binary_search(other_row_pages, row_page) ||
+    if (row_page.first > base.GetPageCount() ||
         std::ranges::binary_search(changed_page_numbers, row_page.first)) {
       page_numbers.push_back(row_page.first);
+    } else if (!std::ranges::binary_search(other_row_pages, row_page)) {
+      unchanged_page_numbers.push_back(row_page.first);
     }
   }
-  if (page_numbers.empty()) return {};
+  if (page_numbers.empty() && unchanged_page_numbers.empty()) return {};
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(const DatabaseHeader new_header, ReadDatabaseHeader(new_pages));
-  return pages.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) {
+  const auto add_page = [&](PageNumber page_number, const Bytes& image) {
     TreeChange& tree = trees[std::ranges::lower_bound(row_pages, RowPage(page_number, 0))->second];
     const auto page = BtreePage::Parse(image.view(), page_number, header.usable_size);
     for (size_t index = 0; page && index < page->GetCellCount(); ++index) {
@@ -152,9 +155,15 @@ Status AddDifferingPayloadBytes(PageSource& pages, const RowPages& row_pages,
     }
     if (!page || page->GetType() != PageType::kTableLeaf) return Status();
     if (sign < 0) return tree.AddOldLeaf(*page, new_pages, new_header.usable_size);
-    tree.AddNewLeaf(*page, page_number);
+    // An unchanged leaf is of a table whose root has moved, so it has no rowid of the old tree.
+    if (std::ranges::binary_search(changed_page_numbers, page_number)) {
+      tree.AddNewLeaf(*page, page_number);
+    }
     return Status();
-  });
+  };
+  // Only `base` reads remote pages in batches.
+  RETURN_IF_ERROR(base.ReadPages(unchanged_page_numbers, add_page));
+  return pages.ReadPages(page_numbers, add_page);
 }
 
 Result<TreeChanges> MeasureTreeChanges(PageSource& base, PageChanges& changes) {
@@ -162,10 +171,10 @@ Result<TreeChanges> MeasureTreeChanges(PageSource& base, PageChanges& changes) {
   ASSIGN_OR_RETURN(const RowPages new_pages, ListRowPages(changes));
   const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
   TreeChanges trees;
-  RETURN_IF_ERROR(
-      AddDifferingPayloadBytes(changes, new_pages, base_pages, changed_pages, 1, changes, trees));
-  RETURN_IF_ERROR(
-      AddDifferingPayloadBytes(base, base_pages, new_pages, changed_pages, -1, changes, trees));
+  RETURN_IF_ERROR(AddDifferingPayloadBytes(changes, new_pages, base_pages, changed_pages, 1, base,
+                                           changes, trees));
+  RETURN_IF_ERROR(AddDifferingPayloadBytes(base, base_pages, new_pages, changed_pages, -1, base,
+                                           changes, trees));
   return trees;
 }
 

@@ -179,3 +179,21 @@ def test_updated_row_counts_as_removed(deployment: Deployment, suffix: str = "")
 
 def test_updated_row_without_rowid_counts_as_removed(deployment: Deployment) -> None:
     test_updated_row_counts_as_removed(deployment, "WITHOUT ROWID")
+
+
+@pytest.mark.slow
+def test_size_check_reads_leaves_in_batches(deployment: Deployment) -> None:
+    """With auto_vacuum, DROP TABLE moves another table's root, so all its leaves are compared."""
+    deployment.restart_rig("--profile", "reference")
+    deployment.import_database("acme", """
+        PRAGMA auto_vacuum=2; CREATE TABLE unused(a); CREATE TABLE log(a);
+        CREATE TABLE notes(id INTEGER PRIMARY KEY, body);
+        WITH s(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM s LIMIT 300000)
+        INSERT INTO notes SELECT i, printf('%.200c', i) FROM s;
+        CREATE TRIGGER audit AFTER DELETE ON notes BEGIN
+          INSERT INTO log VALUES (hex(old.body)); END;
+        CREATE TABLE padding AS SELECT zeroblob(9000000); DROP TABLE padding""")
+    deployment.run_command("configure", "acme", "--max-size", "1MiB")
+    process = deployment.start_command(
+        "sql", "acme", "BEGIN; DELETE FROM notes WHERE id < 3000; DROP TABLE unused; COMMIT")
+    assert process.wait(timeout=45) == 0
