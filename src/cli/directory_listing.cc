@@ -32,8 +32,24 @@ std::string RemoveDatabaseSuffix(const std::string& name) {
   return RemoveSuffix(name, {".db", ".sqlite", ".sqlite3"});
 }
 
+// Such a path is treated as a dangling link, but fs::status throws for it.
+bool IsLinkCycle(const fs::path& path) {
+  std::error_code error;
+  return !fs::exists(path, error) && error == std::errc::too_many_symbolic_link_levels;
+}
+
+bool IsExistingPath(const fs::path& path) { return !IsLinkCycle(path) && fs::exists(path); }
+
+bool IsDirectory(const fs::directory_entry& entry) {
+  return !(entry.is_symlink() && IsLinkCycle(entry)) && entry.is_directory();
+}
+
+bool IsRegularFile(const fs::directory_entry& entry) {
+  return !(entry.is_symlink() && IsLinkCycle(entry)) && entry.is_regular_file();
+}
+
 bool HasDatabaseMagic(const fs::directory_entry& entry) {
-  if (!entry.is_regular_file()) return false;  // Opening a FIFO would block.
+  if (!IsRegularFile(entry)) return false;  // Opening a FIFO would block.
   std::string bytes(kDatabaseMagic.size(), '?');
   std::ifstream(entry.path(), std::ios::binary).read(bytes.data(), kDatabaseMagic.size());
   return bytes == kDatabaseMagic;
@@ -46,12 +62,12 @@ bool IsJournalFile(const fs::directory_entry& entry) {
 
 bool HasJournal(const fs::directory_entry& entry) {
   const std::string path = fs::canonical(entry);
-  return fs::exists(path + "-wal") || fs::exists(path + "-journal");
+  return IsExistingPath(path + "-wal") || IsExistingPath(path + "-journal");
 }
 
 // Such as a lock file, which SQLite would read as an empty database.
 bool IsEmptyWithoutJournal(const fs::directory_entry& entry) {
-  return entry.is_regular_file() && entry.file_size() == 0 && !HasJournal(entry);
+  return IsRegularFile(entry) && entry.file_size() == 0 && !HasJournal(entry);
 }
 
 // Returns whether `entry`, a file of the imported directory, is listed with a valid database name.
@@ -72,7 +88,7 @@ class DirectoryLister {
 
   Result<std::map<std::string, std::string>> ListFiles() {
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-      RETURN_IF_ERROR(entry.is_directory() ? VisitSubdirectory(entry) : VisitFile(entry));
+      RETURN_IF_ERROR(IsDirectory(entry) ? VisitSubdirectory(entry) : VisitFile(entry));
     }
     if (!has_database_file_ && omitted_count_ > 0) {
       return MakeError(StatusCode::kInvalidArgument,
@@ -96,7 +112,7 @@ class DirectoryLister {
       return {};
     }
     if (IsJournalFile(entry)) {
-      if (!fs::exists(directory_ / RemoveJournalSuffix(file_name))) {
+      if (!IsExistingPath(directory_ / RemoveJournalSuffix(file_name))) {
         ReportOmission(entry, "its database file is missing");
       }
       return {};
@@ -132,14 +148,16 @@ class DirectoryLister {
          entry != end; ++entry) {
       const std::string file_name = entry->path().filename();
       // A journal can disappear at any time.
-      if (!entry->is_directory() && IsJournalFile(*entry)) continue;
+      if (!IsDirectory(*entry) && IsJournalFile(*entry)) continue;
       // Symbolic links can repeat a file or form a cycle.
-      if (!visited_paths.insert(fs::weakly_canonical(*entry)).second) {
+      if (IsLinkCycle(*entry)) {
+        entry.disable_recursion_pending();
+      } else if (!visited_paths.insert(fs::weakly_canonical(*entry)).second) {
         entry.disable_recursion_pending();
         continue;
       }
       // An empty, damaged or encrypted database counts, so that no backup is imported in its place.
-      if (HasDatabaseMagic(*entry) || (!entry->is_directory() && !file_name.starts_with('.') &&
+      if (HasDatabaseMagic(*entry) || (!IsDirectory(*entry) && !file_name.starts_with('.') &&
                                        RemoveDatabaseSuffix(file_name) != file_name)) {
         paths.push_back(entry->path().lexically_relative(directory_));
       }

@@ -53,3 +53,16 @@ def test_link_without_second_database_is_accepted(
     (directory / link).symlink_to(target)
     deployment.try_command("import", directory)
     assert sorted(deployment.run_command("list").stdout.split()) == expected_names
+
+
+@pytest.mark.parametrize("link, exit_code", [
+    ("link", 1), ("link.db", 1), ("broken/data.db", 1), (".link", 0), ("absent-wal", 0),
+    ("other/link", 0)])
+def test_link_cycle_fails_only_itself(deployment: Deployment, link: str, exit_code: int) -> None:
+    directory = deployment.create_file("tenants/acme.db", "CREATE TABLE t(x)").parent
+    deployment.create_file("tenants/other/data.db", "CREATE TABLE t(x)")
+    path = directory / link
+    path.parent.mkdir(exist_ok=True)
+    path.symlink_to(path.name)
+    deployment.run_command("import", directory, "--subdirectories", exit_code=exit_code)
+    assert sorted(deployment.run_command("list").stdout.split()) == ["acme", "other"]
