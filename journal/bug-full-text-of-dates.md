@@ -28,8 +28,26 @@ results of 3.40. An index that passes `integrity-check` with them is complete, s
 **Rejected.** Rebuilding every differing index that has all rows. Its tokens do not distinguish another version from an application that indexes other text, as in
 `test_valid_dates_cause_no_rebuild_of_custom_index`.
 
-**Cost.** Three scans of the content replace one. More tables are checked, and get a warning if they are partial.
+**Cost.** Three scans of the content replace one. With a content view that calls `coalesce`, the upload of a 110 MB file took 5.6 s instead of 3.6 s, and
+`import --update` after a small change 1.7 to 2.0 s instead of 0.3 s, on a shared machine. More tables are checked, and get a warning if they are partial.
 
 **Remaining.** Other differences, such as text after `\u0000` in a JSON string, give only the warning. `test_imported_full_text_misses_text_after_nul` is expected to fail.
 
 **Tests.** `test_full_text_of_dates.py`.
+
+## CPU limits, and three more differences
+
+A model testing that fix found two regressions. A view that ends only with the current functions used a whole CPU limit for each table: 40.6 s for 8 tables.
+Near the limit, the scan with substitutes was interrupted before an April 31 in the last row, so a warning replaced the rebuild. It also found three differences
+that only gave a warning: a fraction from .9995 with a zone offset or with `%f`, and `json_extract` with two paths and an escaped key.
+
+**Cause.** The three scans shared one limit, and their interruption did not lower that of the next table. The substitutes lacked those three cases.
+
+**Fix.** The scan with substitutes has its own limit, which falls by half of each use, so all tables take at most 10 s for it. An interruption of the remaining check halves
+the limit of later tables. The substitutes reproduce the three differences, and mask escapes only in keys.
+
+**Failed attempt.** Separate limits alone took 20 s for 5 tables. `sqlite3_reset` succeeds on an abandoned connection, so the hash of an interrupted scan counted as a difference.
+
+**Cost.** Up to two more connections for each checked table, and up to 10 s more CPU time for a file.
+
+**Tests.** `test_full_text_check_limits.py`.

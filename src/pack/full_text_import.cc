@@ -11,6 +11,7 @@
 #include "pack/sqlite_file.h"
 #include "sql/cpu_limit.h"
 #include "util/checksum.h"
+#include "util/thread_cpu_time.h"
 
 namespace coldpage {
 namespace {
@@ -433,29 +434,49 @@ enum class FullTextRepair {
   kCompareReals,
 };
 
+struct LegacyContent {
+  std::optional<uint64_t> hash;  // Absent if the scan failed.
+  bool has_overflowing_date = false;
+};
+
+// Scans the content of `table` with LegacyFunctions.
+Result<LegacyContent> ScanLegacyContent(PageSource& pages, const SchemaEntry& table,
+                                        std::span<const SchemaEntry> schema) {
+  LegacyContent content;
+  if (!HasUnstableCallInSources(table, schema)) return content;
+  ASSIGN_OR_RETURN(const SqliteHandle current, OpenIntegrityCheckConnection(pages));
+  ASSIGN_OR_RETURN(const SqliteHandle legacy, OpenIntegrityCheckConnection(pages));
+  LegacyFunctions functions(legacy.get(), current.get());
+  const std::string query = FormatIndexedColumnQuery(current.get(), table);
+  const auto hash = HashIndexedText(legacy.get(), table, query, kOldRealDigitCount);
+  // A connection that is abandoned at the CPU limit gives the hash of only some rows.
+  if (hash.ok() && sqlite3_errcode(legacy.get()) == SQLITE_OK) content.hash = *hash;
+  content.has_overflowing_date = functions.HasFormattedOverflowingDate();
+  return content;
+}
+
 // Needs no temporary file. Returns kUnsupported for a differing index that no rebuild may replace.
 Result<FullTextRepair> ChooseRepair(PageSource& pages, const SchemaEntry& table,
-                                    std::span<const SchemaEntry> schema) {
-  bool is_rounded = HasRoundedContent(table, schema);
+                                    std::span<const SchemaEntry> schema,
+                                    const LegacyContent& legacy_content) {
+  const bool is_rounded = HasRoundedContent(table, schema) || legacy_content.has_overflowing_date;
   const auto get_comparison = [&] {
     return is_rounded ? FullTextRepair::kCompareRounded : FullTextRepair::kCompareReals;
   };
   if (!HasUnstableCallInSources(table, schema)) return get_comparison();
   ASSIGN_OR_RETURN(const SqliteHandle current, OpenIntegrityCheckConnection(pages));
-  ASSIGN_OR_RETURN(const SqliteHandle legacy, OpenIntegrityCheckConnection(pages));
-  LegacyFunctions functions(legacy.get(), current.get());
   const std::string query = FormatIndexedColumnQuery(current.get(), table);
   const auto hash = HashIndexedText(current.get(), table, query, kRealDigitCount);
   const auto old_hash = HashIndexedText(current.get(), table, query, kOldRealDigitCount);
   // Only a connection to a copy can sort in temporary files.
   if (!hash.ok() || !old_hash.ok()) return get_comparison();
-  const auto legacy_hash = HashIndexedText(legacy.get(), table, query, kOldRealDigitCount);
-  if (legacy_hash.ok() && *legacy_hash != *old_hash) {
+  if (legacy_content.hash && *legacy_content.hash != *old_hash) {
+    ASSIGN_OR_RETURN(const SqliteHandle legacy, OpenIntegrityCheckConnection(pages));
+    LegacyFunctions functions(legacy.get(), current.get());
     const Result<bool> is_legacy =
         RunFullTextCommand(legacy.get(), table, "integrity-check", kOldRealDigitCount);
     if (is_legacy.ok() && *is_legacy) return FullTextRepair::kRebuild;
   }
-  is_rounded |= functions.HasFormattedOverflowingDate();
   if (is_rounded || *hash != *old_hash) return get_comparison();
   const Result<bool> is_current =
       RunFullTextCommand(current.get(), table, "integrity-check", kRealDigitCount);
@@ -552,10 +573,22 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
   const auto tables =
       ListAffectedTables(*pages, max_cpu_time, HasUnstableCallInSources, schema, warnings);
   RETURN_IF_ERROR(tables);
+  Duration max_legacy_cpu_time = max_cpu_time;
   for (const SchemaEntry& table : *tables) {
+    Result<LegacyContent> legacy_content = LegacyContent();
+    const Duration scan_start_time = ReadThreadCpuClock();
+    RETURN_IF_ERROR(RunWithSqliteCpuLimit(
+        max_legacy_cpu_time, [&] { legacy_content = ScanLegacyContent(*pages, table, schema); }));
+    const Duration scan_end_time = ReadThreadCpuClock();
+    // ListAffectedTables does not bound these scans. Their total is twice the initial limit.
+    max_legacy_cpu_time -= std::min(scan_end_time - scan_start_time, max_legacy_cpu_time) / 2;
+    const Duration max_table_cpu_time = max_cpu_time;
     Result<FullTextRepair> repair = FullTextRepair::kNone;
-    RETURN_IF_ERROR(
-        RunWithSqliteCpuLimit(max_cpu_time, [&] { repair = ChooseRepair(*pages, table, schema); }));
+    RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_table_cpu_time, [&] {
+      repair = legacy_content.ok() ? ChooseRepair(*pages, table, schema, *legacy_content)
+                                   : Result<FullTextRepair>(legacy_content.status());
+    }));
+    if (ReadThreadCpuClock() - scan_end_time >= max_table_cpu_time) max_cpu_time /= 2;
     if (IsCheckImpossible(repair.status())) {
       warnings.push_back(DescribeUncheckedIndex(repair.status().message()));
       continue;
@@ -564,11 +597,11 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     if (*repair == FullTextRepair::kNone) continue;
     Result<bool> is_rebuilt = false;
     auto copy = CreateModifiedCopy(*pages, [&](sqlite3* connection) -> Status {
-      RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_cpu_time, [&] {
+      RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_table_cpu_time, [&] {
         is_rebuilt = RebuildIfVersionDependent(connection, table, *repair);
       }));
       // Bounds the total time of the tables that reach the limit.
-      if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time /= 2;
+      if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time = max_table_cpu_time / 2;
       return is_rebuilt.status();
     });
     if (IsCheckImpossible(is_rebuilt.status())) {

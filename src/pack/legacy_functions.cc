@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <charconv>
 #include <chrono>
 #include <cstring>
@@ -54,10 +55,27 @@ bool HasCarryingFraction(const char* text) {
   return sqlite3_strglob("*:[0-5][0-9].999[5-9]*", text) == 0;
 }
 
+bool HasNonzeroZoneOffset(const char* text) { return sqlite3_strglob("*:*[+-]*[1-9]*", text) == 0; }
+
+// Returns whether strftime of SQLite 3.40 rounds the time `text`. Its `%f` is at most 59.999.
+bool IsRoundedByFormat(const char* text, const char* format) {
+  return std::strstr(format, "%s") != nullptr ||
+         (std::strstr(format, "%f") != nullptr && std::strstr(text, ":59.") == nullptr);
+}
+
 // SQLite 3.40 compares keys without decoding them. In the result, no escaped key matches a path.
 std::string MaskJsonEscapes(std::string document) {
-  for (size_t index = 0; (index = document.find('\\', index)) != std::string::npos;) {
-    document.replace(index, 2, "??");
+  std::vector<size_t> escape_indexes;  // Of the current string.
+  for (size_t index = 0; index < document.size(); ++index) {
+    if (document[index] == '\\') {
+      escape_indexes.push_back(index++);
+    } else if (document[index] == '"') {
+      const size_t next_index = document.find_first_not_of(" \t\r\n", index + 1);
+      if (next_index != std::string::npos && document[next_index] == ':') {
+        for (const size_t escape_index : escape_indexes) document.replace(escape_index, 2, "??");
+      }
+      escape_indexes.clear();
+    }
   }
   return document;
 }
@@ -94,17 +112,21 @@ void LegacyFunctions::ComputeResult(sqlite3_context* context, Function& function
   std::string masked_document;
   bool rounds_up = false;
   if (function.name == "json_extract" || function.name.starts_with("->")) {
-    if (arguments.size() == 2 && std::strchr(input, '\\') != nullptr &&
-        std::strchr(GetTextArgument(arguments[1]), '\\') == nullptr) {
+    const auto has_escape = [](sqlite3_value* argument) {
+      return std::strchr(GetTextArgument(argument), '\\') != nullptr;
+    };
+    if (arguments.size() >= 2 && has_escape(arguments[0]) &&
+        std::ranges::none_of(arguments.subspan(1), has_escape)) {
       masked_document = MaskJsonEscapes(input);
     }
   } else {
     if (HasNewDateSyntax(arguments, has_format)) return;
     const bool returns_number = function.name == "julianday" || function.name == "unixepoch";
     has_formatted_overflowing_date_ |= !returns_number && IsOverflowingDate(input);
-    rounds_up = HasCarryingFraction(input) &&
-                (returns_number || arguments.size() > input_index + 1 ||
-                 (has_format && std::strstr(GetTextArgument(arguments[0]), "%s") != nullptr));
+    rounds_up =
+        HasCarryingFraction(input) &&
+        (returns_number || arguments.size() > input_index + 1 || HasNonzeroZoneOffset(input) ||
+         (has_format && IsRoundedByFormat(input, GetTextArgument(arguments[0]))));
   }
   const size_t parameter_count = arguments.size() + (rounds_up ? 1 : 0);
   StatementHandle& call = function.calls[parameter_count];
@@ -128,7 +150,11 @@ void LegacyFunctions::ComputeResult(sqlite3_context* context, Function& function
   if (code == SQLITE_ROW && !masked_document.empty()) {
     code = sqlite3_bind_text(call.get(), 1, masked_document.c_str(), -1, SQLITE_TRANSIENT);
     if (code == SQLITE_OK) code = sqlite3_step(call.get());
-    if (sqlite3_column_type(call.get(), 0) == SQLITE_NULL) sqlite3_result_null(context);
+    // Several paths give an array, with a null for each escaped key.
+    if (code == SQLITE_ROW &&
+        (arguments.size() > 2 || sqlite3_column_type(call.get(), 0) == SQLITE_NULL)) {
+      sqlite3_result_value(context, sqlite3_column_value(call.get(), 0));
+    }
     sqlite3_reset(call.get());
   }
   if (code != SQLITE_ROW) sqlite3_result_error_code(context, code);
