@@ -13,3 +13,13 @@ second `REINDEX`. The file itself is unchanged, because the export does not know
 **Cost.** An application with the nodes' version is told to run a needless `REINDEX`.
 
 **Tests.** `test_export_reindex_advice.py`.
+
+## That advice changed data
+
+Found by a model testing the fix: `export_advice_changes_data`. `UPDATE t SET c = c` deleted a row under `ON CONFLICT REPLACE`, changed a parent key
+without its foreign key action, and quoted JSON in rows without a stale value.
+
+**Fix.** The advice starts with a query for stale rows, and its remedy is an ordinary column. It offers `UPDATE OR ABORT` of only those rows, and only for a
+table without triggers, full-text indexes, stored JSON and foreign keys on generated columns. `test_advised_update_is_atomic` runs the printed SQL.
+
+**Rejected.** `foreign_key_check` after the `UPDATE` does not find a child that has moved to another parent.

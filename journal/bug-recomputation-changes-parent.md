@@ -10,6 +10,20 @@ Found by a model testing the operator's tools: `recomputation_changes_parent`. I
 refuses the file with the remedy. There was no failed attempt.
 
 **Cost.** Two more scans of such a table and its children. A recomputation is also refused if it would give an orphan a parent, or change a parent and its
-child in one table equally. Each column of a composite key is compared separately, which can refuse a change in a row without a child.
+child in one table equally.
 
 **Test.** `test_child_keeps_parent`.
+
+## Composite keys, `VIRTUAL` keys and later updates
+
+Found by a model testing the fix: `recomputation_foreign_keys` and `update_after_undone_recomputation`. The test files have those names.
+
+- Import refused a change in a row without a child, because each column of a composite key was matched separately. Whole keys are now matched, and a child key with a NULL is ignored.
+- The rebuild of an index on a `VIRTUAL` parent key moved a child. Only the index has the old keys, so import now looks each child up there, and refuses the file if that
+  row's key differs now. That costs two lookups for each child of a rebuilt index.
+
+**Open.**
+
+- A node still rebuilds that index in a database that a host wrote. A refusal there would fail all reads through a constraint's index, which cannot be dropped.
+- After an undone recomputation, an `UPDATE` recomputes its rows, as in SQLite. `CheckStoredColumns` could only refuse the writes of all tables, and the remedy needs writes.
+- A parent and its child in one table that change equally are still refused.

@@ -32,5 +32,5 @@ other indexes on `STORED` columns are checked. A recomputation that would rebuil
 **Cost.** A scan for each of those indexes, and the refusal. As after any undone recomputation, nodes refuse writes to a database in which a host has recorded its
 version, until that index is dropped.
 
-**Test.** `test_recomputation_refuses_to_replace_application_keys` replaces the expected failure
-`replaced_beside_total`, which required an import.
+**Test.** `test_recomputation_refuses_to_replace_application_keys`. The case
+`replaced_beside_total`, which requires an import, remains an expected failure.

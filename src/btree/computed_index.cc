@@ -192,6 +192,7 @@ class ExpressionClassifier {
     Uses uses{.has_unstable_operation = ComparesTextWithNumber(expression)};
     bool calls_substr = false;
     bool calls_replace = false;
+    bool calls_integer_function = false;  // Behind the first call of replace.
     SqlTokenizer tokenizer(expression);
     for (SqlToken previous, token = tokenizer.ReadToken(); token;
          previous = std::exchange(token, tokenizer.ReadToken())) {
@@ -199,9 +200,14 @@ class ExpressionClassifier {
       const bool is_call = token.IsName() && tokenizer.PeekToken().Matches("(");
       calls_substr |= is_call && token.MatchesAny({"substr", "substring"});
       calls_replace |= is_call && token.Matches("replace");
+      calls_integer_function |= calls_replace && is_call && token.MatchesAny({"length", "instr"});
+      uses.has_long_number |= calls_substr && token.Matches("<<");
       // With an empty pattern, old versions of replace do not convert a number to text.
-      uses.has_unstable_operation |= calls_replace && uses.can_read_real && previous.Matches(",") &&
-                                     token.Matches("''") && tokenizer.PeekToken().Matches(",");
+      uses.has_unstable_operation |=
+          calls_replace && (uses.can_read_real || calls_integer_function) &&
+          previous.Matches(",") && tokenizer.PeekToken().Matches(",") &&
+          (token.Matches("''") ||
+           (!token.IsLiteral() && columns_.contains(ConvertToLowerCase(token.GetUnquotedText()))));
       uses.has_conditional |= token.Matches("CASE") || (is_call && token.Matches("iif"));
       const bool is_json_path = previous.MatchesAny({"->", "->>"}) ||
                                 (uses.extracts_json && token.text.starts_with("'$"));

@@ -23,8 +23,12 @@ Result<std::vector<std::string>> ListExportWarnings(const std::string& path) {
   for (const ComputedIndex& index : indexes) {
     if (!index.uses_stored_column) continue;
     warnings.push_back(fmt::format(
-        "index {:?} reads a STORED column, which REINDEX does not recompute; after it, run an "
-        "UPDATE of all rows of its table (SET c = c, for any ordinary column c), and REINDEX again",
+        "index {:?} reads a STORED column, which REINDEX does not recompute; if the application "
+        "finds rows WHERE column IS NOT (expression), make it an ordinary column. Only if its "
+        "table "
+        "has no trigger, full-text index, STORED column with a JSON function, or foreign key from "
+        "or to a generated column, it can instead run: UPDATE OR ABORT table SET input = input "
+        "WHERE column IS NOT (expression); REINDEX",
         index.name));
   }
   ASSIGN_OR_RETURN(const auto tables,

@@ -836,19 +836,27 @@ std::string FormatReindex(const ComputedIndex& index) {
   return fmt::format("REINDEX main.{};", QuoteIdentifier(index.name));
 }
 
+// Returns the FormatTableAccessPath of the table of `index`.
+Result<std::string> ReadAccessPath(sqlite3* connection, std::span<const SchemaEntry> schema,
+                                   const ComputedIndex& index) {
+  const SchemaEntry& table = schema[index.table_entry_index];
+  const StatementHandle index_list =
+      PrepareStatement(connection, FormatSql("PRAGMA main.index_list(%Q)", table.name.c_str()));
+  if (!index_list) return MakeIndexError(connection, "rebuild", index);
+  std::string access_path = FormatTableAccessPath(index_list.get(), schema);
+  if (sqlite3_reset(index_list.get()) != SQLITE_OK) {
+    return MakeIndexError(connection, "rebuild", index);
+  }
+  return access_path;
+}
+
 // Returns a hash of the values of each expression, in the row order of the table of `index`.
 Result<std::vector<uint64_t>> HashExpressions(sqlite3* connection,
                                               std::span<const SchemaEntry> schema,
                                               const ComputedIndex& index,
                                               std::span<const std::string> expressions) {
   const SchemaEntry& table = schema[index.table_entry_index];
-  const StatementHandle index_list =
-      PrepareStatement(connection, FormatSql("PRAGMA main.index_list(%Q)", table.name.c_str()));
-  if (!index_list) return MakeIndexError(connection, "rebuild", index);
-  const std::string access_path = FormatTableAccessPath(index_list.get(), schema);
-  if (sqlite3_reset(index_list.get()) != SQLITE_OK) {
-    return MakeIndexError(connection, "rebuild", index);
-  }
+  ASSIGN_OR_RETURN(const std::string access_path, ReadAccessPath(connection, schema, index));
   const StatementHandle rows = PrepareStatement(
       connection, fmt::format("SELECT {} FROM main.{} {}", fmt::join(expressions, ", "),
                               QuoteIdentifier(table.name), access_path));
@@ -882,9 +890,97 @@ Result<std::map<std::string, uint64_t>> HashStoredColumns(sqlite3* connection,
   return hashes;
 }
 
+struct ForeignKey {
+  struct Column {
+    std::string parent_name;  // Empty for an implicit reference to the primary key.
+    std::string child_name;
+  };
+
+  std::string parent_table;
+  std::vector<Column> columns;
+};
+
+Result<std::vector<ForeignKey>> ListForeignKeys(sqlite3* connection, const ComputedIndex& index,
+                                                const std::string& child_table) {
+  enum { kSequence = 1, kParentTable = 2, kChildColumn = 3, kParentColumn = 4 };
+  std::vector<std::vector<std::string>> rows;
+  RETURN_IF_ERROR(ReadTextRows(connection, index,
+                               FormatSql("PRAGMA main.foreign_key_list(%Q)", child_table.c_str()),
+                               {kSequence, kParentTable, kParentColumn, kChildColumn}, rows));
+  std::vector<ForeignKey> keys;
+  for (const std::vector<std::string>& row : rows) {
+    if (row[0] == "0") keys.push_back({row[1], {}});
+    keys.back().columns.push_back({row[2], row[3]});
+  }
+  return keys;
+}
+
+// Fails if `index` finds a parent for a child key, and this SQLite computes another key for that
+// row.
+Status CheckParentIndex(sqlite3* connection, std::span<const SchemaEntry> schema,
+                        const ComputedIndex& index) {
+  const SchemaEntry& table = schema[index.table_entry_index];
+  enum { kName = 2, kIsKey = 5 };
+  std::vector<std::vector<std::string>> columns;
+  RETURN_IF_ERROR(ReadTextRows(connection, index,
+                               FormatSql("PRAGMA main.index_xinfo(%Q)", index.name.c_str()),
+                               {kName, kIsKey}, columns));
+  std::set<std::string> key_names;
+  std::string is_same_row = "1";
+  for (const std::vector<std::string>& column : columns) {
+    const bool is_key = column[1] == "1";
+    const std::string name = is_key || !column[0].empty() ? column[0] : FindRowidName(table.sql);
+    if (name.empty()) return {};
+    if (is_key) {
+      key_names.insert(ConvertToLowerCase(name));
+    } else {
+      is_same_row += fmt::format(" AND computed.{0} = parent.{0}", QuoteIdentifier(name));
+    }
+  }
+  // The key columns can include a part of the primary key.
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
+    if (!column.expression.empty() || !key_names.contains(ConvertToLowerCase(column.name)))
+      continue;
+    is_same_row += fmt::format(" AND computed.{0} = parent.{0}", QuoteIdentifier(column.name));
+  }
+  for (const SchemaEntry& child : schema) {
+    if (child.type != "table" || child.root_page == 0) continue;
+    ASSIGN_OR_RETURN(const auto keys, ListForeignKeys(connection, index, child.name));
+    for (const ForeignKey& key : keys) {
+      if (ConvertToLowerCase(key.parent_table) != ConvertToLowerCase(table.name)) continue;
+      std::set<std::string> parent_names;
+      std::string has_old_key = "1";
+      std::string has_new_key = "1";
+      for (const auto& [parent_name, child_name] : key.columns) {
+        parent_names.insert(ConvertToLowerCase(parent_name));
+        const std::string term =
+            QuoteIdentifier(parent_name) + " = +child." + QuoteIdentifier(child_name);
+        has_old_key += " AND parent." + term;
+        has_new_key += " AND computed." + term;
+      }
+      if (parent_names != key_names) continue;
+      ASSIGN_OR_RETURN(const std::string access_path, ReadAccessPath(connection, schema, index));
+      const std::string sql = fmt::format(
+          "SELECT 1 FROM main.{0} AS child CROSS JOIN main.{1} AS parent INDEXED BY {2} "
+          "CROSS JOIN main.{1} AS computed {3} WHERE {4} AND {5} AND ({6}) IS NOT 1 LIMIT 1",
+          QuoteIdentifier(child.name), QuoteIdentifier(table.name), QuoteIdentifier(index.name),
+          access_path, has_old_key, is_same_row, has_new_key);
+      std::vector<std::vector<std::string>> rows;
+      RETURN_IF_ERROR(ReadTextRows(connection, index, sql, {}, rows));
+      if (rows.empty()) continue;
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "SQLite {} cannot rebuild index {:?}: it computes other values for a VIRTUAL "
+          "column that table {:?} references, so make that an ordinary column",
+          sqlite3_libversion(), index.name, child.name);
+    }
+  }
+  return {};
+}
+
 struct ForeignKeyState {
   std::vector<std::vector<std::string>> orphans;  // Sorted.
-  // Of the table's child keys, and of its parent keys in the rows that have a child.
+  // Of the table's child keys without NULL, and of its parent keys in the rows that have a child.
   std::vector<uint64_t> key_hashes;
 };
 
@@ -906,18 +1002,27 @@ Result<ForeignKeyState> ReadForeignKeyState(sqlite3* connection,
   std::vector<std::string> expressions;
   for (const SchemaEntry& child : schema) {
     if (child.type != "table" || child.root_page == 0) continue;
-    enum { kParentTable = 2, kChildColumn = 3, kParentColumn = 4 };
-    std::vector<std::vector<std::string>> keys;
-    RETURN_IF_ERROR(ReadTextRows(connection, index,
-                                 FormatSql("PRAGMA main.foreign_key_list(%Q)", child.name.c_str()),
-                                 {kParentTable, kParentColumn, kChildColumn}, keys));
+    ASSIGN_OR_RETURN(const auto keys, ListForeignKeys(connection, index, child.name));
     const size_t expression_count = expressions.size();
-    for (const std::vector<std::string>& key : keys) {
-      if (is_generated(child.name, key[2])) expressions.push_back(QuoteIdentifier(key[2]));
-      if (!is_generated(key[0], key[1])) continue;
-      expressions.push_back(fmt::format("CASE WHEN {0} IN (SELECT +{1} FROM main.{2}) THEN {0} END",
-                                        QuoteIdentifier(key[1]), QuoteIdentifier(key[2]),
-                                        QuoteIdentifier(child.name)));
+    for (const ForeignKey& key : keys) {
+      std::vector<std::string> parent_values;
+      std::vector<std::string> child_values;
+      for (const auto& [parent_name, child_name] : key.columns) {
+        parent_values.push_back(QuoteIdentifier(parent_name));
+        child_values.push_back("+" + QuoteIdentifier(child_name));
+      }
+      for (const auto& [parent_name, child_name] : key.columns) {
+        if (is_generated(child.name, child_name)) {
+          expressions.push_back(fmt::format("CASE WHEN {} NOTNULL THEN {} END",
+                                            fmt::join(child_values, " NOTNULL AND "),
+                                            QuoteIdentifier(child_name)));
+        }
+        if (!is_generated(key.parent_table, parent_name)) continue;
+        expressions.push_back(
+            fmt::format("CASE WHEN ({}) IN (SELECT {} FROM main.{}) THEN {} END",
+                        fmt::join(parent_values, ", "), fmt::join(child_values, ", "),
+                        QuoteIdentifier(child.name), QuoteIdentifier(parent_name)));
+      }
     }
     if (expressions.size() == expression_count) continue;
     enum { kChildTable = 0, kRowid = 1, kKeyId = 3 };
@@ -1285,6 +1390,17 @@ Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pag
     if (index.has_other_keys) return std::optional(std::move(index));
   }
   return std::nullopt;
+}
+
+Status CheckReferencedKeys(sqlite3* connection, PageSource& pages,
+                           std::span<const IndexMismatch> indexes) {
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
+  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
+  for (const IndexMismatch& index : indexes) {
+    if (!index.has_other_keys || index.is_partial) continue;
+    RETURN_IF_ERROR(CheckParentIndex(connection, schema, index));
+  }
+  return {};
 }
 
 Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages,

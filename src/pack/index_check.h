@@ -66,4 +66,8 @@ struct IndexRebuildResult {
 Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages,
                                           std::span<const IndexMismatch> indexes);
 
+// Fails if a rebuild of `indexes` would change a VIRTUAL parent key that a child row references.
+Status CheckReferencedKeys(sqlite3* connection, PageSource& pages,
+                           std::span<const IndexMismatch> indexes);
+
 }  // namespace coldpage

@@ -68,6 +68,7 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
                          std::span<const IndexMismatch> mismatched_indexes,
                          std::vector<std::string>& warnings) {
   const auto rebuild_indexes = [&](sqlite3* connection) -> Status {
+    RETURN_IF_ERROR(CheckReferencedKeys(connection, *pages, mismatched_indexes));
     ASSIGN_OR_RETURN(const IndexRebuildResult result,
                      RebuildIndexes(connection, *pages, mismatched_indexes));
     return result.error;

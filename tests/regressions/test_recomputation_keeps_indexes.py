@@ -33,6 +33,7 @@ SCHEMAS = {
     # The new key of the first row is the old key of the second.
     "transient_conflict": f"(id INTEGER PRIMARY KEY, net, name UNIQUE, {TOTAL} UNIQUE)",
     "transient_index_conflict": TABLE + "CREATE UNIQUE INDEX j ON t(total)",
+    "replaced_beside_total": TABLE + "CREATE INDEX j ON t(lower(name), total)",
     "named_constraints": f"""(id INTEGER CONSTRAINT a PRIMARY KEY DESC ON CONFLICT FAIL, net, name,
         "unique" DEFAULT 'UNIQUE', {TOTAL}, CONSTRAINT b UNIQUE ((net), total) ON CONFLICT REPLACE
         UNIQUE (name COLLATE reversed)) -- UNIQUE (id)\n""",
