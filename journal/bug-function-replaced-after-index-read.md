@@ -16,21 +16,22 @@ cache, or in an attached database already verified for that transaction.
 A model testing this fix found that the VFS never reads the root page of an index that the connection has created, so a later replacement
 still kept the version. The commit of a new index now records it as opened (`test_function_replaced_after_index_creation`).
 
-## A lookup through a cached root page
+## A lookup through a cached root page (open)
 
-That model also found that such a lookup was not refused, and missed rows, as on a local file.
+That model also found that such a lookup is not refused, and misses rows, as on a local file. `test_lookup_ignores_replaced_function[cached_root_page]` is expected to fail.
 
-**Fix:** SQLite reports no registration of a function. So each transaction of a connection that has opened a computed index lists the functions, and
-discards the page cache if they have changed. The list keeps the retry count of the busy handler, which a prepare resets.
+**Failed attempt:** SQLite reports no registration of a function. So each transaction of a connection that had opened a computed index listed the functions, and
+discarded the page cache if they had changed. That passed the test. But over 3,000 lookups, one took 792 instead of 317 µs of CPU time, and with `lease=on`
+300 instead of 6 µs. It also cannot notice a replacement inside a transaction, where a lookup of cached pages calls no VFS. It was not kept.
 
-**Cost:** over 3,000 lookups outside a transaction, one took 792 instead of 317 µs of CPU time in a prototype, and with `lease=on` 300 instead of 6 µs.
-It was first discarded for that reason. Three alternating runs of the final code on a loaded machine gave 1,243 to 1,833 instead of 264 to 319 µs, and
-with `lease=on` 647 to 911 instead of 4 to 5 µs. Other connections, nodes and the CLI pay nothing.
+**Rejected by argument:** a retained statement expires at most replacements, but makes the host's `sqlite3_close` fail.
 
-**Rejected by argument:** a retained statement expires at most replacements, but makes the host's `sqlite3_close` fail. Skipping the list for a
-statement that was not compiled again would miss the later statements of its transaction.
+**Second attempt, undone:** 2d946eb accepted that cost. A model testing the extension then found these regressions of it:
 
-**Tests:** `test_lookup_ignores_replaced_function`, `test_function_list_keeps_busy_timeout`.
+| Symptom | Cause | Test |
+|---|---|---|
+| Two Python threads that share a connection with an authorizer deadlocked in cached reads | Each step prepared the list, whose authorizer call took the GIL under the connection's mutex | `test_cached_lookup_calls_no_authorizer` |
+| After a profile callback had read the database, each read got `SQLITE_NOTADB` | The list ran that callback inside `xLock` | `test_profile_callback_runs_sql` |
+| `data_version` changed without a commit, and reads took 70 to 130 times the CPU time | The discarded page cache, and the list | |
 
-**Remaining:** after a replacement inside a transaction, a lookup of cached pages calls no VFS until that transaction ends, so no VFS can refuse it.
-The case `same_transaction` is expected to fail.
+Those are worse than a lookup that behaves as on a local file.

@@ -18,3 +18,6 @@ the 5 s default timeout of Python and better-sqlite3.
 
 **Remaining.** A takeover of over 4 s can still replace a transaction, whose `COMMIT` then gets `SQLITE_BUSY`. Without that limit, a paused reader would block
 all writers. `test_stalled_read_takeover_replaces_no_writer` is an expected failure.
+
+**Custom busy handlers.** A model testing this fix found that a transaction that had read got `SQLITE_BUSY` at once with such a handler: its busy timeout is 0, and
+SQLite calls no handler there. The wait now calls it (`test_read_takeover_calls_busy_handler`).

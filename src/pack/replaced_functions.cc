@@ -5,25 +5,16 @@
 
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
+#include "util/host_statement.h"
 
 namespace coldpage {
 namespace {
 
-// Operators such as LIKE and -> call the function of their name.
-void AddCalledFunctions(std::string_view sql, std::set<std::string>& names) {
-  SqlTokenizer tokenizer(sql);
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.MatchesAny({"LIKE", "GLOB", "->", "->>"}) || tokenizer.PeekToken().Matches("(")) {
-      names.insert(ConvertToLowerCase(token.GetUnquotedText()));
-    }
-  }
-}
-
-}  // namespace
-
+// Returns the argument counts of each built-in function that `connection` defines again.
+//
 // The program of the pragma only loads constants, which EXPLAIN lists. Running it would call the
 // host's progress handler, which could stop it, or the statement whose commit has been saved.
-ReplacedFunctions ListReplacedFunctions(sqlite3* connection) {
+std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) {
   enum { kOpcode = 1, kP1 = 2, kP2 = 3, kP4 = 5 };
   enum { kNameRegister = 1, kIsBuiltInRegister = 2, kArgumentCountRegister = 5 };
   if (connection == nullptr) return {};
@@ -41,10 +32,10 @@ ReplacedFunctions ListReplacedFunctions(sqlite3* connection) {
     return std::string_view(text);
   };
   std::set<std::string> built_in_names;
-  ReplacedFunctions functions;
+  std::map<std::string, std::set<int>> functions;
   std::string name;
   bool is_built_in = false;
-  while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
+  while (statement != nullptr && StepHostStatement(statement) == SQLITE_ROW) {
     const int register_number = sqlite3_column_int(statement, kP2);
     if (register_number == kNameRegister && get_text(kOpcode) == "String8") {
       name = ConvertToLowerCase(get_text(kP4));
@@ -64,6 +55,18 @@ ReplacedFunctions ListReplacedFunctions(sqlite3* connection) {
                 [&](const auto& entry) { return !built_in_names.contains(entry.first); });
   return functions;
 }
+
+// Operators such as LIKE and -> call the function of their name.
+void AddCalledFunctions(std::string_view sql, std::set<std::string>& names) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"LIKE", "GLOB", "->", "->>"}) || tokenizer.PeekToken().Matches("(")) {
+      names.insert(ConvertToLowerCase(token.GetUnquotedText()));
+    }
+  }
+}
+
+}  // namespace
 
 Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection) {
   constexpr int kVersionBitCount = 22;
@@ -121,7 +124,7 @@ void HostFunctionProxy::CallFunction(sqlite3_context* context, int argument_coun
   for (int index = 0; index < argument_count && code == SQLITE_OK; ++index) {
     code = sqlite3_bind_value(statement, index + 1, arguments[index]);
   }
-  if (code == SQLITE_OK) code = sqlite3_step(statement);
+  if (code == SQLITE_OK) code = StepHostStatement(statement);
   if (code == SQLITE_ROW) {
     sqlite3_result_value(context, sqlite3_column_value(statement, 0));
   } else {

@@ -4,17 +4,11 @@
 // indexes then have other entries, but nothing in the file says so.
 
 #include <map>
-#include <set>
 
 #include "btree/computed_index.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {
-
-using ReplacedFunctions = std::map<std::string, std::set<int>>;
-
-// Returns the argument counts of each built-in function that `connection` defines again.
-ReplacedFunctions ListReplacedFunctions(sqlite3* connection);
 
 // Returns SQLite's version number. If the computed indexes of `pages` can call built-in functions
 // that `connection` has replaced, the upper bits are a hash of their names. `connection` can be

@@ -291,17 +291,6 @@ bool ApplicationFile::CanReadOpeningVersion() const {
           ListBusyStatements(GetHost().GetHandle()).empty() && GetHost().IsLoadingSchema());
 }
 
-// SQLite reports neither the registration of a function nor the use of a cached root page.
-void ApplicationFile::CheckReplacedFunctions() {
-  // A file that bypasses the filter has no page cache.
-  if (!GetIndexGuard().HasOpenedRootPage() || GetHost().BypassesPragmaFilter()) return;
-  GetHost().CallKeepingBusyCount(GetHost().FindSchemaIndex(), [this] {
-    if (GetIndexGuard().UpdateReplacedFunctions(GetHost().GetHandle())) {
-      GetInvalidator().InvalidatePageCache();
-    }
-  });
-}
-
 // SQLite can answer these pragmas without a new transaction or a check of its schema.
 int ApplicationFile::PreparePragma(const SqlToken& name) {
   if (name.Matches("table_list")) table_list_status_ = Status();
@@ -339,15 +328,20 @@ int ApplicationFile::PreparePragma(const SqlToken& name) {
 int ApplicationFile::CheckTableList(int lock_result_code) {
   const bool is_unreadable = IsUnreadable(lock_result_code);
   if (table_list_status_ && is_unreadable) table_list_status_ = GetLastError();
-  if (!(table_list_status_ || is_unreadable) || !IsListingTables(GetHost().GetHandle())) {
+  if (!(table_list_status_ || is_unreadable || has_stale_table_list_) ||
+      !IsListingTables(GetHost().GetHandle())) {
     return lock_result_code;
   }
   const Status status = std::exchange(table_list_status_, std::nullopt).value_or(Status());
-  if (status.ok() && !is_unreadable) return lock_result_code;
+  if (status.ok() && !is_unreadable) {
+    // After another statement's schema reload, SQLite could report "no such table".
+    if (std::exchange(has_stale_table_list_, false)) GetInvalidator().InvalidateAll();
+    return lock_result_code;
+  }
   if (ListBusyStatements(GetHost().GetHandle()).size() == 1) {
     GetHost().ExpireStatements();
   } else {
-    GetInvalidator().InvalidateAll();
+    has_stale_table_list_ = true;
   }
   return is_unreadable ? lock_result_code : ReportError(SQLITE_IOERR_RDLOCK, status);
 }
@@ -387,7 +381,6 @@ int ApplicationFile::Lock(int level) {
   }
   const bool begins_transaction = !IsLocked();
   if (begins_transaction) {
-    CheckReplacedFunctions();
     transaction_start_time_ = GetSystemRuntime().GetTime();
     reads_opening_version_ = CanReadOpeningVersion();
     if (!reads_opening_version_) opening_version_.reset();
@@ -472,6 +465,9 @@ void ApplicationFile::RecordIgnorableCommitError(int result_code) {
 }
 
 int ApplicationFile::Control(int opcode, void* argument) {
+  if (opcode == SQLITE_FCNTL_SYNC || opcode == SQLITE_FCNTL_COMMIT_PHASETWO) {
+    commit_change_count_ = sqlite3_total_changes64(GetHost().GetHandle());
+  }
   if (opcode == SQLITE_FCNTL_SYNC && argument == nullptr) {
     const int result_code = CommitInPhaseOne();
     RecordIgnorableCommitError(result_code);
@@ -522,8 +518,11 @@ Status ApplicationFile::UpgradeToWrite() {
   if (machine_lock_.HasReadTakeover()) {
     // A takeover changes no page, so a transaction that has read can wait too.
     const Duration busy_timeout = GetHost().GetBusyTimeout();
-    const Status status =
-        machine_lock_.WaitForReadTakeover(GetSystemRuntime().GetTime() + busy_timeout);
+    Status status = machine_lock_.WaitForReadTakeover(GetSystemRuntime().GetTime() + busy_timeout);
+    while (!status.ok() && busy_timeout == Duration() && GetHost().HasTransaction() &&
+           GetHost().CallBusyHandler()) {
+      status = machine_lock_.WaitForReadTakeover(GetSystemRuntime().GetTime());
+    }
     if (!status.ok() && busy_timeout > Duration()) GetHost().ExpireBusyTimeout(busy_timeout);
     RETURN_IF_ERROR(status);
   }
@@ -568,6 +567,11 @@ void ApplicationFile::WaitForOverdueRewrite() {
 
 Status ApplicationFile::SaveChanges(PageChanges& changes) {
   RETURN_IF_ERROR(CheckStoresAreOpen());
+  // The checks of this commit can have called the host. A write of cached pages calls no VFS.
+  RETURN_IF_ERROR(GetTransactionError());
+  if (sqlite3_total_changes64(GetHost().GetHandle()) != commit_change_count_) {
+    return MakeReentrantCommitError();
+  }
   Status status = DatabaseFile::SaveChanges(changes);
   // In the same epoch, nobody has replaced this writer: its takeover lost to a write of the owner.
   // The upgrade succeeds only if that has changed no page.

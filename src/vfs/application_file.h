@@ -50,7 +50,6 @@ class ApplicationFile final : public DatabaseFile {
  private:
   static Result<std::unique_ptr<ApplicationFile>> Create(const Source& source);
   bool CanReadOpeningVersion() const;
-  void CheckReplacedFunctions();
   Status ValidateKeptTransaction(uint64_t read_offset);
   // These return a result code.
   int ReadImageForSerialization();
@@ -87,6 +86,8 @@ class ApplicationFile final : public DatabaseFile {
   Status ignored_commit_error_;          // See RecordIgnorableCommitError.
   int ignored_commit_code_ = SQLITE_OK;
   std::optional<Status> table_list_status_;  // From the prepare of that pragma until its lock.
+  bool has_stale_table_list_ = false;
+  int64_t commit_change_count_ = 0;  // sqlite3_total_changes64 at the start of the commit.
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
   std::optional<DatabaseVersion> opening_version_;

@@ -1,8 +1,17 @@
 #include "vfs/file.h"
 
+#include <optional>
+
+#include "util/host_statement.h"
 #include "vfs/last_error.h"
 
 namespace coldpage {
+
+struct RunningCommit {
+  sqlite3_stmt* host_statement = GetHostStatement();  // Any other one belongs to this commit.
+  std::optional<int> deferred_unlock_level;
+};
+
 namespace {
 
 constexpr int kSectorSize = 512;
@@ -11,6 +20,16 @@ constexpr int kSectorSize = 512;
 constexpr int kDeviceCharacteristics = SQLITE_IOCAP_POWERSAFE_OVERWRITE | SQLITE_IOCAP_SAFE_APPEND;
 
 File*& GetFilePointer(sqlite3_file* handle) { return reinterpret_cast<FileHandle*>(handle)->file; }
+
+RunningCommit*& GetRunningCommit(sqlite3_file* handle) {
+  return reinterpret_cast<FileHandle*>(handle)->commit;
+}
+
+// Returns whether the caller is a callback of the host, inside a statement of the file's commit.
+bool IsReentrantCall(sqlite3_file* handle) {
+  const RunningCommit* const commit = GetRunningCommit(handle);
+  return commit != nullptr && commit->host_statement != GetHostStatement();
+}
 
 // Keeps exceptions out of SQLite, and a forked child away from its parent's locks and threads.
 template <typename Method>
@@ -21,6 +40,10 @@ int CallMethod(sqlite3_file* handle, const Method& method) noexcept {
       Result<std::unique_ptr<File>> replacement = file->ReopenAfterFork();
       if (!replacement.ok()) return ReportError(SQLITE_IOERR, replacement.status());
       file = replacement->release();
+    }
+    if (IsReentrantCall(handle)) {
+      file->FailTransaction(MakeReentrantCommitError());
+      return ReportError(SQLITE_IOERR_WRITE, MakeReentrantCommitError());
     }
     return method(*file);
   } catch (const std::bad_alloc&) {
@@ -66,6 +89,7 @@ int LockFile(sqlite3_file* handle, int level) {
 
 int UnlockFile(sqlite3_file* handle, int level) {
   if (GetFilePointer(handle)->IsInherited()) return SQLITE_OK;
+  if (IsReentrantCall(handle)) GetRunningCommit(handle)->deferred_unlock_level = level;
   return CallMethod(handle, [&](File& file) { return file.Unlock(level); });
 }
 
@@ -76,7 +100,18 @@ int CheckReservedLock(sqlite3_file* /*handle*/, int* is_reserved) {
 }
 
 int ControlFile(sqlite3_file* handle, int opcode, void* argument) {
-  return CallMethod(handle, [&](File& file) { return file.Control(opcode, argument); });
+  const auto control_file = [&](File& file) { return file.Control(opcode, argument); };
+  if ((opcode != SQLITE_FCNTL_SYNC && opcode != SQLITE_FCNTL_COMMIT_PHASETWO) ||
+      GetRunningCommit(handle) != nullptr) {
+    return CallMethod(handle, control_file);
+  }
+  RunningCommit commit;
+  GetRunningCommit(handle) = &commit;
+  const int result_code = CallMethod(handle, control_file);
+  GetRunningCommit(handle) = nullptr;
+  // SQLite does not repeat a failed unlock.
+  if (commit.deferred_unlock_level) UnlockFile(handle, *commit.deferred_unlock_level);
+  return result_code;
 }
 
 // Version 1 has no shared memory and no memory mapping, so SQLite uses neither.
@@ -104,9 +139,16 @@ Result<std::unique_ptr<File>> File::ReopenAfterFork() const {
                 "connection in the child");
 }
 
+Status MakeReentrantCommitError() {
+  return {StatusCode::kUnsupported,
+          "a callback, such as that of sqlite3_trace_v2, ran SQL inside this commit, which was not "
+          "saved; run the callback's SQL on another connection"};
+}
+
 void InitializeFileHandle(sqlite3_file* handle, std::unique_ptr<File> file) {
   handle->pMethods = &kMethods;
   GetFilePointer(handle) = file.release();
+  GetRunningCommit(handle) = nullptr;
 }
 
 File* GetFile(sqlite3_file* handle) {

@@ -34,11 +34,16 @@ class File {
   const unsigned fork_generation_ = GetForkGeneration();
 };
 
+struct RunningCommit;
+
 // The storage that SQLite allocates for a File.
 struct FileHandle {
   sqlite3_file base;
   File* file;
+  RunningCommit* commit;  // Null outside the file controls of a commit.
 };
+
+Status MakeReentrantCommitError();
 
 // Initializes the FileHandle at `handle`, which then owns `file`.
 void InitializeFileHandle(sqlite3_file* handle, std::unique_ptr<File> file);

@@ -1,5 +1,6 @@
 #include "vfs/host_connection.h"
 
+#include "util/host_statement.h"
 #include "vfs/call_stack.h"
 #include "vfs/database_file.h"
 #include "vfs/running_statement.h"
@@ -58,7 +59,7 @@ std::string HostConnection::QueryPragma(const char* sql) const {
     sqlite3_stmt* statement = nullptr;
     sqlite3_prepare_v2(GetHandle(), sql, -1, &statement, nullptr);
     const StatementHandle handle(statement);
-    if (statement == nullptr || sqlite3_step(statement) != SQLITE_ROW) return;
+    if (statement == nullptr || StepHostStatement(statement) != SQLITE_ROW) return;
     if (const auto* text = sqlite3_column_text(statement, 0)) {
       value = reinterpret_cast<const char*>(text);
     }
@@ -211,6 +212,11 @@ Duration HostConnection::GetBusyTimeout() const {
   return std::chrono::milliseconds(std::strtol(text.c_str(), nullptr, 10));
 }
 
+bool HostConnection::CallBusyHandler() const {
+  return busy_handler_ != nullptr &&
+         reinterpret_cast<int (*)(void*)>(busy_handler_[0])(busy_handler_[1]) != 0;
+}
+
 // Once the handler has returned zero, SQLite does not call it again in that statement.
 void HostConnection::ExpireBusyTimeout(Duration busy_timeout) const {
   if (busy_handler_ == nullptr) return;
@@ -219,7 +225,7 @@ void HostConnection::ExpireBusyTimeout(Duration busy_timeout) const {
                          [&] { sqlite3_busy_timeout(GetHandle(), milliseconds); });
   };
   set_timeout(1);
-  while (reinterpret_cast<int (*)(void*)>(busy_handler_[0])(busy_handler_[1]) != 0) {
+  while (CallBusyHandler()) {
   }
   set_timeout(static_cast<int>(ToMilliseconds(busy_timeout)));
 }

@@ -73,6 +73,8 @@ class HostConnection {
   std::optional<int> GetAutoVacuumMode() const;
   // Zero if the connection has no busy handler, or its own.
   Duration GetBusyTimeout() const;
+  // Returns whether the connection has a busy handler that requests a retry.
+  bool CallBusyHandler() const;
   // Makes the running statement's next SQLITE_BUSY final. `busy_timeout` is GetBusyTimeout(), which
   // must not be zero.
   void ExpireBusyTimeout(Duration busy_timeout) const;
@@ -81,13 +83,11 @@ class HostConnection {
   bool HasJournal() const;
   // Returns whether the transaction has changed another Coldpage database.
   bool HasOtherChangedFile() const;
+
+ private:
   // Calls `function` inside sqlite3_file_control, which restores the retry count of the busy
   // handler. A prepare resets that count, and so would make a busy timeout endless.
   void CallKeepingBusyCount(int schema_index, Task function) const;
-  // Returns the index for sqlite3_db_name, or -1 while the file is being attached.
-  int FindSchemaIndex() const;
-
- private:
   // Returns "PRAGMA <this file's schema>.`text`".
   std::string FormatPragma(const char* text) const;
   // Prepares `assignment` for this file's schema, and returns the result code. It needs no step.
@@ -96,6 +96,8 @@ class HostConnection {
   std::string QueryPragma(const char* sql) const;
   bool IsLocalFile(const char* schema_name) const;
   bool HasLocalFile() const;
+  // Returns the index for sqlite3_db_name, or -1 while the file is being attached.
+  int FindSchemaIndex() const;
 
   const File& file_;
   sqlite3** location_ = nullptr;

@@ -239,11 +239,6 @@ Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
   return {};
 }
 
-bool IndexGuard::UpdateReplacedFunctions(sqlite3* connection) {
-  const ReplacedFunctions functions = ListReplacedFunctions(connection);
-  return std::exchange(replaced_functions_, functions) != functions;
-}
-
 void IndexGuard::DiscardCachedState() {
   state_id_.reset();
   schema_cookie_.reset();

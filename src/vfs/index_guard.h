@@ -5,7 +5,6 @@
 #include <set>
 
 #include "pack/index_check.h"
-#include "pack/replaced_functions.h"
 #include "util/sqlite_api.h"
 #include "vfs/session.h"
 #include "vfs/write_buffer.h"
@@ -40,11 +39,6 @@ class IndexGuard {
   // Returns whether SQLite must discard its page cache, which has an unchecked root page or those
   // of the overlay. It needs no transaction.
   bool TakeUncheckedPageFlag() { return std::exchange(has_unchecked_page_, false); }
-  // Returns whether SQLite can have a cached root page. It needs no transaction.
-  bool HasOpenedRootPage() const { return !opened_root_pages_.empty(); }
-  // Returns whether `connection` has replaced a function since the previous call, so that SQLite
-  // must read those pages again. It needs no transaction.
-  bool UpdateReplacedFunctions(sqlite3* connection);
 
   // Reads only the header and the schema. The result is null if no index is unverified, and is
   // valid until the next call.
@@ -112,7 +106,6 @@ class IndexGuard {
   std::optional<uint64_t> state_id_;
   uint32_t index_version_ = 0;
   uint32_t own_version_ = sqlite3_libversion_number();  // The result of ComputeIndexVersion.
-  ReplacedFunctions replaced_functions_;
   std::optional<std::vector<IndexMismatch>> mismatches_;
   bool has_repairs_ = false;
   bool allows_stale_columns_ = false;

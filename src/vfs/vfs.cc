@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "format/keys.h"
+#include "util/host_statement.h"
 #include "vfs/last_error.h"
 #include "vfs/private_file.h"
 
@@ -120,6 +121,16 @@ auto Forward(sqlite3_vfs* base, Arguments... arguments) {
   return (default_vfs->*Member)(default_vfs, arguments...);
 }
 
+// SQLite reads a statement's start time before it marks it busy, and calls no profile callback if
+// that time is zero.
+int GetCurrentTime(sqlite3_vfs* vfs, sqlite3_int64* time) {
+  if (GetHostStatement() != nullptr && sqlite3_stmt_busy(GetHostStatement()) == 0) {
+    *time = 0;
+    return SQLITE_OK;
+  }
+  return Forward<&sqlite3_vfs::xCurrentTimeInt64, sqlite3_int64*>(vfs, time);
+}
+
 }  // namespace
 
 void RegisterVfs(VfsOptions options) {
@@ -141,7 +152,7 @@ void RegisterVfs(VfsOptions options) {
       .xSleep = Forward<&sqlite3_vfs::xSleep, int>,
       .xCurrentTime = Forward<&sqlite3_vfs::xCurrentTime, double*>,
       .xGetLastError = Forward<&sqlite3_vfs::xGetLastError, int, char*>,
-      .xCurrentTimeInt64 = Forward<&sqlite3_vfs::xCurrentTimeInt64, sqlite3_int64*>,
+      .xCurrentTimeInt64 = GetCurrentTime,
   };
   auto* vfs = new Vfs{base, default_vfs, new VfsOptions(std::move(options))};
   vfs->base.pAppData = vfs;

@@ -40,18 +40,3 @@ def test_lookup_ignores_replaced_function(deployment: Deployment, first_sql: str
             print(connection.execute("SELECT a FROM t WHERE round(a) = 2").fetchall())
         except sqlite3.Error:
             print("error")""").stdout in ("[(2.5,)]\n", "error\n")
-
-
-def test_function_list_keeps_busy_timeout(deployment: Deployment) -> None:
-    """Each retry of the lock lists the functions, and a prepare resets SQLite's retry count."""
-    deployment.create_database(
-        "acme", "CREATE TABLE t AS SELECT 2.5 AS a; CREATE INDEX i ON t(round(a))")
-    assert deployment.run_python("""
-        connection = connect("acme", timeout=0.2)
-        connection.execute("SELECT a FROM t WHERE round(a) = 7").fetchall()
-        writer = connect("acme")
-        writer.execute("BEGIN IMMEDIATE")
-        try:
-            connection.execute("INSERT INTO t VALUES (1)")
-        except sqlite3.Error as error:
-            print(error.sqlite_errorname)""").stdout == "SQLITE_BUSY\n"

@@ -169,3 +169,30 @@ def test_stalled_read_takeover_replaces_no_writer(deployment: Deployment) -> Non
     time.sleep(1)
     writer.communicate("\n")
     assert writer.returncode == 0
+
+
+def test_read_takeover_calls_busy_handler(deployment: Deployment) -> None:
+    deployment.import_database("acme", SCHEMA)
+    is_blocked, is_resumed = block_manifest_writes(deployment)
+    writer = deployment.start_python("""
+        import ctypes, time
+        connect("other").execute("CREATE TABLE calibrates_clock(id)")
+        library, handle = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p()
+        library.sqlite3_open_v2(b"file:acme?vfs=coldpage", ctypes.byref(handle), 0x46, None)
+        @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_int)
+        def handle_busy(_, retry_count):
+            if retry_count == 0:
+                print("busy")
+            time.sleep(0.01)
+            return 1
+        library.sqlite3_busy_handler(handle, handle_busy, None)
+        library.sqlite3_exec(handle, b"BEGIN; SELECT * FROM notes", None, None, None)
+        print("ready")
+        input()
+        print(library.sqlite3_exec(handle, b"UPDATE notes SET body = 1; END", None, None, None))""")
+    deployment.start_python(READER_PROGRAM + "; input()")
+    assert is_blocked.wait(30) and writer.stdout
+    print(file=writer.stdin, flush=True)
+    first_line = writer.stdout.readline()
+    is_resumed.set()
+    assert [first_line, writer.stdout.readline()] == ["busy\n", "0\n"]
