@@ -47,7 +47,8 @@ that only gave a warning: a fraction from .9995 with a zone offset or with `%f`,
 the limit of later tables. The substitutes reproduce the three differences, and mask escapes only in keys.
 
 **Failed attempt.** Separate limits alone took 20 s for 5 tables. `sqlite3_reset` succeeds on an abandoned connection, so the hash of an interrupted scan counted as a difference.
+In one of two runs they also still missed the April 31, because the substitutes are several times slower than the built-in functions. So an incomplete scan is followed by the earlier one, whose date functions return NULL.
 
-**Cost.** Up to two more connections for each checked table, and up to 10 s more CPU time for a file.
+**Cost.** Up to two more connections for each checked table, and up to 10 s more CPU time for a file. A view near the limit takes about twice as long as before the substitutes.
 
 **Tests.** `test_full_text_check_limits.py`.

@@ -459,13 +459,20 @@ Result<LegacyContent> ScanLegacyContent(PageSource& pages, const SchemaEntry& ta
 Result<FullTextRepair> ChooseRepair(PageSource& pages, const SchemaEntry& table,
                                     std::span<const SchemaEntry> schema,
                                     const LegacyContent& legacy_content) {
-  const bool is_rounded = HasRoundedContent(table, schema) || legacy_content.has_overflowing_date;
+  bool is_rounded = HasRoundedContent(table, schema) || legacy_content.has_overflowing_date;
   const auto get_comparison = [&] {
     return is_rounded ? FullTextRepair::kCompareRounded : FullTextRepair::kCompareReals;
   };
   if (!HasUnstableCallInSources(table, schema)) return get_comparison();
   ASSIGN_OR_RETURN(const SqliteHandle current, OpenIntegrityCheckConnection(pages));
   const std::string query = FormatIndexedColumnQuery(current.get(), table);
+  if (!legacy_content.hash && !is_rounded) {
+    // A scan without an evaluator is several times faster, so it can reach the remaining dates.
+    ASSIGN_OR_RETURN(const SqliteHandle legacy, OpenPageSourceConnection(pages));
+    LegacyFunctions functions(legacy.get(), nullptr);
+    sqlite3_exec(legacy.get(), query.c_str(), nullptr, nullptr, nullptr);
+    is_rounded = functions.HasFormattedOverflowingDate();
+  }
   const auto hash = HashIndexedText(current.get(), table, query, kRealDigitCount);
   const auto old_hash = HashIndexedText(current.get(), table, query, kOldRealDigitCount);
   // Only a connection to a copy can sort in temporary files.

@@ -80,12 +80,16 @@ std::string MaskJsonEscapes(std::string document) {
   return document;
 }
 
+bool IsJsonFunction(std::string_view name) {
+  return name == "json_extract" || name.starts_with("->");
+}
+
 }  // namespace
 
 LegacyFunctions::LegacyFunctions(sqlite3* connection, sqlite3* evaluator) : evaluator_(evaluator) {
   for (const char* name : {"date", "datetime", "strftime", "time", "julianday", "unixepoch",
                            "json_extract", "->", "->>"}) {
-    functions_.push_back({this, name});
+    if (evaluator != nullptr || !IsJsonFunction(name)) functions_.push_back({this, name});
   }
   for (Function& function : functions_) {
     sqlite3_create_function(connection, std::string(function.name).c_str(), -1,
@@ -111,7 +115,7 @@ void LegacyFunctions::ComputeResult(sqlite3_context* context, Function& function
   const char* input = input_index < arguments.size() ? GetTextArgument(arguments[input_index]) : "";
   std::string masked_document;
   bool rounds_up = false;
-  if (function.name == "json_extract" || function.name.starts_with("->")) {
+  if (IsJsonFunction(function.name)) {
     const auto has_escape = [](sqlite3_value* argument) {
       return std::strchr(GetTextArgument(argument), '\\') != nullptr;
     };
@@ -123,6 +127,7 @@ void LegacyFunctions::ComputeResult(sqlite3_context* context, Function& function
     if (HasNewDateSyntax(arguments, has_format)) return;
     const bool returns_number = function.name == "julianday" || function.name == "unixepoch";
     has_formatted_overflowing_date_ |= !returns_number && IsOverflowingDate(input);
+    if (evaluator_ == nullptr) return;
     rounds_up =
         HasCarryingFraction(input) &&
         (returns_number || arguments.size() > input_index + 1 || HasNonzeroZoneOffset(input) ||

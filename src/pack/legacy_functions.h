@@ -12,6 +12,7 @@ namespace coldpage {
 // Makes the date functions and JSON extractions of `connection` approximate those of SQLite 3.40.
 // They call the built-in functions of `evaluator`, which must be another connection. No statement
 // may run on `connection` after this object is destroyed.
+// With a null `evaluator`, only the date functions are replaced, and they return NULL.
 class LegacyFunctions {
  public:
   LegacyFunctions(sqlite3* connection, sqlite3* evaluator);

@@ -58,3 +58,14 @@ def test_interrupted_legacy_scan_needs_no_copy(deployment: Deployment) -> None:
         CREATE VIRTUAL TABLE f USING fts5(n, content=v, content_rowid=id);
         INSERT INTO f(rowid, n) VALUES (1, 2)""")
     assert "full-text" not in deployment.run_command("import", path, "acme").stderr
+
+
+@pytest.mark.slow
+def test_import_finds_date_after_interrupted_legacy_scan(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE VIEW v AS WITH s(n) AS (
+          VALUES (1) UNION ALL SELECT json_extract('{"\\u00e9":4}', '$.é') FROM s WHERE n IS NOT 4)
+        SELECT 1 AS id, date('2023-0' || max(n) || '-31') AS day FROM s;
+        CREATE VIRTUAL TABLE f USING fts5(day, content=v, content_rowid=id);
+        INSERT INTO f(rowid, day) VALUES (1, '2023-04-31')""")
+    assert deployment.run_sql("acme", "SELECT rowid FROM f('05')") == "1"
