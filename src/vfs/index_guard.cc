@@ -43,10 +43,48 @@ class SessionPageSource final : public PageSource {
   const std::unique_ptr<PageSource> pages_;
 };
 
+// The pages of a commit. The unchanged ones come from `base`, which can read ahead.
+class CommitPageSource final : public PageSource {
+ public:
+  CommitPageSource(PageSource& base, PageChanges& changes)
+      : base_(base), changes_(changes), changed_pages_(changes.ListChangedPages()) {}
+
+  uint32_t GetPageSize() const override { return changes_.GetPageSize(); }
+  uint32_t GetPageCount() const override { return changes_.GetPageCount(); }
+  void PrefetchPages(std::span<const PageNumber> numbers) override {
+    std::vector<PageNumber> base_numbers(numbers.begin(), numbers.end());
+    std::erase_if(base_numbers,
+                  [this](PageNumber number) { return number > base_.GetPageCount(); });
+    base_.PrefetchPages(base_numbers);
+  }
+  Result<Bytes> ReadPage(PageNumber page_number) override {
+    const bool is_unchanged = page_number <= base_.GetPageCount() &&
+                              base_.GetPageSize() == GetPageSize() &&
+                              !std::ranges::binary_search(changed_pages_, page_number);
+    return (is_unchanged ? base_ : changes_).ReadPage(page_number);
+  }
+
+ private:
+  PageSource& base_;
+  PageSource& changes_;
+  const std::vector<PageNumber> changed_pages_;
+};
+
+Result<bool> HasSeveralTablesWithStoredColumns(PageSource& pages) {
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
+  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
+  const auto has_stored_column = [](const SchemaEntry& entry) {
+    return entry.type == "table" &&
+           std::ranges::any_of(ParseDeclaredColumns(entry.sql), &DeclaredColumn::is_stored);
+  };
+  return std::ranges::count_if(schema, has_stored_column) > 1;
+}
+
 // Returns an empty token during a backup.
 SqlToken GetRunningKeyword(sqlite3* connection) {
   sqlite3_stmt* statement = FindRunningStatement(connection);
-  return statement == nullptr ? SqlToken() : SqlTokenizer(sqlite3_sql(statement)).ReadToken();
+  return statement == nullptr ? SqlToken()
+                              : TokenizeFirstStatement(sqlite3_sql(statement)).ReadToken();
 }
 
 // Returns whether the running statement is a REINDEX or DROP that uses no index entry. With foreign
@@ -371,22 +409,34 @@ Status IndexGuard::CheckStoredColumns() const {
 }
 
 // CREATE INDEX copies the values of a STORED column, which nothing checks while it has no index.
-Status IndexGuard::CheckNewStoredColumnIndexes(PageChanges& changes, sqlite3* connection,
+Status IndexGuard::CheckNewStoredColumnIndexes(Session& session, PageChanges& changes,
+                                               sqlite3* connection,
                                                std::vector<ComputedIndex> indexes) const {
   std::set<std::pair<std::string_view, uint64_t>> old_indexes;
   for (const auto& [root_page, index] : indexes_) old_indexes.emplace(index.name, index.sql_hash);
-  // An index that is dropped and created again can keep its name, its text and its root page
-  // number.
+  const auto has_old_definition = [&](const ComputedIndex& index) {
+    return old_indexes.contains({index.name, index.sql_hash});
+  };
+  // An index that is dropped and created again can keep its definition and its root page number.
   const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
-  const bool is_vacuum = GetRunningKeyword(connection).Matches("VACUUM");
   std::erase_if(indexes, [&](const ComputedIndex& index) {
     return !index.uses_stored_column ||
-           (old_indexes.contains({index.name, index.sql_hash}) &&
-            (is_vacuum || !std::ranges::binary_search(changed_pages, index.root_page)));
+           (has_old_definition(index) &&
+            !std::ranges::binary_search(changed_pages, index.root_page));
   });
   if (indexes.empty()) return {};
+  SessionPageSource base(session, {});
+  if (std::ranges::any_of(indexes, has_old_definition)) {
+    // Its unchecked values can only come from another table.
+    ASSIGN_OR_RETURN(const bool has_other_table, HasSeveralTablesWithStoredColumns(base));
+    if (!has_other_table || GetRunningKeyword(connection).Matches("VACUUM")) {
+      std::erase_if(indexes, has_old_definition);
+    }
+  }
+  if (indexes.empty()) return {};
+  CommitPageSource pages(base, changes);
   ASSIGN_OR_RETURN(const auto mismatches,
-                   ListMismatchedIndexes(changes, indexes, GetHost(connection)));
+                   ListMismatchedIndexes(pages, indexes, GetHost(connection)));
   for (const IndexMismatch& index : mismatches) {
     if (index.needs_application || index.stored_column_names.empty()) continue;
     return MakeError(
@@ -455,7 +505,7 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
     }
     ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, connection, has_schema_changed));
     if (has_schema_changed && version_number == own_version_) {
-      RETURN_IF_ERROR(CheckNewStoredColumnIndexes(changes, connection, indexes));
+      RETURN_IF_ERROR(CheckNewStoredColumnIndexes(session, changes, connection, indexes));
       ASSIGN_OR_RETURN(version_number, ComputeIndexVersion(changes, GetHost(connection)));
     }
     ASSIGN_OR_RETURN(const bool may_have_copied_entries,

@@ -94,7 +94,7 @@ class IndexGuard {
   // RepairIndexes can recompute. It scans nothing.
   Status CheckStoredColumns() const;
   // `indexes` are the computed indexes of `changes`.
-  Status CheckNewStoredColumnIndexes(PageChanges& changes, sqlite3* connection,
+  Status CheckNewStoredColumnIndexes(Session& session, PageChanges& changes, sqlite3* connection,
                                      std::vector<ComputedIndex> indexes) const;
   Result<uint32_t> ChooseIndexVersion(Session& session, sqlite3* connection,
                                       bool has_schema_changed);
