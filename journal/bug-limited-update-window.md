@@ -7,6 +7,8 @@
 **Cause:** the bundled 3.54.1 alone rejects the syntax, so this is no difference between versions. `src/sql/prepare.cc` moves the limit
 into the `WHERE` clause, which precedes windows.
 
-**Open:** a fix has to move the `SET` expressions into the limited subquery. It was not attempted.
+**Fix:** such a statement is refused, and the error names the alternative. That is also the cost.
 
-**Test:** the expected failure `test_update_evaluates_window_after_limit`.
+**Open:** to run it, the rewrite would have to move the `SET` expressions into the limited subquery. That was not attempted.
+
+**Tests:** `test_limited_update_refuses_window`, and the expected failure `test_update_evaluates_window_after_limit`.

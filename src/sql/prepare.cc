@@ -124,6 +124,25 @@ std::optional<WriteClauses> ParseLimitedWrite(std::string_view sql) {
   return clauses.limit.empty() ? std::nullopt : std::optional(clauses);
 }
 
+// SQLite computes such a window before it applies the limit, and the rewrite would do so
+// afterwards.
+bool AssignsWindowFunction(const WriteClauses& clauses) {
+  if (clauses.from.empty()) return false;
+  SqlTokenizer tokenizer(clauses.set);
+  size_t subquery_depth = 0;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches("(") &&
+        (subquery_depth > 0 || tokenizer.PeekToken().MatchesAny({"SELECT", "VALUES", "WITH"}))) {
+      ++subquery_depth;
+    } else if (token.Matches(")") && subquery_depth > 0) {
+      --subquery_depth;
+    } else if (token.Matches(")") && tokenizer.PeekToken().Matches("OVER")) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Returns `sql` with the number that SQLite gives it after each `?`, so that it can be repeated.
 std::string NumberParameters(std::string_view sql) {
   std::string numbered;
@@ -290,7 +309,7 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
   if (text.size() > kMaxRewrittenSqlBytes || HasIllegalToken(text)) return result;
   const std::string numbered_text = NumberParameters(text);
   const std::optional<WriteClauses> clauses = ParseLimitedWrite(numbered_text);
-  if (!clauses) return result;
+  if (!clauses || AssignsWindowFunction(*clauses)) return result;
   std::optional<PrepareResult> rewritten = PrepareLimitedWrite(connection, *clauses);
   if (!rewritten) return PrepareUnchanged(connection, sql);  // Restores the error message.
   if (rewritten->result_code == SQLITE_OK) sql = remaining_sql;
@@ -298,6 +317,12 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
 }
 
 std::string_view FindLibsqlSyntaxHint(std::string_view sql) {
+  std::string_view remaining_sql = sql;
+  if (const auto clauses = ParseLimitedWrite(ConsumeStatement(remaining_sql).text);
+      clauses && AssignsWindowFunction(*clauses)) {
+    return "; an UPDATE with FROM and LIMIT cannot assign a window function, so compute it in a "
+           "subquery of FROM";
+  }
   SqlTokenizer tokenizer = TokenizeFirstStatement(sql);
   if (!tokenizer.SkipToken("ALTER") || !tokenizer.SkipToken("TABLE")) return {};
   tokenizer.ReadToken();

@@ -24,7 +24,7 @@ struct PrepareResult {
 PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql);
 
 // Returns what to append to the error of the first statement of `sql`, if that has syntax which
-// only libSQL accepts. Otherwise returns an empty string.
+// libSQL accepts and this build does not. Otherwise returns an empty string.
 std::string_view FindLibsqlSyntaxHint(std::string_view sql);
 
 // Prepares the first statement of `sql` for inspection only. Each function that SQLite lacks is
