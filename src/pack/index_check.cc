@@ -1322,8 +1322,8 @@ std::string DescribeApplicationIndex(const IndexMismatch& index) {
     return fmt::format(
         "index {:?} is on a table whose STORED columns have other values than SQLite {} computes, "
         "and can depend on a function or collation of the application; to update that table here, "
-        "load any such function, or run REINDEX outside a transaction before and after an UPDATE "
-        "of all its rows",
+        "load any such function, or run REINDEX outside a transaction and then recompute them "
+        "as in docs/sqlite.md#exported-files",
         index.name, sqlite3_libversion());
   }
   return fmt::format(

@@ -442,8 +442,8 @@ Status IndexGuard::CheckNewStoredColumnIndexes(Session& session, PageChanges& ch
     return MakeError(
         StatusCode::kUnsupported,
         "index {:?} reads STORED columns ({:?}) with a value that SQLite {} does not compute, "
-        "so an UPDATE would corrupt it; recompute them before CREATE INDEX by an UPDATE of all "
-        "rows (SET c = c, for any ordinary column c), or make them ordinary columns",
+        "so an UPDATE would corrupt it; make them ordinary columns, or first recompute them as in "
+        "docs/sqlite.md#exported-files",
         index.name, fmt::join(index.stored_column_names, ", "), sqlite3_libversion());
   }
   return {};

@@ -8,7 +8,7 @@ from support.deployment import Deployment
 @pytest.mark.parametrize("first_value", ["""json('["a"]')""", "0"], ids=["trigger", "control"])
 def test_migration_beside_derived_json(deployment: Deployment, first_value: str) -> None:
     node = deployment.start_node()
-    node.create_database("acme", f"""
+    node.create_database("acme", """
         CREATE TABLE copies(a, b AS (a) STORED);
         CREATE TABLE t(a, b, c, d, e,
                        g AS (json_object('n', length(json_array(a, b, c, d, e)))) STORED);
