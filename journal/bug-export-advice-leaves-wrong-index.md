@@ -23,3 +23,6 @@ without its foreign key action, and quoted JSON in rows without a stale value.
 table without triggers, full-text indexes, stored JSON and foreign keys on generated columns. `test_advised_update_is_atomic` runs the printed SQL.
 
 **Rejected.** `foreign_key_check` after the `UPDATE` does not find a child that has moved to another parent.
+
+A model testing the restricted advice found `update_advice`: the `UPDATE` also recomputes a second `STORED` column without its index, and a refused `CREATE INDEX`
+still advised updating all rows. The advice now excludes such tables, and that error refers to it. `test_update_advice.py` checks both texts.

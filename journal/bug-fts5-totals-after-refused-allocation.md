@@ -18,3 +18,9 @@ The CLI closes its connection after any error.
 **Cost.** A schema load after such a failure.
 
 **Tests.** `test_refused_allocation_keeps_fts5_totals`, `test_held_stream_keeps_totals`.
+
+## Open: a schema that the stream cannot reload
+
+A model testing the fix found `schema_reset_changes_stream`. `PRAGMA case_sensitive_like` makes `like()` non-deterministic, so the reload of a schema with `LIKE` in an index
+fails with `SQLITE_CORRUPT` on that stream. The fix stays, because the old bug stored corruption. No change was tried.
+`test_refusal_causes_false_corruption[trigger]` is an expected failure.

@@ -7,8 +7,10 @@
 **Cause:** the bundled 3.54.1 alone rejects the syntax, so this is no difference between versions. `src/sql/prepare.cc` moves the limit
 into the `WHERE` clause, which precedes windows.
 
-**Fix:** such a statement is refused, and the error names the alternative. That is also the cost.
+**Fix:** such a statement is refused, and the error names the alternative. The cost is that refusal, and one more prepare of each such `UPDATE`.
+A first version searched the text for `OVER`. A model testing it found `limited_update_aggregate`: `sum(q.amount)` stored 35 and NULL instead of 30 and 5, as in both
+earlier releases. SQLite now decides: the assigned values are prepared in a `WHERE` clause, where it rejects both kinds.
 
 **Open:** to run it, the rewrite would have to move the `SET` expressions into the limited subquery. That was not attempted.
 
-**Tests:** `test_limited_update_refuses_window`, and the expected failure `test_update_evaluates_window_after_limit`.
+**Tests:** `test_limited_update_groups_aggregate_by_row`, `test_limited_update_refuses_window`, and the expected failure `test_update_evaluates_window_after_limit`.

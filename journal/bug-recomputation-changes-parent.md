@@ -27,3 +27,9 @@ Found by a model testing the fix: `recomputation_foreign_keys` and `update_after
 - A node still rebuilds that index in a database that a host wrote. A refusal there would fail all reads through a constraint's index, which cannot be dropped.
 - After an undone recomputation, an `UPDATE` recomputes its rows, as in SQLite. `CheckStoredColumns` could only refuse the writes of all tables, and the remedy needs writes.
 - A parent and its child in one table that change equally are still refused.
+
+## Open: valid files that the check refuses
+
+A model testing 7ff0190 found `parent_key_check_refuses_import`, whose test has expected failures. The join of children and parents needs the child's collations and functions. With old statistics or
+another collation on the key, SQLite plans it as a scan, which reaches the CPU limit at 20,000 rows. A child key with the parent's expression is refused too. 68d8f78 imports
+these files. The check stays, because a refusal loses nothing, and a child with another parent can be deleted with it. No fix was tried.

@@ -8,7 +8,8 @@ again. A later `UPDATE` corrupted it.
 **Cause.** An index with an old name and text counted as old. SQLite can also reuse its root page number.
 
 **Fix.** In a commit with a schema change, an index counts as old only if its root page is unchanged. `VACUUM` adds no values, and is exempt.
-So is a database with only one table that has `STORED` columns.
+So is a database with only one table that has `STORED` columns, if its definition is unchanged.
+A model testing the exemption found that this condition was missing: `recreated_index_in_single_table`, which is also its test.
 
 **First attempt.** It lacked that second exemption, and its scan prefetched nothing. A model testing it found `migration_scans_cold_table`: a migration of 10 MB took
 90 s instead of 1.6 s. Forwarding only the prefetch calls left 35 s; the scan now reads unchanged pages through the session, which reads ahead.

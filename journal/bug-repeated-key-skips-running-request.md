@@ -7,16 +7,19 @@
 **Cause:** only the node that runs a request serializes its key. A node that suspects the owner runs the repetition itself, and
 reached the owner only through the writer lock. An earlier failure replied at once.
 
-**Fix:** a new stream's write with a key that commits nothing now saves an empty record if another node is the known owner, as a
+**Attempt (aa10734):** a new stream's write with a key that commits nothing saves an empty record if another node is the known owner, as a
 resent copy does. That routes it to the owner, where it waits, or takes the database over. Unless it reaches the owner or finds
 the key's record, the outcome is unknown. A first version kept the definite error after a takeover, but the old owner routes its request again.
 
 **Cost:** such an error waits for the owner or its revocation, as a successful write does. If the request that takes over never
 reaches the writer lock, as with a syntax error, it needs one repetition.
 
-**Open:** the first request can be on its way to the owner, as behind a paused entry node or after a takeover, or the failing node can
+**Undone:** a model testing it found `key_during_owner_change`. After SIGTERM of the owner, keyed reads on moved streams, pragmas and SQL errors got `COMMIT_OUTCOME_UNKNOWN` in
+20 of 20 databases. That needs no fault, and the attempt left the cases below open.
+
+**Open:** the reported case. The first request can also be on its way to the owner, as behind a paused entry node or after a takeover, or the failing node can
 be unaware of the owner. No node can see that request. Recording the failure would forbid the documented retry with the same key, and
 reporting every error as unknown would hide SQL errors. Neither was built.
 
-**Tests:** `test_repetition_waits_for_running_request`, `test_error_is_definite_after_owner_is_killed`, and the expected failure
+**Tests:** `test_key_during_owner_change.py`, `test_error_is_definite_after_owner_is_killed`, and the expected failures `test_repetition_waits_for_running_request[trigger]` and
 `test_delayed_request_commits_after_failed_repetition`.

@@ -25,9 +25,9 @@ Result<std::vector<std::string>> ListExportWarnings(const std::string& path) {
     warnings.push_back(fmt::format(
         "index {:?} reads a STORED column, which REINDEX does not recompute; if the application "
         "finds rows WHERE column IS NOT (expression), make it an ordinary column. Only if its "
-        "table has no trigger, full-text index, STORED column with a JSON function, or foreign key "
-        "from or to a generated column, it can instead run: UPDATE OR ABORT table SET input = "
-        "input WHERE column IS NOT (expression); REINDEX",
+        "table has no trigger, full-text index, second STORED column, STORED column with a JSON "
+        "function, or foreign key from or to a generated column, it can instead run: UPDATE OR "
+        "ABORT table SET input = input WHERE column IS NOT (expression); REINDEX",
         index.name));
   }
   ASSIGN_OR_RETURN(const auto tables,

@@ -55,9 +55,9 @@ class ScriptRunner {
       const PrepareResult result = PrepareFirstStatement(handle_, remaining_sql);
       if (result.result_code != SQLITE_OK) {
         const Status error = GetConnectionError(connection_);
-        return AddLineNumber(
-            {error.code(), error.message() + std::string(FindLibsqlSyntaxHint(statement_sql))}, sql,
-            statement_sql, sqlite3_error_offset(handle_));
+        return AddLineNumber({error.code(), error.message() + std::string(FindLibsqlSyntaxHint(
+                                                                  statement_sql, error.message()))},
+                             sql, statement_sql, sqlite3_error_offset(handle_));
       }
       if (!result.statement) continue;
       has_statement = true;

@@ -124,25 +124,6 @@ std::optional<WriteClauses> ParseLimitedWrite(std::string_view sql) {
   return clauses.limit.empty() ? std::nullopt : std::optional(clauses);
 }
 
-// SQLite computes such a window before it applies the limit, and the rewrite would do so
-// afterwards.
-bool AssignsWindowFunction(const WriteClauses& clauses) {
-  if (clauses.from.empty()) return false;
-  SqlTokenizer tokenizer(clauses.set);
-  size_t subquery_depth = 0;
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.Matches("(") &&
-        (subquery_depth > 0 || tokenizer.PeekToken().MatchesAny({"SELECT", "VALUES", "WITH"}))) {
-      ++subquery_depth;
-    } else if (token.Matches(")") && subquery_depth > 0) {
-      --subquery_depth;
-    } else if (token.Matches(")") && tokenizer.PeekToken().Matches("OVER")) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // Returns `sql` with the number that SQLite gives it after each `?`, so that it can be repeated.
 std::string NumberParameters(std::string_view sql) {
   std::string numbered;
@@ -248,6 +229,31 @@ std::string FormatLimitedWrite(const WriteClauses& clauses, const std::string& k
                      clauses.returning);
 }
 
+bool IsGroupingError(std::string_view message) {
+  return message.find("misuse of aggregate") != std::string_view::npos ||
+         message.find("misuse of window function") != std::string_view::npos;
+}
+
+// SQLite computes an aggregate or window function of SET before it applies the limit, and the
+// rewrite would do so afterwards. In WHERE, SQLite refuses them, and the connection has that error.
+bool AssignsGroupedValue(sqlite3* connection, const WriteClauses& clauses) {
+  if (clauses.from.empty()) return false;
+  std::vector<std::string> conditions;
+  SqlTokenizer tokenizer(clauses.set);
+  while (SqlToken token = ReadOuterToken(tokenizer)) {
+    if (!token.MatchesAny({"=", "=="})) continue;
+    std::string_view value = tokenizer.GetRemainingText();
+    while (token && !token.Matches(",")) token = ReadOuterToken(tokenizer);
+    if (token) value = {value.begin(), token.text.begin()};
+    conditions.push_back(fmt::format("({0}) IS ({0})", value));
+  }
+  const std::string probe = fmt::format("{} {} {} WHERE 1 IN ({})", clauses.head, clauses.set,
+                                        clauses.from, fmt::join(conditions, ", "));
+  std::string_view probe_sql = probe;
+  return PrepareUnchanged(connection, probe_sql).result_code == SQLITE_ERROR &&
+         IsGroupingError(sqlite3_errmsg(connection));
+}
+
 // Returns nullopt if the table has no key.
 std::optional<PrepareResult> PrepareLimitedWrite(sqlite3* connection, WriteClauses clauses) {
   const std::string query = "SELECT * FROM " + FormatTableName(clauses);
@@ -262,6 +268,9 @@ std::optional<PrepareResult> PrepareLimitedWrite(sqlite3* connection, WriteClaus
   const std::string key =
       fmt::to_string(fmt::join(ListKeyColumns(connection, clauses, columns.get()), ", "));
   if (key.empty()) return std::nullopt;
+  if (AssignsGroupedValue(connection, clauses)) {
+    return PrepareResult{.result_code = SQLITE_ERROR, .is_rewritten = true};
+  }
   const std::string rewritten = FormatLimitedWrite(clauses, key);
   std::string_view rewritten_sql = rewritten;
   result = PrepareUnchanged(connection, rewritten_sql);
@@ -309,19 +318,18 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
   if (text.size() > kMaxRewrittenSqlBytes || HasIllegalToken(text)) return result;
   const std::string numbered_text = NumberParameters(text);
   const std::optional<WriteClauses> clauses = ParseLimitedWrite(numbered_text);
-  if (!clauses || AssignsWindowFunction(*clauses)) return result;
+  if (!clauses) return result;
   std::optional<PrepareResult> rewritten = PrepareLimitedWrite(connection, *clauses);
   if (!rewritten) return PrepareUnchanged(connection, sql);  // Restores the error message.
   if (rewritten->result_code == SQLITE_OK) sql = remaining_sql;
   return *std::move(rewritten);
 }
 
-std::string_view FindLibsqlSyntaxHint(std::string_view sql) {
-  std::string_view remaining_sql = sql;
-  if (const auto clauses = ParseLimitedWrite(ConsumeStatement(remaining_sql).text);
-      clauses && AssignsWindowFunction(*clauses)) {
-    return "; an UPDATE with FROM and LIMIT cannot assign a window function, so compute it in a "
-           "subquery of FROM";
+std::string_view FindLibsqlSyntaxHint(std::string_view sql, std::string_view error_message) {
+  if (IsGroupingError(error_message)) {
+    const auto clauses = ParseLimitedWrite(ConsumeStatement(sql).text);
+    if (!clauses || clauses->from.empty()) return {};
+    return "; an UPDATE with FROM and LIMIT must compute it in a subquery of FROM";
   }
   SqlTokenizer tokenizer = TokenizeFirstStatement(sql);
   if (!tokenizer.SkipToken("ALTER") || !tokenizer.SkipToken("TABLE")) return {};

@@ -25,7 +25,7 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql);
 
 // Returns what to append to the error of the first statement of `sql`, if that has syntax which
 // libSQL accepts and this build does not. Otherwise returns an empty string.
-std::string_view FindLibsqlSyntaxHint(std::string_view sql);
+std::string_view FindLibsqlSyntaxHint(std::string_view sql, std::string_view error_message);
 
 // Prepares the first statement of `sql` for inspection only. Each function that SQLite lacks is
 // defined as one that returns NULL, and its name is added in lower case to `function_names`, which

@@ -70,14 +70,18 @@ class CommitPageSource final : public PageSource {
   const std::vector<PageNumber> changed_pages_;
 };
 
-Result<bool> HasSeveralTablesWithStoredColumns(PageSource& pages) {
+// Returns the definitions of the tables that have a STORED column.
+Result<std::vector<std::string>> ListStoredColumnTables(PageSource& pages) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
-  const auto has_stored_column = [](const SchemaEntry& entry) {
-    return entry.type == "table" &&
-           std::ranges::any_of(ParseDeclaredColumns(entry.sql), &DeclaredColumn::is_stored);
-  };
-  return std::ranges::count_if(schema, has_stored_column) > 1;
+  std::vector<std::string> definitions;
+  for (const SchemaEntry& entry : schema) {
+    if (entry.type == "table" &&
+        std::ranges::any_of(ParseDeclaredColumns(entry.sql), &DeclaredColumn::is_stored)) {
+      definitions.push_back(entry.sql);
+    }
+  }
+  return definitions;
 }
 
 // Returns an empty token during a backup.
@@ -427,9 +431,11 @@ Status IndexGuard::CheckNewStoredColumnIndexes(Session& session, PageChanges& ch
   if (indexes.empty()) return {};
   SessionPageSource base(session, {});
   if (std::ranges::any_of(indexes, has_old_definition)) {
-    // Its unchecked values can only come from another table.
-    ASSIGN_OR_RETURN(const bool has_other_table, HasSeveralTablesWithStoredColumns(base));
-    if (!has_other_table || GetRunningKeyword(connection).Matches("VACUUM")) {
+    // Its unchecked values can only come from another table or column.
+    ASSIGN_OR_RETURN(const auto old_tables, ListStoredColumnTables(base));
+    ASSIGN_OR_RETURN(const auto tables, ListStoredColumnTables(changes));
+    if ((tables.size() == 1 && tables == old_tables) ||
+        GetRunningKeyword(connection).Matches("VACUUM")) {
       std::erase_if(indexes, has_old_definition);
     }
   }

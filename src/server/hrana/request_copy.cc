@@ -1,7 +1,6 @@
 #include "server/hrana/request_copy.h"
 
 #include "db/request_tracking.h"
-#include "db/routing_state.h"
 #include "db/settings.h"
 #include "server/hrana/query_runner.h"
 #include "server/hrana/request_identity.h"
@@ -154,7 +153,6 @@ Status RequestCopy::ConfirmOutcome(bool holds_writer_lock) {
 
 Status RequestCopy::SettleRecord(bool holds_writer_lock) {
   using Kind = RequestLookup::Kind;
-  bool needs_owner = false;
   if (!request_.identity.is_resent) {
     if (!request_.identity.key) return {};
     if (IsAbsent()) {
@@ -163,24 +161,10 @@ Status RequestCopy::SettleRecord(bool holds_writer_lock) {
     }
     // A lookup also finds the records of commits that are not saved yet.
     const bool has_record = !IsAbsent() && request_.lookup.kind != Kind::kExpired;
-    // A request with the same key can be running there.
-    needs_owner = IsAbsent() && !query_.pipeline.baton && !holds_writer_lock && HasRemoteOwner();
-    if (!has_record && !request_.is_stream_lost && !needs_owner) return {};
+    if (!has_record && !request_.is_stream_lost) return {};
   }
   RETURN_IF_ERROR(CheckToken());
-  Status status =
-      FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
-  if (!needs_owner || status.code() == StatusCode::kFenced) return status;
-  if (status.ok() && !IsAbsent()) return {};
-  // After a takeover, the previous owner routes its waiting requests again.
-  return MakeError(StatusCode::kCommitUnknown,
-                   "another node may be running a request with this Idempotency-Key; repeat it: {}",
-                   status.ok() ? "the owner has changed" : status.ToString());
-}
-
-bool RequestCopy::HasRemoteOwner() const {
-  const KnownOwner owner = FindKnownOwner(engine_, query_.database_name);
-  return !owner.node_id.empty() && owner.incarnation != GetLocalIncarnation(engine_);
+  return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
 }
 
 Result<HttpResponse> RequestCopy::MakeLookupResponse() const {

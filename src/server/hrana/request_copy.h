@@ -9,8 +9,6 @@
 //  3. A reply names the last commit of an idempotency key only once its record is final.
 //  4. A forwarded copy is not cancelled while another copy waits for its reply. If it is cancelled
 //     before a commit, it leaves neither a reply nor a record, so a later copy runs the request.
-//  5. A new stream's write with a key that commits nothing while another node is the known owner
-//     is routed again, reports the key's record, or is kCommitUnknown.
 
 #include <atomic>
 
@@ -53,7 +51,6 @@ class RequestCopy {
   Result<HttpResponse> RunUnlessRecorded(const std::function<Result<HttpResponse>()>& run_query);
   // Fences the other copies if the reply depends on them.
   Status SettleRecord(bool holds_writer_lock);
-  bool HasRemoteOwner() const;
   Result<HttpResponse> MakeLookupResponse() const;
   bool IsAbsent() const { return request_.lookup.kind == RequestLookup::Kind::kAbsent; }
 

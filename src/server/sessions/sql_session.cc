@@ -313,7 +313,7 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
   }
   if (result.result_code != SQLITE_OK) {
     ApiError error = MakeSqliteError(result.result_code);
-    error.message += FindLibsqlSyntaxHint(sql);
+    error.message += FindLibsqlSyntaxHint(sql, error.message);
     return error;
   }
   prepared.handle = std::move(result.statement);
