@@ -11,16 +11,21 @@ second commit inside the first.
 **Fix.** `StepHostStatement` runs the function list, calls of replaced functions, and pragma queries:
 
 - SQLite takes a statement's start time from the main database's VFS, and reports no profile event if it is zero. The VFS returns zero for these statements.
-- A local main database has another VFS. So during the function list, a `SQLITE_LIMIT_SQL_LENGTH` of 0 also fails a callback's prepare.
-- A prepared statement can still run. Inside a commit, each of its calls on the file fails, and its unlock is deferred. Such a call, or a change of
+- A local main database has another VFS, so its callback still runs. Inside a commit, each of its calls on the file fails, and its unlock is deferred. Such a call, or a change of
   `sqlite3_total_changes64`, refuses the commit before it is saved.
+
+**First version.** A model testing 269279c had four reports:
+
+| Report | Cause | Result |
+|---|---|---|
+| `shared_connection_length_limit` | A `SQLITE_LIMIT_SQL_LENGTH` of 0 failed a callback's prepare, but Python reads that limit from other threads | Removed |
+| `callback_beside_replaced_function`: a saved commit failed or crashed | `sqlite3_reset` also calls the callback | Fixed |
+| The same, with a trace callback | Only profile events can be suppressed | Open; the commit is refused |
+| `profile_callback_inside_lock`: the callback's acknowledged writes were lost | Only commits are guarded | Open. Guarding all locks ended the loss, but failed lookups without contention. Guarding only write locks kept it |
 
 **Rejected by argument.** SQLite cannot return a callback for restoring it, and an interrupt would also fail the host's statement.
 
-**Cost.** Two calls of `sqlite3_limit` for each step, not measured.
+**Cost and open cases.** Those refusals and that loss are expected failures in the tests. Without the length limit, a callback's `sqlite3_exec` also fails an attached commit, so that assertion
+of `test_profile_callback_runs_sql` moved to the expected failure `test_profile_statement_fails_attached_commit`.
 
-**Remaining.** With Coldpage attached to a local database, a prepared statement in a profile callback can thus fail each commit.
-`test_prepared_profile_statement_fails_attached_commit` is an expected failure. Outside a commit, such a statement is not refused, nor is the SQL of a
-statement trace callback for a pragma query.
-
-**Test.** `test_profile_callback_runs_sql`.
+**Tests.** `test_host_callbacks.py`, and the three files with the reports' names.

@@ -130,7 +130,7 @@ void HostFunctionProxy::CallFunction(sqlite3_context* context, int argument_coun
   } else {
     sqlite3_result_error_code(context, code);
   }
-  sqlite3_reset(statement);
+  ResetHostStatement(statement);
 }
 
 }  // namespace coldpage

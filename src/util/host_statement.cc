@@ -7,19 +7,20 @@ namespace {
 
 thread_local sqlite3_stmt* host_statement = nullptr;
 
-}  // namespace
-
-int StepHostStatement(sqlite3_stmt* statement) {
-  sqlite3* const connection = sqlite3_db_handle(statement);
+int CallOnHostStatement(int (*function)(sqlite3_stmt*), sqlite3_stmt* statement) {
   sqlite3_stmt* const outer_statement = std::exchange(host_statement, statement);
-  // An EXPLAIN prepares nothing itself, so a callback's prepare can fail before it has an effect.
-  const int length_limit = sqlite3_limit(connection, SQLITE_LIMIT_SQL_LENGTH,
-                                         sqlite3_stmt_isexplain(statement) != 0 ? 0 : -1);
-  const int result_code = sqlite3_step(statement);
-  sqlite3_limit(connection, SQLITE_LIMIT_SQL_LENGTH, length_limit);
+  const int result_code = function(statement);
   host_statement = outer_statement;
   return result_code;
 }
+
+}  // namespace
+
+int StepHostStatement(sqlite3_stmt* statement) {
+  return CallOnHostStatement(sqlite3_step, statement);
+}
+
+void ResetHostStatement(sqlite3_stmt* statement) { CallOnHostStatement(sqlite3_reset, statement); }
 
 sqlite3_stmt* GetHostStatement() { return host_statement; }
 
