@@ -14,3 +14,6 @@ earlier releases. SQLite now decides: the assigned values are prepared in a `WHE
 **Open:** to run it, the rewrite would have to move the `SET` expressions into the limited subquery. That was not attempted.
 
 **Tests:** `test_limited_update_groups_aggregate_by_row`, `test_limited_update_refuses_window`, and the expected failure `test_update_evaluates_window_after_limit`.
+
+A model testing that check found `limited_update_probe_gaps`. The probe omitted the `WHERE` clause, so `INDEXED BY` a partial index hid an aggregate; it now has the clause.
+An aggregate that SQLite folds away in a condition, or one in `ORDER BY`, remains undetected, and no further fix was tried. Both are expected failures of `test_limited_update_matches_sqlite`.

@@ -210,9 +210,12 @@ std::string FormatJoin(std::string_view target, std::string_view tables) {
   return fmt::format("{}, {}", tables, target);
 }
 
+std::string_view GetWriteCondition(const WriteClauses& clauses) {
+  return clauses.where.empty() ? "1" : clauses.where.substr(std::string_view("WHERE").size());
+}
+
 std::string FormatLimitedWrite(const WriteClauses& clauses, const std::string& key) {
-  const std::string_view condition =
-      clauses.where.empty() ? "1" : clauses.where.substr(std::string_view("WHERE").size());
+  const std::string_view condition = GetWriteCondition(clauses);
   std::string source = fmt::format("{} AS {} {}", FormatTableName(clauses),
                                    QuoteIdentifier(clauses.alias), clauses.indexed_by);
   std::string join_condition;
@@ -247,8 +250,9 @@ bool AssignsGroupedValue(sqlite3* connection, const WriteClauses& clauses) {
     if (token) value = {value.begin(), token.text.begin()};
     conditions.push_back(fmt::format("({0}) IS ({0})", value));
   }
-  const std::string probe = fmt::format("{} {} {} WHERE 1 IN ({})", clauses.head, clauses.set,
-                                        clauses.from, fmt::join(conditions, ", "));
+  const std::string probe =
+      fmt::format("{} {} {} WHERE ({}) AND 1 IN ({})", clauses.head, clauses.set, clauses.from,
+                  GetWriteCondition(clauses), fmt::join(conditions, ", "));
   std::string_view probe_sql = probe;
   return PrepareUnchanged(connection, probe_sql).result_code == SQLITE_ERROR &&
          IsGroupingError(sqlite3_errmsg(connection));

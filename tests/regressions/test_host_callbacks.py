@@ -57,9 +57,13 @@ def test_profile_callback_runs_sql(deployment: Deployment, is_attached: bool, is
 
 
 @pytest.mark.parametrize("is_prepared", [True, False], ids=["prepared", "exec"])
-def test_profile_statement_fails_attached_commit(deployment: Deployment, is_prepared: bool) -> None:
-    assert run_profiled_write(deployment, is_attached=True, is_prepared=is_prepared, write_sql="{}",
-                              callback_sql="INSERT INTO log VALUES (1)") == 0
+@pytest.mark.parametrize("callback_sql", ["SELECT count(*) FROM log", "INSERT INTO log VALUES (1)"],
+                         ids=["select", "insert"])
+@pytest.mark.parametrize("write_sql", ["BEGIN; {}; COMMIT", "{}"], ids=["explicit", "autocommit"])
+def test_profile_statement_fails_attached_commit(deployment: Deployment, is_prepared: bool,
+                                                 write_sql: str, callback_sql: str) -> None:
+    assert run_profiled_write(deployment, is_attached=True, is_prepared=is_prepared,
+                              write_sql=write_sql, callback_sql=callback_sql) == 0
 
 
 def run_profiled_write(deployment: Deployment, is_attached: bool, is_prepared: bool,
