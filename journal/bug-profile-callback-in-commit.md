@@ -29,3 +29,6 @@ second commit inside the first.
 of `test_profile_callback_runs_sql` moved to the expected failure `test_profile_statement_fails_attached_commit`.
 
 **Tests.** `test_host_callbacks.py`, and the three files with the reports' names.
+
+A model testing the last version found `profile_callback_fails_attached_write`: a callback that logs to the local main file fails the first write even without a computed index.
+68d8f78 commits it. No fix was tried, and its test is an expected failure. That review also restored six success assertions that the move had dropped.

@@ -32,3 +32,6 @@ and copying that would change rows that the statement excludes.
 
 Seed 200059 no longer differs, also on 68d8f78. The differences in FTS5's `_data` bytes did not occur in 509
 sessions from seed 3000, with 251,569 statements, and remain unexplained.
+
+Two runs of e46ca7a, from seeds 0 and 2000, had 1,021,192 statements and four differences. One is seed 1401. In seeds 584, 1279 and 2226, a write runs after a
+`describe` of a virtual table, where SQLite returns `SQLITE_BUSY`. 0bb3bcc passed seed 584 in one run, and failed 1279. Both are expected failures.

@@ -715,6 +715,18 @@ With that fix, the same upgrade of cbacd68 had 669,488 operations, 366,922 commi
 The short run in `make test` of 8460d11 failed on 2 cores of that machine, at a load average of 112: four first writes during overlapping
 faults exceeded 60 s. An import of `test_isolation.py` timed out in the same run. That load caused both is an inference.
 
+## Runs of e46ca7a
+
+Each ran on 8 cores of one machine, beside three other runs or tests. None had a violation.
+
+| Run | Operations | Commits | Faults | Slowest first write during overlapping faults |
+|---|---|---|---|---|
+| Seed 1 | 887,232 | 534,368 | 317 | 35.4 s |
+| Seed 2 | 900,771 | 541,145 | 317 | 39.7 s |
+| Seed 3 | 1,005,831 | 600,696 | 317 | 22.7 s |
+| Upgrade and rollback, a23bdae | 684,057 | 377,762 | 335 | 30.6 s |
+| Upgrade and rollback, 68d8f78 | 899,936 | 514,602 | 335 | 46.9 s |
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and

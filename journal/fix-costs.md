@@ -63,3 +63,21 @@ The same three commands ran at the same time. The replays and commits had no wro
 | Commit p99, ms | 150, 151, 151 | 151, 151, 151 |
 | Node CPU for 1,000 warm reads, ms | 85, 103, 107 | 99, 104, 121 |
 | Peak memory of that node, MB | 175, 169, 178 | 168, 184, 152 |
+
+## Commit e46ca7a
+
+The commands and their arrangement are those of e340ee7. No answer was wrong, and no request failed. The host was busy during the first run of 68d8f78.
+
+| Measure | 68d8f78 | e46ca7a |
+|---|---|---|
+| Cold p99, ms | 221, 220, 216 | 218, 214, 213 |
+| Preloaded p99 | 145, 145, 147 | 145, 147, 143 |
+| p99 without hydration | 253, 248, 253 | 253, 247, 245 |
+| p99 of 2 GB tenants | 309, 299, 298 | 299, 293, 300 |
+| p99 at 130 wakes a second and core | 324, 306, 305 | 320, 336, 302 |
+| Commit p50 | 100, 101, 96 | 96, 96, 98 |
+| Commit p99 | 151, 151, 151 | 150, 152, 152 |
+| Warm reads a second and core | 10,011, 10,572, 10,585 | 12,434, 10,196, 10,072 |
+| Herd p99 | 812, 762, 726 | 757, 789, 797 |
+| Its slowest scan | 2,750, 2,913, 2,825 | 2,869, 2,756, 2,704 |
+| Seconds for all commands, with their imports | 204, 192, 194 | 204, 208, 205 |
