@@ -1,6 +1,7 @@
 """Row counts in results, and their totals for billing."""
 
 import json
+import os
 from pathlib import Path
 
 import pytest
@@ -105,6 +106,7 @@ def test_repeated_requests_count_once(nodes: list[Node]) -> None:
         assert send_request("POST", f"{node.url}/db/tenant/v3/pipeline", body, node.token,
                             {"Idempotency-Key": "first"}).status == 200
     nodes[0].pause()
+    os.waitid(os.P_PID, nodes[0].process.pid, os.WSTOPPED)  # SIGSTOP is asynchronous.
     nodes[1].connect("tenant").execute("SELECT * FROM children LIMIT 7")
     nodes[1].connect("tenant").execute("INSERT INTO audit VALUES (2)")
     nodes[0].resume()
