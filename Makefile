@@ -5,7 +5,7 @@ BUILD_DIRECTORY := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOB_COUNT ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
-.PHONY: all configure install package demo test test-slow lint clean
+.PHONY: all configure install package demo test test-quick test-slow lint clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) \
@@ -32,6 +32,14 @@ test: configure
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 	COLDPAGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest --numprocesses=auto --maxprocesses=8 \
 	  -m 'not slow and not load'
+
+# For use while editing: the C++ tests, and the suites of the CLI, the nodes and the extension.
+test-quick: configure
+	scripts/install_packages.sh test
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
+	COLDPAGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest --numprocesses=auto --maxprocesses=8 \
+	  -m 'not slow and not load' tests/cli tests/cluster tests/extension
 
 test-slow: all
 	scripts/install_packages.sh test

@@ -131,4 +131,4 @@ describes the present.
 
 ## Bugs
 
-Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause, its fix, the fix's cost and its tests.
+[bugs/](bugs/README.md) has one file for each bug, indexed by cause.

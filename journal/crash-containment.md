@@ -117,4 +117,4 @@ with the same arguments. The executing node now computes it from the resolved pi
 
 ## What remains
 
-- [bug-varied-requests-crash-nodes.md](bug-varied-requests-crash-nodes.md) covers varied requests and exhausted memory.
+- [bugs/varied-requests-crash-nodes.md](bugs/varied-requests-crash-nodes.md) covers varied requests and exhausted memory.

@@ -7,7 +7,7 @@ transaction at the first error. The additions change no existing seed, client or
 | Addition | On 68d8f78 | With the fixes |
 |---|---|---|
 | `session_test.sh --faults` | 40 of 40 sessions differ: 19 by a NULL after a refused allocation, 8 by missing tables, 4 by damage that `integrity_check` reports after a failed read. The other 9 were not classified; that build also let a transaction commit after a refused query. | No difference in 125 sessions, with 608 failed reads and 1,040 refused allocations |
-| The fault test's savepoint clients, in the short run | Two of four tenants are erased (bug-savepoint-erases-database.md), and one acknowledged `COMMIT` saves nothing (bug-commit-after-undetected-rollback.md) | No violation in two short runs, or in one with 141 faults |
+| The fault test's savepoint clients, in the short run | Two of four tenants are erased (bugs/savepoint-erases-database.md), and one acknowledged `COMMIT` saves nothing (bugs/commit-after-undetected-rollback.md) | No violation in two short runs, or in one with 141 faults |
 
 `--faults` selects other sessions, because one more random draw would change the session of every existing seed.
 

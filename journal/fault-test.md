@@ -356,7 +356,7 @@ Times are seconds after the start of a store outage.
 | 5.25 | The command fails: `retains no version for "5271"; nearest: version 5277`. |
 
 The cause is inferred from the record and the code, and was not reproduced. The command resolves the
-time to a version number (`src/db/history.cc`), and looks that number up again for its transaction. It
+time to a version number (`src/db/lifecycle/history.cc`), and looks that number up again for its transaction. It
 first read a manifest in which 5271 was still current. The delayed commits were then saved with their
 times from before the outage. Expiry counts from those times, so 5271 expired at about 5.0, well under
 a second after it was replaced in the store. Without the expiry, the same time would have selected
@@ -671,8 +671,8 @@ Seed 1, on 8 cores of a busy machine: 702,186 operations, 419,079 commits and 31
 
 | Violations | Symptom | Cause and fix |
 |---|---|---|
-| 1 of P6 | An open extension connection got "no such table" for a deleted database | [bug-failed-schema-check.md](bug-failed-schema-check.md) |
-| 6 of deletion | A tenant's objects remained 60 s after `coldpage delete` | [bug-late-cleanup-after-command.md](bug-late-cleanup-after-command.md) |
+| 1 of P6 | An open extension connection got "no such table" for a deleted database | [bugs/failed-schema-check.md](bugs/failed-schema-check.md) |
+| 6 of deletion | A tenant's objects remained 60 s after `coldpage delete` | [bugs/late-cleanup-after-command.md](bugs/late-cleanup-after-command.md) |
 
 ## Runs of 6790835
 
@@ -687,7 +687,7 @@ Seed 1, each on 8 cores of one machine, at the same time. None had a violation.
 ## Runs of e340ee7 and 9e35d30
 
 Seed 1 on e340ee7 ran beside `.ci/run`, with 781,991 operations, 460,267 commits and 317 faults. It had no violation of P1 to P6, and
-failed: two first writes after a SIGTERM [took 6.3 and 8.2 s](bug-write-waits-for-draining-queue.md). Three runs of 9e35d30 have no
+failed: two first writes after a SIGTERM [took 6.3 and 8.2 s](bugs/write-waits-for-draining-queue.md). Three runs of 9e35d30 have no
 result, because their records were lost before they were read.
 
 ## Runs of cedec16 and 5fdaf59
@@ -708,7 +708,7 @@ Each ran on 8 cores of one machine, beside CI and other tests, at load averages 
 | Run | Operations | Commits | Faults | Violations |
 |---|---|---|---|---|
 | Seed 1 | 844,239 | 503,618 | 317 | None |
-| Seed 1, upgrade and rollback, a23bdae | 717,394 | 391,552 | 335 | 2 of storage: a [cleanup backlog](bug-cleanup-backlog.md) |
+| Seed 1, upgrade and rollback, a23bdae | 717,394 | 391,552 | 335 | 2 of storage: a [cleanup backlog](bugs/cleanup-backlog.md) |
 
 With that fix, the same upgrade of cbacd68 had 669,488 operations, 366,922 commits, 335 faults and no violation. Its storage check took 4 s.
 

@@ -91,7 +91,7 @@ On a virtual machine with 8 cores:
   only in a message: it names another of two missing tables.
 - Seed 1040691 still fails: `describe` of a view after a bare `BEGIN` reports the current column types, and the reference
   older ones. Seed 1041942 stops the test, because the reference cannot reload its own temporary triggers.
-  [bug-sqlite-differences.md](bug-sqlite-differences.md) has the later state of these seeds.
+  [bugs/sqlite-differences.md](bugs/sqlite-differences.md) has the later state of these seeds.
 - Seed 931662 saved an orphan. A cached `INSERT` that was compiled under `defer_foreign_keys` kept its row when it failed in a
   later transaction. A connection that has run that pragma now caches no write.
 - 3 of 1,316 node replacements gave `STREAM_EXPIRED`, because the entry node did not know the draining one. It now reads that
@@ -115,10 +115,10 @@ stopped the test at seed 3002374. The inferred cause is an outdated member direc
 A model that had not written them ran their rules on the unmodified bundled SQLite.
 
 - Seeds 90313, 1401 and 1040691 passed only because the reference changed.
-- For `describe` of a virtual table, the reference modelled [a documented difference](bug-describe-takes-snapshot.md). A new stock connection
+- For `describe` of a virtual table, the reference modelled [a documented difference](bugs/describe-takes-snapshot.md). A new stock connection
   takes a snapshot there, and its later write gets `SQLITE_BUSY`.
 - A stock connection that has read before `BEGIN` keeps its old schema, where the reference verified its own. After another connection's
   `ADD COLUMN`, the stock one describes the old columns and refuses an `INSERT` with the new column. The reference had the new column.
 
 Both changes are undone, so the reference is that of a16b310 again. The three seeds and 5000196 are expected failures, and a long run can
-find others of [these](bug-describe-takes-snapshot.md) [two](bug-schema-before-first-read.md) bugs.
+find others of [these](bugs/describe-takes-snapshot.md) [two](bugs/schema-before-first-read.md) bugs.

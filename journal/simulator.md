@@ -51,7 +51,7 @@ Only the chosen options were built, so the others have no measurements.
 | The process aborts in `RebaseContent`. Found in the first 10 seeds. | An idle compaction started during a forced fork or import, waited for the writer lock, and rebased onto the new pages. | The rewrite checks that its queue is still open after it has the lock. |
 | The process aborts on a name that ends in invalid UTF-8. Found by a damaged release request, in one of about 24,000 schedules. | Debian's `libspdlog` exports functions of an older fmt whose `{:?}` overruns such a string, and it was loaded before `libfmt`. Every message that quotes a user's text was affected. | `libfmt` is linked first. |
 
-Both have tests in `src/db/lifecycle_test.cc`. No schedule violated P1 to P6.
+Both have tests in `src/db/lifecycle/lifecycle_test.cc`. No schedule violated P1 to P6.
 
 Two reports were errors of the simulator. The final cleanup ran on a clock that was behind a
 writer's, so retention had not ended; its clock is now ahead of all others. The hint fault stored a

@@ -25,8 +25,9 @@ list_duplicate_types() {
 check 'clang-format --dry-run --Werror' '*.c' '*.cc' '*.h'
 check shellcheck '*.sh' .ci/run
 check '/usr/bin/python3 -m flake8' '*.py'
-check '/usr/bin/python3 -m mypy' 'tools/*.py' 'examples/*.py'
+check '/usr/bin/python3 -m mypy' 'tools/*.py' 'examples/*.py' 'scripts/*.py'
 check 'npx --yes @biomejs/biome@2.6.12 lint --error-on-warnings' '*.js'
+/usr/bin/python3 scripts/check_layers.py || exit_status=1
 if list_duplicate_types | sed 's/^/defined in two headers: /' | grep .; then exit_status=1; fi
 
 cmake --preset incremental --log-level=WARNING >/dev/null || exit

@@ -28,10 +28,10 @@ inline constexpr size_t kReservedFieldsSize = 20;
 inline constexpr size_t kMigrationFieldOffset = 72;
 inline constexpr size_t kMigrationFieldSize = 8;
 inline constexpr std::string_view kMigrationFieldTag = "CPmg";
-// See pack/index_check.h.
+// See sqlite_compat/index_check.h.
 inline constexpr size_t kIndexVersionFieldOffset = 80;
 inline constexpr size_t kIndexVersionFieldSize = 8;
-// 4 bytes. See vfs/fts5_guard.h.
+// 4 bytes. See vfs/checks/fts5_guard.h.
 inline constexpr size_t kFts5HashFieldOffset = 88;
 
 // The first 100 bytes of page 1.

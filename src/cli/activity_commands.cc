@@ -5,12 +5,12 @@
 #include "cli/commands.h"
 #include "cli/row_printer.h"
 #include "cli/terminal.h"
-#include "db/catalog.h"
-#include "db/upgrade.h"
+#include "db/lifecycle/catalog.h"
+#include "db/lifecycle/upgrade.h"
 #include "format/keys.h"
 #include "server/admin/cluster_activity.h"
 #include "server/api/json_writer.h"
-#include "vfs/http_peer_client.h"
+#include "vfs/application/http_peer_client.h"
 
 namespace coldpage {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/bulk_job.h"
 #include "cli/command_engine.h"
 #include "cli/commands.h"
-#include "db/backup.h"
+#include "db/transfer/backup.h"
 #include "format/keys.h"
 
 namespace coldpage {

@@ -1,10 +1,10 @@
 #include "cli/command_engine.h"
 
-#include "db/lifecycle.h"
-#include "db/version_selector.h"
+#include "db/lifecycle/lifecycle.h"
+#include "db/manifest/version_selector.h"
 #include "util/log.h"
 #include "version/build_version.h"
-#include "vfs/http_peer_client.h"
+#include "vfs/application/http_peer_client.h"
 
 namespace coldpage {
 

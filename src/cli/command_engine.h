@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "cli/command_line.h"
-#include "db/leased_engine.h"
+#include "db/engine/leased_engine.h"
 
 namespace coldpage {
 

@@ -8,7 +8,7 @@
 
 #include "cli/sqlite_extensions.h"
 #include "cli/terminal.h"
-#include "db/version_selector.h"
+#include "db/manifest/version_selector.h"
 #include "server/api/api_error.h"
 #include "server/api/json_writer.h"
 #include "util/exceptions.h"

@@ -2,7 +2,7 @@
 
 #include "cli/command_engine.h"
 #include "cli/terminal.h"
-#include "db/version_selector.h"
+#include "db/manifest/version_selector.h"
 #include "server/admin/report_json.h"
 #include "server/api/json_writer.h"
 

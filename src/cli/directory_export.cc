@@ -4,10 +4,10 @@
 
 #include "btree/virtual_table_definition.h"
 #include "cli/export_warnings.h"
-#include "db/import_source.h"
-#include "db/page_checksums.h"
-#include "pack/scratch_directory.h"
-#include "pack/sqlite_file.h"
+#include "db/manifest/page_checksums.h"
+#include "db/transfer/import_source.h"
+#include "sqlite_file/scratch_directory.h"
+#include "sqlite_file/sqlite_file.h"
 #include "vfs/fts5_export.h"
 
 namespace coldpage {

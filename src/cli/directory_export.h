@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/bulk_job.h"
-#include "db/engine.h"
+#include "db/engine/engine.h"
 
 namespace coldpage {
 

@@ -5,8 +5,8 @@
 
 #include "cli/directory_listing.h"
 #include "cli/terminal.h"
-#include "db/import_source.h"
-#include "db/lifecycle.h"
+#include "db/lifecycle/lifecycle.h"
+#include "db/transfer/import_source.h"
 #include "util/log.h"
 
 namespace coldpage {

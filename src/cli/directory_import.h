@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/bulk_job.h"
-#include "db/lifecycle.h"
+#include "db/lifecycle/lifecycle.h"
 
 namespace coldpage {
 

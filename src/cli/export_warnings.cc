@@ -2,10 +2,10 @@
 
 #include "btree/computed_index.h"
 #include "cli/terminal.h"
-#include "pack/full_text_import.h"
-#include "pack/index_import.h"
-#include "pack/sqlite_file.h"
-#include "vfs/fts5_guard.h"
+#include "sqlite_compat/full_text_import.h"
+#include "sqlite_compat/index_import.h"
+#include "sqlite_file/sqlite_file.h"
+#include "vfs/checks/fts5_guard.h"
 
 namespace coldpage {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/terminal.h"
-#include "db/version_selector.h"
+#include "db/manifest/version_selector.h"
 #include "server/admin/history_routes.h"
 #include "server/api/json_writer.h"
 

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 
 namespace coldpage {
 

@@ -1,8 +1,8 @@
 #include "cli/script.h"
 
 #include "cli/script_validation.h"
-#include "server/sessions/foreign_key_policy.h"
-#include "server/sessions/virtual_table_rename.h"
+#include "execution/foreign_key_policy.h"
+#include "execution/virtual_table_rename.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "vfs/migration_log.h"

@@ -4,7 +4,7 @@
 
 #include "cli/command_engine.h"
 #include "cli/commands.h"
-#include "cli/migration_job.h"
+#include "cli/migration/migration_job.h"
 #include "cli/script.h"
 #include "cli/script_output.h"
 #include "cli/script_validation.h"

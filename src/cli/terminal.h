@@ -3,7 +3,7 @@
 #include <cstdio>
 #include <string>
 
-#include "db/lifecycle.h"
+#include "db/lifecycle/lifecycle.h"
 #include "util/mutex.h"
 
 namespace coldpage {

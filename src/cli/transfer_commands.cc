@@ -6,10 +6,10 @@
 #include "cli/directory_import.h"
 #include "cli/export_warnings.h"
 #include "cli/terminal.h"
-#include "db/import_source.h"
-#include "db/memory_pool.h"
-#include "db/recovery.h"
-#include "pack/scratch_directory.h"
+#include "db/base/memory_pool.h"
+#include "db/transfer/import_source.h"
+#include "db/transfer/recovery.h"
+#include "sqlite_file/scratch_directory.h"
 #include "vfs/fts5_export.h"
 
 namespace coldpage {

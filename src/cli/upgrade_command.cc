@@ -3,7 +3,7 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/terminal.h"
-#include "db/upgrade.h"
+#include "db/lifecycle/upgrade.h"
 #include "util/log.h"
 
 namespace coldpage {

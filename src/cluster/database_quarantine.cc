@@ -2,7 +2,7 @@
 
 #include "cluster/crash_report.h"
 #include "cluster/peer_protocol.h"
-#include "db/lease_store.h"
+#include "db/lease/lease_store.h"
 #include "util/log.h"
 
 namespace coldpage {

@@ -2,7 +2,7 @@
 
 // The header fields in which nodes announce their builds to each other.
 
-#include "db/store_format.h"
+#include "db/base/store_format.h"
 #include "net/http_connection.h"
 
 namespace coldpage {

@@ -1,6 +1,6 @@
 #include "cluster/member_directory.h"
 
-#include "db/lease_store.h"
+#include "db/lease/lease_store.h"
 #include "format/keys.h"
 #include "net/address.h"
 #include "util/checksummed_payload.h"

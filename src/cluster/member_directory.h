@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "db/store_format.h"
+#include "db/base/store_format.h"
 #include "fetch/fetch_scheduler.h"
 
 namespace coldpage {

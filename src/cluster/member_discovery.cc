@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster/peer_protocol.h"
-#include "db/lease_store.h"
+#include "db/lease/lease_store.h"
 #include "format/keys.h"
 #include "util/log.h"
 

@@ -1,7 +1,7 @@
 #include "cluster/member_discovery.h"
 
-#include "db/engine.h"
-#include "db/lease_store.h"
+#include "db/engine/engine.h"
+#include "db/lease/lease_store.h"
 #include "tests/support/assertions.h"
 #include "tests/support/memory_store.h"
 #include "tests/support/virtual_time_runtime.h"

@@ -1,7 +1,7 @@
 #include "cluster/member_heartbeats.h"
 
 #include "cluster/member_directory.h"
-#include "db/lease_store.h"
+#include "db/lease/lease_store.h"
 
 namespace coldpage {
 namespace {

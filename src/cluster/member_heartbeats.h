@@ -1,6 +1,6 @@
 #pragma once
 
-#include "db/store_format.h"
+#include "db/base/store_format.h"
 #include "fetch/fetch_scheduler.h"
 
 namespace coldpage {

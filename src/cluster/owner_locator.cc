@@ -4,7 +4,7 @@
 #include <random>
 
 #include "cluster/peer_protocol.h"
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "util/log.h"
 
 namespace coldpage {

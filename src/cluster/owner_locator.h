@@ -2,7 +2,7 @@
 
 #include "cluster/membership.h"
 #include "cluster/probe_round.h"
-#include "db/engine.h"
+#include "db/engine/engine.h"
 
 namespace coldpage {
 

@@ -6,9 +6,9 @@
 
 #include "cluster/crash_table.h"
 #include "cluster/database_quarantine.h"
-#include "db/task_group.h"
 #include "fetch/fetch_scheduler.h"
 #include "util/database_scope.h"
+#include "util/task_group.h"
 
 namespace coldpage {
 

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "cluster/member_directory.h"
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "util/log.h"
 #include "util/runtime.h"
 

@@ -12,8 +12,8 @@
 
 #include "cluster/acknowledgement_timer.h"
 #include "cluster/owner_locator.h"
-#include "db/request_records.h"
-#include "db/routing_state.h"
+#include "db/commit/routing_state.h"
+#include "db/manifest/request_records.h"
 
 namespace coldpage {
 

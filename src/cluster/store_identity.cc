@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "db/store_id.h"
+#include "db/base/store_id.h"
 #include "util/checksum.h"
 
 namespace coldpage {

@@ -1,2 +1,2 @@
-coldpage_add_module(pack DEPENDENCIES coldpage_snapshot
+coldpage_add_module(pack DEPENDENCIES coldpage_snapshot coldpage_sqlite_compat
   TEST_DEPENDENCIES coldpage_test_packed_database)

@@ -8,8 +8,8 @@
 
 #include "btree/database_header.h"
 #include "pack/page_reader.h"
-#include "pack/sqlite_locks.h"
 #include "snapshot/snapshot_loader.h"
+#include "sqlite_file/sqlite_locks.h"
 #include "util/file_io.h"
 
 namespace coldpage {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "join_index/builder/builder.h"
-#include "pack/page_changes.h"
 #include "snapshot/snapshot_loader.h"
+#include "sqlite_file/page_changes.h"
 
 namespace coldpage {
 

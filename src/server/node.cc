@@ -3,10 +3,10 @@
 #include "cluster/peer_protocol.h"
 #include "cluster/store_identity.h"
 #include "server/admission/slot_releasing_runtime.h"
-#include "server/process_memory.h"
+#include "server/monitoring/process_memory.h"
 #include "util/log.h"
 #include "version/build_version.h"
-#include "vfs/http_peer_client.h"
+#include "vfs/application/http_peer_client.h"
 
 namespace coldpage {
 namespace {

@@ -4,12 +4,12 @@
 #include "server/admin/activity_endpoint.h"
 #include "server/admin/admin_endpoint.h"
 #include "server/hrana/hrana_endpoint.h"
-#include "server/hrana/stream_renewer.h"
 #include "server/http/http_server.h"
 #include "server/monitoring/crash_reporter.h"
 #include "server/monitoring/memory_growth_monitor.h"
 #include "server/node_options.h"
-#include "server/periodic_task.h"
+#include "server/streams/stream_renewer.h"
+#include "util/periodic_task.h"
 
 namespace coldpage {
 

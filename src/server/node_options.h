@@ -1,10 +1,10 @@
 #pragma once
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "server/auth/authenticator.h"
-#include "server/hrana/query_runner.h"
 #include "server/http/http_server.h"
 #include "server/http/websocket_server.h"
+#include "server/query/query_runner.h"
 
 namespace coldpage {
 

@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/peer_protocol.h"
-#include "db/deletion.h"
-#include "db/index_preloader.h"
-#include "db/settings.h"
+#include "db/engine/index_preloader.h"
+#include "db/engine/settings.h"
+#include "db/lifecycle/deletion.h"
 #include "format/keys.h"
 #include "server/hrana/single_request.h"
 #include "server/hrana/websocket_session.h"

@@ -4,7 +4,7 @@
 
 #include "btree/database_header.h"
 #include "util/log.h"
-#include "vfs/last_error.h"
+#include "vfs/files/last_error.h"
 #include "vfs/sql_functions.h"
 #include "vfs/vfs.h"
 

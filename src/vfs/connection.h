@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "util/sqlite_api.h"
 #include "vfs/connection_options.h"
 

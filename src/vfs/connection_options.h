@@ -6,7 +6,7 @@
 #include <string>
 
 #include "prefetch/prefetcher.h"
-#include "vfs/spill_file.h"
+#include "vfs/files/spill_file.h"
 
 namespace coldpage {
 

@@ -1,6 +1,6 @@
 // No connection acts on the page count or the schema of another version.
 
-#include "db/deletion.h"
+#include "db/lifecycle/deletion.h"
 #include "tests/support/vfs_fixture.h"
 #include "vfs/connection.h"
 

@@ -3,9 +3,9 @@
 #include "btree/database_header.h"
 #include "btree/rowid_order.h"
 #include "btree/sqlite_coding.h"
-#include "vfs/empty_database.h"
-#include "vfs/last_error.h"
-#include "vfs/private_file.h"
+#include "vfs/files/empty_database.h"
+#include "vfs/files/last_error.h"
+#include "vfs/files/private_file.h"
 #include "vfs/running_statement.h"
 
 namespace coldpage {

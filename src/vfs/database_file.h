@@ -2,16 +2,16 @@
 
 #include <optional>
 
-#include "vfs/cache_invalidator.h"
+#include "vfs/checks/cache_invalidator.h"
+#include "vfs/checks/fts5_guard.h"
+#include "vfs/checks/migration_counter.h"
+#include "vfs/checks/pragma_filter.h"
+#include "vfs/checks/schema_cookie_guard.h"
 #include "vfs/exclusive_mode_guard.h"
-#include "vfs/fts5_guard.h"
+#include "vfs/files/write_buffer.h"
 #include "vfs/host_connection.h"
 #include "vfs/index_guard.h"
-#include "vfs/migration_counter.h"
-#include "vfs/pragma_filter.h"
-#include "vfs/schema_cookie_guard.h"
 #include "vfs/session.h"
-#include "vfs/write_buffer.h"
 
 namespace coldpage {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "vfs/checks/pragma_filter.h"
+#include "vfs/files/spill_file.h"
 #include "vfs/host_connection.h"
-#include "vfs/pragma_filter.h"
-#include "vfs/spill_file.h"
 
 namespace coldpage {
 

@@ -4,9 +4,9 @@
 
 #include "sql/tokenizer.h"
 #include "util/file_io.h"
-#include "vfs/fts5_guard.h"
+#include "vfs/checks/fts5_guard.h"
+#include "vfs/files/last_error.h"
 #include "vfs/index_overlay.h"
-#include "vfs/last_error.h"
 
 namespace coldpage {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "util/runtime.h"
-#include "vfs/file.h"
+#include "vfs/files/file.h"
 
 namespace coldpage {
 

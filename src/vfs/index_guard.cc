@@ -4,13 +4,13 @@
 
 #include "btree/page_source_connection.h"
 #include "btree/sqlite_coding.h"
-#include "pack/index_check.h"
-#include "pack/replaced_functions.h"
 #include "sql/analysis.h"
 #include "sql/statement_target.h"
 #include "sql/tokenizer.h"
+#include "sqlite_compat/index_check.h"
+#include "sqlite_compat/replaced_functions.h"
+#include "vfs/files/last_error.h"
 #include "vfs/index_overlay.h"
-#include "vfs/last_error.h"
 #include "vfs/running_statement.h"
 #include "vfs/sql_functions.h"
 

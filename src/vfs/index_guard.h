@@ -4,10 +4,10 @@
 #include <optional>
 #include <set>
 
-#include "pack/index_check.h"
+#include "sqlite_compat/index_check.h"
 #include "util/sqlite_api.h"
+#include "vfs/files/write_buffer.h"
 #include "vfs/session.h"
-#include "vfs/write_buffer.h"
 
 namespace coldpage {
 

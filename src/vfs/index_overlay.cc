@@ -2,8 +2,8 @@
 
 #include <mutex>
 
-#include "vfs/last_error.h"
-#include "vfs/private_file.h"
+#include "vfs/files/last_error.h"
+#include "vfs/files/private_file.h"
 #include "vfs/vfs.h"
 
 namespace coldpage {

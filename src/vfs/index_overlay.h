@@ -1,7 +1,7 @@
 #pragma once
 
 #include "util/sqlite_api.h"
-#include "vfs/write_buffer.h"
+#include "vfs/files/write_buffer.h"
 
 namespace coldpage {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "db/lifecycle.h"
-#include "db/settings.h"
+#include "db/engine/settings.h"
+#include "db/lifecycle/lifecycle.h"
 #include "prefetch/analysis/statement_keys.h"
 #include "util/stop_flag.h"
 

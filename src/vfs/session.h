@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "util/cancellation.h"
 #include "vfs/connection_options.h"
 

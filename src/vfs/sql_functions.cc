@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "db/version_selector.h"
+#include "db/manifest/version_selector.h"
 #include "vfs/database_file.h"
-#include "vfs/last_error.h"
+#include "vfs/files/last_error.h"
 
 namespace coldpage {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "format/keys.h"
 #include "util/host_statement.h"
-#include "vfs/last_error.h"
-#include "vfs/private_file.h"
+#include "vfs/files/last_error.h"
+#include "vfs/files/private_file.h"
 
 namespace coldpage {
 namespace {

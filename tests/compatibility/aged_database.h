@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "db/lifecycle.h"
+#include "db/lifecycle/lifecycle.h"
 #include "format/keys.h"
 #include "tests/compatibility/sql_runner.h"
 #include "tests/support/assertions.h"

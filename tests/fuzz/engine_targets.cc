@@ -1,7 +1,7 @@
 // Replaces one stored object, and runs an operation of an engine on the result. Decoded values
 // therefore also reach the code that uses them.
 
-#include "db/lifecycle.h"
+#include "db/lifecycle/lifecycle.h"
 #include "format/keys.h"
 #include "format/manifest.h"
 #include "tests/compatibility/sql_runner.h"

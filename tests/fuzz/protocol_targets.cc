@@ -1,6 +1,6 @@
 // The parsers of what other processes send: leases, Hrana requests and S3 replies.
 
-#include "db/lease_store.h"
+#include "db/lease/lease_store.h"
 #include "fleet/column_references.h"
 #include "prefetch/analysis/statement_keys.h"
 #include "server/api/pipeline_parser.h"

@@ -6,7 +6,7 @@
 #include "btree/record.h"
 #include "btree/row_filter.h"
 #include "btree/tree.h"
-#include "pack/sqlite_file.h"
+#include "sqlite_file/sqlite_file.h"
 #include "tests/fuzz/sample_database.h"
 #include "tests/support/memory_page_source.h"
 #include "tests/support/test_files.h"

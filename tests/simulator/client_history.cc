@@ -1,5 +1,5 @@
-#include "db/lifecycle.h"
-#include "db/version_selector.h"
+#include "db/lifecycle/lifecycle.h"
+#include "db/manifest/version_selector.h"
 #include "tests/simulator/client.h"
 
 namespace coldpage::simulator {

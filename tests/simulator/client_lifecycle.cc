@@ -1,5 +1,5 @@
-#include "db/deletion.h"
-#include "db/engine.h"
+#include "db/engine/engine.h"
+#include "db/lifecycle/deletion.h"
 #include "tests/simulator/client.h"
 
 namespace coldpage::simulator {

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "db/database.h"
+#include "db/base/database.h"
 #include "tests/simulator/page_states.h"
 
 namespace coldpage::simulator {

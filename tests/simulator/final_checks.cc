@@ -1,6 +1,6 @@
 #include "tests/simulator/final_checks.h"
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "tests/simulator/client.h"
 #include "util/checksum.h"
 

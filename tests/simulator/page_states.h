@@ -5,8 +5,8 @@
 
 #include <deque>
 
-#include "pack/page_changes.h"
 #include "snapshot/snapshot.h"
+#include "sqlite_file/page_changes.h"
 #include "tests/simulator/random.h"
 #include "tests/simulator/recorder.h"
 

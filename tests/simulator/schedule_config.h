@@ -3,7 +3,7 @@
 // The parameters of one schedule. Each schedule enables a random subset of the faults, because a
 // fault that is always present hides the states that need its absence.
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "tests/simulator/process_runtime.h"
 
 namespace coldpage::simulator {

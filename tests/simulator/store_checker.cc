@@ -1,6 +1,6 @@
 #include "tests/simulator/store_checker.h"
 
-#include "db/manifest_store.h"
+#include "db/manifest/manifest_store.h"
 #include "format/keys.h"
 #include "snapshot/tiered_cache.h"
 

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "db/lifecycle.h"
+#include "db/lifecycle/lifecycle.h"
 #include "format/keys.h"
 #include "format/manifest.h"
 #include "tests/support/assertions.h"

@@ -2,8 +2,8 @@
 
 #include "format/keys.h"
 #include "pack/page_reader.h"
-#include "pack/sqlite_file.h"
 #include "snapshot/tiered_cache.h"
+#include "sqlite_file/sqlite_file.h"
 #include "tests/support/assertions.h"
 
 namespace coldpage {

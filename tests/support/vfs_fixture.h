@@ -4,13 +4,13 @@
 
 #include <deque>
 
-#include "db/lifecycle.h"
+#include "db/lifecycle/lifecycle.h"
 #include "format/keys.h"
 #include "tests/support/assertions.h"
 #include "tests/support/memory_store.h"
 #include "tests/support/test_files.h"
-#include "vfs/application_file.h"
-#include "vfs/last_error.h"
+#include "vfs/application/application_file.h"
+#include "vfs/files/last_error.h"
 #include "vfs/vfs.h"
 
 namespace coldpage {

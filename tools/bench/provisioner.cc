@@ -4,7 +4,7 @@
 #include <random>
 #include <thread>
 
-#include "db/lifecycle.h"
+#include "db/lifecycle/lifecycle.h"
 #include "format/keys.h"
 #include "util/checksum.h"
 

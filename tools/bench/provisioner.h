@@ -1,6 +1,6 @@
 #pragma once
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "tools/bench/testbed.h"
 #include "tools/bench/workload.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/membership.h"
-#include "server/hrana/query_runner.h"
 #include "server/http/http_exchange.h"
+#include "server/query/query_runner.h"
 
 namespace coldpage {
 

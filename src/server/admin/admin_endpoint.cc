@@ -4,8 +4,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "db/exclusive_write.h"
-#include "db/lifecycle.h"
+#include "db/engine/exclusive_write.h"
+#include "db/lifecycle/lifecycle.h"
 #include "format/keys.h"
 #include "server/admin/deletion_routes.h"
 #include "server/admin/history_routes.h"

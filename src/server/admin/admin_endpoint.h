@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/router.h"
-#include "db/leased_engine.h"
-#include "db/lifecycle.h"
+#include "db/engine/leased_engine.h"
+#include "db/lifecycle/lifecycle.h"
 #include "server/admin/temporary_directory.h"
 #include "server/admission/admission_controller.h"
 #include "server/http/heartbeat_sender.h"

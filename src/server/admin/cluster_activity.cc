@@ -1,8 +1,8 @@
 #include "server/admin/cluster_activity.h"
 
 #include "cluster/peer_protocol.h"
-#include "db/lifecycle.h"
-#include "db/version_selector.h"
+#include "db/lifecycle/lifecycle.h"
+#include "db/manifest/version_selector.h"
 #include "util/text.h"
 
 namespace coldpage {

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/peer_transport.h"
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "server/usage/usage_object.h"
 
 namespace coldpage {

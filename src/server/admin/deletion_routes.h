@@ -2,7 +2,7 @@
 
 // The replies of the admin API to delete, purge and undelete.
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "server/http/http_exchange.h"
 
 namespace coldpage {

@@ -1,6 +1,6 @@
 #include "server/admin/history_routes.h"
 
-#include "db/version_selector.h"
+#include "db/manifest/version_selector.h"
 #include "server/api/json_writer.h"
 #include "util/text.h"
 

@@ -1,6 +1,6 @@
 #include "server/admin/report_json.h"
 
-#include "db/version_selector.h"
+#include "db/manifest/version_selector.h"
 
 namespace coldpage {
 

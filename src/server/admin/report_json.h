@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "db/deletion.h"
-#include "db/settings.h"
+#include "db/engine/settings.h"
+#include "db/lifecycle/deletion.h"
 
 namespace coldpage {
 

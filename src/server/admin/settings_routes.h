@@ -1,6 +1,6 @@
 #pragma once
 
-#include "db/settings.h"
+#include "db/engine/settings.h"
 #include "server/http/http_exchange.h"
 
 namespace coldpage {

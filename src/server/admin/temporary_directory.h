@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "vfs/spill_file.h"
+#include "vfs/files/spill_file.h"
 
 namespace coldpage {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "db/request_records.h"
+#include "db/manifest/request_records.h"
 #include "net/http_connection.h"
 
 namespace coldpage {

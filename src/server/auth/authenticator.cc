@@ -7,7 +7,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <cmath>
 
-#include "db/settings.h"
+#include "db/engine/settings.h"
 #include "format/keys.h"
 #include "server/auth/signed_token.h"
 

@@ -1,7 +1,7 @@
 #include "server/hrana/expired_baton.h"
 
 #include "server/api/baton_scanner.h"
-#include "server/hrana/pipeline_encoder.h"
+#include "server/query/pipeline_encoder.h"
 #include "server/sessions/baton.h"
 #include "sql/tokenizer.h"
 

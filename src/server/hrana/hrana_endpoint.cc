@@ -8,10 +8,10 @@
 #include "server/api/pipeline_parser.h"
 #include "server/hrana/expired_baton.h"
 #include "server/hrana/implicit_close.h"
-#include "server/hrana/moved_stream.h"
-#include "server/hrana/pipeline_encoder.h"
-#include "server/hrana/request_identity.h"
 #include "server/hrana/sql_dump.h"
+#include "server/query/pipeline_encoder.h"
+#include "server/query/request_identity.h"
+#include "server/streams/moved_stream.h"
 #include "util/exceptions.h"
 
 namespace coldpage {

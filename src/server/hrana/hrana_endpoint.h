@@ -2,10 +2,10 @@
 
 #include "cluster/router.h"
 #include "server/auth/authenticator.h"
-#include "server/hrana/query_runner.h"
-#include "server/hrana/stream_closer.h"
 #include "server/http/heartbeat_sender.h"
 #include "server/http/http_exchange.h"
+#include "server/query/query_runner.h"
+#include "server/streams/stream_closer.h"
 
 namespace coldpage {
 

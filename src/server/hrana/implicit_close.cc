@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "server/hrana/pipeline_encoder.h"
+#include "server/query/pipeline_encoder.h"
 #include "server/sessions/baton.h"
 #include "sql/tokenizer.h"
 #include "util/text.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/hrana/query_runner.h"
+#include "server/query/query_runner.h"
 
 namespace coldpage {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "server/process_memory.h"
+#include "server/monitoring/process_memory.h"
 #include "util/log.h"
 
 namespace coldpage {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/request_quarantine.h"
-#include "server/on_demand_task.h"
+#include "util/on_demand_task.h"
 
 namespace coldpage {
 

@@ -2,7 +2,7 @@
 
 #include <prometheus/text_serializer.h>
 
-#include "db/index_preloader.h"
+#include "db/engine/index_preloader.h"
 #include "version/build_version.h"
 
 namespace coldpage {

@@ -5,7 +5,7 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 
 namespace coldpage {
 

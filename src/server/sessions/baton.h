@@ -9,8 +9,8 @@
 // The payload of a stateless baton is the stream's whole state, with a checksum. Any node continues
 // it as a new stream. It needs no signature, since it grants nothing that SQL could not set.
 
-#include "server/sessions/change_counters.h"
-#include "server/sessions/foreign_key_policy.h"
+#include "execution/change_counters.h"
+#include "execution/foreign_key_policy.h"
 
 namespace coldpage {
 

@@ -5,7 +5,7 @@
 #include <set>
 #include <string_view>
 
-#include "server/sessions/statement_actions.h"
+#include "execution/statement_actions.h"
 #include "server/usage/row_counts.h"
 #include "util/sqlite_api.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <initializer_list>
 
+#include "execution/foreign_key_policy.h"
 #include "server/admission/limits.h"
-#include "server/sessions/foreign_key_policy.h"
 #include "sql/tokenizer.h"
 
 namespace coldpage {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "server/sessions/statement_actions.h"
+#include "execution/statement_actions.h"
 #include "util/sqlite_api.h"
 #include "util/status.h"
 

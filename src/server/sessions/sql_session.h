@@ -3,11 +3,11 @@
 #include <functional>
 #include <optional>
 
+#include "execution/foreign_key_policy.h"
 #include "server/admission/memory_budget.h"
 #include "server/api/pipeline.h"
 #include "server/api/statement_codec.h"
 #include "server/sessions/baton.h"
-#include "server/sessions/foreign_key_policy.h"
 #include "server/sessions/reader_snapshots.h"
 #include "server/sessions/sandbox.h"
 #include "server/sessions/sqlite_account.h"

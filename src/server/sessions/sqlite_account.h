@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "db/fifo_semaphore.h"
 #include "server/admission/memory_budget.h"
+#include "util/fifo_semaphore.h"
 
 namespace coldpage {
 

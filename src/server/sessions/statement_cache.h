@@ -3,9 +3,9 @@
 #include <optional>
 #include <unordered_map>
 
-#include "db/database.h"
+#include "db/base/database.h"
+#include "execution/statement_actions.h"
 #include "server/sessions/row_counter.h"
-#include "server/sessions/statement_actions.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {

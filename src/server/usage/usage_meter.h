@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "db/fifo_semaphore.h"
 #include "server/usage/usage_object.h"
+#include "util/fifo_semaphore.h"
 
 namespace coldpage {
 

@@ -1,6 +1,6 @@
 #include "server/usage/usage_meter.h"
 
-#include "db/version_selector.h"
+#include "db/manifest/version_selector.h"
 #include "tests/support/assertions.h"
 #include "tests/support/memory_store.h"
 #include "tests/support/virtual_time_runtime.h"

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "db/version_selector.h"
+#include "db/manifest/version_selector.h"
 #include "util/checksum.h"
 #include "util/checksummed_payload.h"
 #include "util/compression.h"

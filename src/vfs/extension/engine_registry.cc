@@ -11,9 +11,9 @@
 #include "util/fork_safety.h"
 #include "util/log.h"
 #include "util/mutex.h"
-#include "vfs/closing_work.h"
-#include "vfs/http_peer_client.h"
-#include "vfs/machine_lock.h"
+#include "vfs/application/closing_work.h"
+#include "vfs/application/http_peer_client.h"
+#include "vfs/application/machine_lock.h"
 
 namespace coldpage {
 namespace {

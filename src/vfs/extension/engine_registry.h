@@ -1,6 +1,6 @@
 #pragma once
 
-#include "db/engine.h"
+#include "db/engine/engine.h"
 #include "vfs/extension/open_parameters.h"
 
 namespace coldpage {

@@ -1,8 +1,8 @@
 #include "format/keys.h"
 #include "util/mutex.h"
-#include "vfs/application_file.h"
+#include "vfs/application/application_file.h"
 #include "vfs/extension/engine_registry.h"
-#include "vfs/last_error.h"
+#include "vfs/files/last_error.h"
 #include "vfs/sql_functions.h"
 #include "vfs/vfs.h"
 // After sqlite3ext.h, which turns the inline function of this header off.

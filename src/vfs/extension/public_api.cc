@@ -1,15 +1,15 @@
 #include <functional>
 
-#include "db/deletion.h"
+#include "db/lifecycle/deletion.h"
 #include "format/keys.h"
-#include "pack/sqlite_file.h"
-#include "pack/sqlite_locks.h"
+#include "sqlite_file/sqlite_file.h"
+#include "sqlite_file/sqlite_locks.h"
 #include "util/sqlite_api.h"
 #include "util/thread_instance.h"
 #include "version/build_version.h"
 #include "vfs/extension/engine_registry.h"
+#include "vfs/files/last_error.h"
 #include "vfs/fts5_export.h"
-#include "vfs/last_error.h"
 // After sqlite3ext.h, which turns the inline function of this header off.
 #include "coldpage/coldpage.h"
 

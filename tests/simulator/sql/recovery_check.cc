@@ -1,7 +1,7 @@
 #include "tests/simulator/sql/recovery_check.h"
 
-#include "db/task_group.h"
 #include "tests/simulator/sql/network.h"
+#include "util/task_group.h"
 
 namespace coldpage::simulator {
 namespace {

@@ -1,41 +1,0 @@
-# A lost manifest restarted at version 1
-
-**Found by:** models testing recovery and reviewing the code: `recovery/backup_erases_lost_database`,
-`review/restarted_manifest_reuses_lineage`, `recovery/recovered_database_stale_on_nodes`,
-`recovery/damaged_manifest_unrecoverable`, `recovery/recovery_revives_revoked_token`.
-
-**Symptom:** after the store lost a prefix and the name was created again, a backup replaced the only copy, a
-connection wrote with the lost schema, nodes served the lost rows, and revoked tokens worked. No command freed
-a name with a damaged manifest.
-
-**Cause:** versions, epochs and lineages were compared between manifests that did not descend from each other.
-
-**Fix:** a first manifest stores its random `commit_id` as `origin_id`. A process adopts another origin from a
-reply that is provably newer, and mixes the origin into the lineage that its caches use. A backup refuses it.
-`import FILE NAME --force` first gives a lost name a tombstone, which revokes earlier tokens, and requests a
-release from every lease holder (`src/db/recovery.cc`). Two designs were rejected without being built:
-starting at a version derived from the clock, which a plain `create` cannot know to do, and carrying the
-revocation in the exported file's header, which makes exports differ from their imports.
-
-**Cost:** one manifest field. A recovery also revokes valid tokens, and settings must be applied again. A
-forced import of an unused name cannot be told from a recovery, and is treated as one. An owner reads its
-manifest once when the change or deletion log names it. After a plain creation of a lost name, the owner
-serves lease reads until then, or without index preload until its next write.
-
-In an attempt to fix that, every `create` requested a release from every lease holder, and
-`test_owner_serves_lost_database_after_plain_creation` passed. With 4 nodes and the reference latency, a signup took 0.54 to 0.79 s
-instead of 0.16 to 0.28 s, and 4.3 s beside a paused node. On 200 nodes it would send 401 requests, also for each file of a bulk import, and
-it cannot work without the nodes' token. It was discarded, and that test is expected to fail.
-
-In a second attempt, `create` wrote `names/NAME` conditionally and concurrently with its first manifest, and requested releases only if that object existed. The test passed, and
-latency was not measured. It was not adopted: it doubles a signup's writes and adds a permanent object for each name, yet misses every existing database, and any loss or rollback that
-includes that object. Import and fork would need it too. No cheaper signal exists, since a lease read sends no request and the creator sees an unused name.
-
-A manifest that an earlier release creates again has origin 0, like one that it created first. For these, a backup compares the
-`commit_id` that ended an epoch in both histories, or after more than 32 epochs the time of the copied version. That can cost
-a read of the archive. That left no evidence if, by then, the new database was also deleted or that version had expired. The first
-takeover of such a manifest now keeps the oldest entry of its history permanently, for 14 bytes. If an earlier release also makes the first 32 takeovers, it records nothing.
-
-**Tests:** `test_NAME` in `tests/regressions/` for each report, `test_nodes_adopt_recovery_at_once`,
-`test_owner_notices_plain_creation`, `test_backup_erases_database_recreated_by_old_release`,
-`test_backup_compares_history_of_old_release`, `test_backup_erases_recreated_database_after_many_takeovers`.

@@ -1,29 +1,0 @@
-# An R-tree lost acknowledged writes after an error during its connect
-
-**Found by** a model testing applications on the extension. 68d8f78 has it too.
-
-**Symptom.** An R-tree has an auxiliary column, as every geopoly table does, and its database has `sqlite_stat1`. A manifest read fails while
-a connection first uses the table. That connection's later writes to it succeed and save nothing, and a lookup by id finds no row.
-With 15% of manifest reads failing, 7 of 72 acknowledged inserts were lost. The fixing model reproduced it with `sqlite3_interrupt`
-at that lock, and with a failed page read beside an open cursor.
-
-**Cause.** After `rtreeQueryStat1` fails, `rtreeSqlInit` skips eight prepares, and overwrites the error with the result of a ninth.
-The table stays connected with null statements, whose `sqlite3_reset` returns `SQLITE_OK`. The
-[error of a failed read](bug-ignored-read-failure.md) ends with its transaction, but this state does not.
-
-**Fix.** If a lock or read of that query fails, or the extension's lock ends with a pending interrupt, the VFS changes the schema cookie
-that the connection sees. The next transaction connects the table again. An open cursor delays that transaction, so a failed read also
-interrupts the connection, which fails the ninth prepare. Nodes also reconnect after a
-[refused allocation](bug-fts5-totals-after-refused-allocation.md).
-
-**Rejected by argument.** A new cookie after every failed lock or read would change `PRAGMA schema_version` on connections without
-such a table. `SQLITE_NOMEM`, the one code that SQLite 3.53 keeps there, would report an outage as "out of memory".
-
-**Cost.** Each transaction of the extension searches the statement list once more. After such an error, the connection reloads its schema,
-and its `PRAGMA schema_version` is too high. After the failed read, its open cursors get `SQLITE_INTERRUPT`.
-
-**Not covered.** The application's authorizer or progress handler can fail that query, and so can an interrupt outside the lock.
-The VFS sees none of them. With the authorizer, a local file loses the row too.
-`test_rtree_saves_rows_after_denied_statistics` is an expected failure.
-
-**Tests.** `test_rtree_saves_rows_after_failed_lock`, `test_rtree_saves_rows_after_failed_read`.

@@ -1,0 +1,291 @@
+# Bugs
+
+Each file records one bug: who found it, how it showed, its cause, its fix, the fix's cost and its tests.
+The index groups them by cause. The grouping is model-labelled, and a bug with several causes is listed once.
+
+## An earlier release ran beside this one
+
+- [finalization.md](finalization.md): A finalization missed a restarted node, or misreported its write
+- [key-forwarded-to-previous-release.md](key-forwarded-to-previous-release.md): A write with an idempotency key reached a node of the previous release
+- [old-node-repeats-key.md](old-node-repeats-key.md): A node of the previous release committed a saved idempotency key again
+- [old-release-ignores-settings.md](old-release-ignores-settings.md): The previous release ignored settings
+- [previous-release-selects-unsettled-time.md](previous-release-selects-unsettled-time.md): A node of a23bdae exported two versions for one time
+- [upgrade-starves-writes.md](upgrade-starves-writes.md): Streams on a node of a23bdae starved the writes of an upgraded node
+
+## Versions of SQLite compute different values
+
+- [application-index-check.md](application-index-check.md): The index check misjudged the application's functions and collations
+- [case-function-misdetected.md](case-function-misdetected.md): A version difference was taken for a replaced `lower` or `upper`
+- [collated-column-refuses-import.md](collated-column-refuses-import.md): Import refused a table whose first column has the application's collation
+- [computed-index-not-classified.md](computed-index-not-classified.md): Some version-dependent indexes were never checked
+- [derived-stored-value-rewritten.md](derived-stored-value-rewritten.md): A STORED value that is derived from nested JSON was rewritten
+- [drop-with-stale-index.md](drop-with-stale-index.md): DROP TABLE used an unchecked index
+- [empty-partial-index-copied.md](empty-partial-index-copied.md): A copy from a table with an empty partial index kept the index version
+- [export-advice-leaves-wrong-index.md](export-advice-leaves-wrong-index.md): An application that followed the export's warning kept a wrong index
+- [export-for-older-sqlite.md](export-for-older-sqlite.md): An older SQLite misreads the indexes of an exported file (partly open)
+- [full-text-of-dates.md](full-text-of-dates.md): Import ignored a full-text index of formatted dates
+- [full-text-real-numbers.md](full-text-real-numbers.md): A full-text index of real numbers went stale after its import
+- [function-replaced-after-index-read.md](function-replaced-after-index-read.md): A function that was replaced after an index read kept the index version
+- [index-check-omissions.md](index-check-omissions.md): The check and the repair of computed indexes omitted cases
+- [index-version-unproven.md](index-version-unproven.md): The header named a SQLite version that had not computed every index entry
+- [nested-json-subtype.md](nested-json-subtype.md): SQLite 3.54.1 turns a subquery's JSON into a string (open)
+- [read-commits-index-repair.md](read-commits-index-repair.md): A query committed an index repair that changed values or broke other readers
+- [read-error-disables-recomputation.md](read-error-disables-recomputation.md): A read's failed index repair disabled the recomputation
+- [recomputation-changes-parent.md](recomputation-changes-parent.md): A recomputation gave a child row another parent
+- [recomputation-exceeds-query-timeout.md](recomputation-exceeds-query-timeout.md): A recomputation that exceeds `--query-timeout` blocks writes
+- [recomputation-quotes-nested-json.md](recomputation-quotes-nested-json.md): The recomputation of a STORED column quotes its row's nested JSON (open)
+- [recomputation-refusals.md](recomputation-refusals.md): The recomputation of a `STORED` column refused valid files
+- [recomputation-rewrites-indexes.md](recomputation-rewrites-indexes.md): The recomputation of a `STORED` column rewrote the application's indexes
+- [recreated-index-skips-stored-check.md](recreated-index-skips-stored-check.md): A re-created index skipped the check of its STORED column
+- [text-function-version-difference.md](text-function-version-difference.md): A version difference of `substr` or `replace` counted as a replaced function
+- [update-corrupts-stored-json-index.md](update-corrupts-stored-json-index.md): An UPDATE corrupts the index of a STORED JSON column (open)
+- [write-before-recomputation.md](write-before-recomputation.md): A write committed before stale `STORED` columns were recomputed
+
+## A backup or recovery acted without proof
+
+- [backup-accepts-rolled-back-source.md](backup-accepts-rolled-back-source.md): A backup followed a source that was rolled back
+- [backup-as-a-store.md](backup-as-a-store.md): A backup did not behave as a complete store
+- [backup-deletion-races.md](backup-deletion-races.md): Objects in a backup were deleted while they were needed
+- [backup-of-damaged-history.md](backup-of-damaged-history.md): Damaged history stopped all backups of a database
+- [backup-trusts-names.md](backup-trusts-names.md): A backup trusted keys, times and single replies
+- [lost-name-without-objects.md](lost-name-without-objects.md): A lost name without objects cannot be told from an unused one
+- [recovery-loses-backup-label.md](recovery-loses-backup-label.md): A recovery erased versions that only the backup had
+- [restarted-manifest.md](restarted-manifest.md): A lost manifest restarted at version 1
+
+## Deletion or cleanup raced with another process
+
+- [cleanup-backlog.md](cleanup-backlog.md): Repeated cleanups delayed those of other databases
+- [command-uploads-after-purge.md](command-uploads-after-purge.md): An interrupted command stored purged rows again
+- [delete-of-unfinished-import.md](delete-of-unfinished-import.md): An update undid the delete of its unfinished import
+- [gc-window-erases-other-databases.md](gc-window-erases-other-databases.md): The restore window of `gc NAME` expired other databases
+- [irreversible-delete.md](irreversible-delete.md): A plain delete or a repeated purge destroyed recoverable data
+- [killed-fork-keeps-purged-rows.md](killed-fork-keeps-purged-rows.md): A killed fork kept purged rows in the embedded store
+- [late-cleanup-after-command.md](late-cleanup-after-command.md): A delete by a command ignored the nodes' shorter retention
+- [late-upload-after-purge.md](late-upload-after-purge.md): An upload appeared after its database's purge
+- [missing-cleanup-markers.md](missing-cleanup-markers.md): Garbage had no cleanup marker
+- [open-waits-for-deletion-log.md](open-waits-for-deletion-log.md): A first open waited for a failing deletion log
+- [purge-misses-node-caches.md](purge-misses-node-caches.md): A purge left rows on a node
+- [purge-scope.md](purge-scope.md): A purge did not name retired nodes, or reach the extension's cache
+- [restore-window-of-commands.md](restore-window-of-commands.md): Commands ignored the nodes' restore window
+- [shared-grace-period.md](shared-grace-period.md): A late compaction left readers no grace period
+- [verify-reports-expired-object.md](verify-reports-expired-object.md): verify reported an object that a cleanup had removed
+
+## An import or export misjudged its file
+
+- [export-changes-owner.md](export-changes-owner.md): An export by another user changed the file's owner
+- [export-forgets-lost-ids.md](export-forgets-lost-ids.md): A migration ran twice after an export and import
+- [export-removes-wal.md](export-removes-wal.md): A failed export removed the old file's WAL
+- [fenced-long-import.md](fenced-long-import.md): Nodes fenced every long import
+- [import-accepts-truncated-file.md](import-accepts-truncated-file.md): A truncated file with a WAL or hot journal was imported
+- [import-compares-sample.md](import-compares-sample.md): A different file counted as already imported
+- [import-forgets-path.md](import-forgets-path.md): A directory pass overwrote a database that had been replaced from another path
+- [import-ignores-damage.md](import-ignores-damage.md): Import did not notice that its file was already damaged
+- [import-ignores-wal-index.md](import-ignores-wal-index.md): An import of a live WAL file differed from the file
+- [import-locks-growing-file.md](import-locks-growing-file.md): A growing file was locked during its upload
+- [import-of-open-file.md](import-of-open-file.md): The C API's import of an open file failed or differed
+- [import-of-replaced-file.md](import-of-replaced-file.md): An import mixed a replaced file with its successor's WAL
+- [import-splits-linked-file.md](import-splits-linked-file.md): One file with two names became two databases
+- [killed-writer-rows-imported.md](killed-writer-rows-imported.md): An import stored the uncommitted pages of a killed writer
+- [late-update-after-last-pass.md](late-update-after-last-pass.md): An earlier update published older rows after the last pass
+- [link-cycle-fails-directory-import.md](link-cycle-fails-directory-import.md): A cycle of symbolic links failed a whole directory import
+- [listing-includes-journals.md](listing-includes-journals.md): A journal failed a directory pass
+- [overlapping-updates-fail.md](overlapping-updates-fail.md): Overlapping updates exhausted their attempts
+- [repeated-update-refused.md](repeated-update-refused.md): Repeated passes made the last pass of a cutover fail
+- [terminated-import-leaves-copy.md](terminated-import-leaves-copy.md): A terminated import left a tenant's copy in TMPDIR
+- [transfer-releases-host-locks.md](transfer-releases-host-locks.md): The C API released its host's file locks
+- [update-skipped-by-metadata.md](update-skipped-by-metadata.md): A pass that skipped a file fenced no earlier pass
+
+## A migration, script or dump was misread
+
+- [baseline-marks-database-without-tables.md](baseline-marks-database-without-tables.md): `--baseline` marked a database without tables
+- [command-exit-codes.md](command-exit-codes.md): Exit codes misstated what was saved
+- [drizzle-foreign-keys.md](drizzle-foreign-keys.md): A Drizzle migration deleted rows that drizzle-kit keeps
+- [drizzle-kit-column-changes.md](drizzle-kit-column-changes.md): drizzle-kit's push did not change a column
+- [dump-does-not-load.md](dump-does-not-load.md): A dump failed, did not load, or loaded as another database
+- [lease-loss-truncates-dump.md](lease-loss-truncates-dump.md): A lease loss truncated a running dump
+- [migration-file-names.md](migration-file-names.md): File names selected or ordered the wrong migrations
+- [migration-history-gaps.md](migration-history-gaps.md): Two checks of the migration history could be bypassed
+- [migration-id-copies.md](migration-id-copies.md): An UPDATE of sqlite_sequence blocked later migrations
+- [migration-other-tool.md](migration-other-tool.md): Migrations of another tool ran again
+- [migration-pragma-in-transaction.md](migration-pragma-in-transaction.md): A pragma inside a migration file's transaction deleted child rows
+- [migration-sections.md](migration-sections.md): Down sections ran, and comments cut up sections
+- [rebuild-cascades.md](rebuild-cascades.md): A table rebuild deleted child rows, or committed orphans
+- [rollback-refuses-applied-migration.md](rollback-refuses-applied-migration.md): After a rollback, release a23bdae refuses a migration that is already applied
+- [script-input.md](script-input.md): A truncated or invalid script ran in part
+- [script-output.md](script-output.md): Commands lost their rows and continued
+- [unrecorded-script.md](unrecorded-script.md): A script that changed nothing ran again later
+
+## A request's outcome was not final
+
+- [key-outcome-not-final.md](key-outcome-not-final.md): A reply about an idempotency key was not final
+- [queued-commit-waits-twice.md](queued-commit-waits-twice.md): A commit behind a stalled write failed after 40 s
+- [read-with-committed-key.md](read-with-committed-key.md): A read on a held stream did not ignore its idempotency key
+- [repeated-key-skips-running-request.md](repeated-key-skips-running-request.md): The repetition of a key got a definite error while the first request still ran
+- [resumed-admin-request.md](resumed-admin-request.md): A resumed node applied an admin request again
+- [saved-position-omits-errors.md](saved-position-omits-errors.md): A reply omitted that a statement had failed, or that a failed one had saved rows
+
+## A client and a node disagreed about a stream
+
+- [blocked-write-status.md](blocked-write-status.md): A blocked write has status 500 (as documented)
+- [commit-after-failed-write.md](commit-after-failed-write.md): A request committed after one of its writes had failed
+- [commit-after-undetected-rollback.md](commit-after-undetected-rollback.md): `COMMIT` succeeded after an automatic rollback
+- [describe-takes-snapshot.md](describe-takes-snapshot.md): The snapshot of a `describe` depended on the pooled connection
+- [float-argument-digits.md](float-argument-digits.md): A long float argument was stored as another number
+- [forwarded-disconnect.md](forwarded-disconnect.md): A forwarded write continued for 2 s after its client disconnected
+- [http-request-framing.md](http-request-framing.md): A node relied on Beast for the limits and framing of a request
+- [migrate-unhandled-rejection.md](migrate-unhandled-rejection.md): An interrupted migrate() terminated the application
+- [moved-stream-loses-stored-sql.md](moved-stream-loses-stored-sql.md): A stream lost its stored SQL when its node lost the store
+- [native-begin-in-cursor.md](native-begin-in-cursor.md): The native libsql package misses a BEGIN in get() or all()
+- [native-client-closes-transaction.md](native-client-closes-transaction.md): The native libsql package split transactions
+- [native-transaction-outlives-entry-node.md](native-transaction-outlives-entry-node.md): A native client's transaction outlived its entry node
+- [negative-rows-read.md](negative-rows-read.md): A query could set its own `rows_read`
+- [null-baton-in-transaction.md](null-baton-in-transaction.md): An interrupted transaction ended with a null baton
+- [pooled-connection-state.md](pooled-connection-state.md): A pooled connection answered from an earlier stream's state
+- [reply-forms.md](reply-forms.md): Replies that misled their clients
+- [stream-open-after-http-error.md](stream-open-after-http-error.md): A transaction stayed open after an HTTP error
+- [websocket-thread-stall.md](websocket-thread-stall.md): One tenant stalled all WebSockets of a node
+
+## An error was ignored or replaced
+
+- [allocation-failure-in-commit.md](allocation-failure-in-commit.md): A failed allocation during a commit
+- [bulk-command-omits-lost-database.md](bulk-command-omits-lost-database.md): Bulk commands hid a database whose manifest was lost
+- [empty-commit-after-refused-writes.md](empty-commit-after-refused-writes.md): COMMIT succeeded after its transaction's writes were refused
+- [failed-schema-check.md](failed-schema-check.md): The extension reported an outdated schema when its lock failed
+- [failed-schema-load-code.md](failed-schema-load-code.md): A failed schema load was reported as `SQLITE_SCHEMA`
+- [fts5-totals-after-refused-allocation.md](fts5-totals-after-refused-allocation.md): A node saved zeroed FTS5 totals after a refused allocation
+- [function-list-allocation.md](function-list-allocation.md): A saved commit returned SQLITE_NOMEM
+- [ignored-read-failure.md](ignored-read-failure.md): SQLite ignored a failed page read
+- [ignored-statement-failure.md](ignored-statement-failure.md): On a node, a statement succeeded after a refused allocation or an interruption
+- [late-commit-refusal.md](late-commit-refusal.md): A refusal came after a returned row or a committed local file (partly open)
+- [malformed-schema-blocks-repair.md](malformed-schema-blocks-repair.md): A malformed schema could not be repaired
+- [no-such-table-after-refused-commit.md](no-such-table-after-refused-commit.md): `no such table` after a refused commit
+- [refused-commit-continues.md](refused-commit-continues.md): The extension's refused commits left changes behind
+- [rtree-connect-ignores-error.md](rtree-connect-ignores-error.md): An R-tree lost acknowledged writes after an error during its connect
+- [rtree-read-error-reported-as-corruption.md](rtree-read-error-reported-as-corruption.md): The extension reported a store error in an R-tree scan as corruption
+- [table-list-after-store-error.md](table-list-after-store-error.md): `PRAGMA table_list` reports no columns after a store error
+- [unreadable-manifest.md](unreadable-manifest.md): One unreadable manifest stopped a bulk command
+
+## The extension shares a process with its host
+
+- [backup-has-no-statement.md](backup-has-no-statement.md): Two of the VFS's checks assumed a statement
+- [child-inherits-lease.md](child-inherits-lease.md): A forked child held a lease that it had not requested
+- [derived-vfs-crash.md](derived-vfs-crash.md): A VFS that derives from ours crashed the host
+- [exclusive-mode-keeps-writer-lock.md](exclusive-mode-keeps-writer-lock.md): An idle connection keeps the writer lock (open)
+- [exit-drops-change-report.md](exit-drops-change-report.md): A command exited before it reported its change
+- [exit-during-first-open.md](exit-during-first-open.md): An exit during another thread's first open crashed the host
+- [exit-waits-for-store.md](exit-waits-for-store.md): Close and exit waited for a store that answered only some requests
+- [extension-compaction-starves.md](extension-compaction-starves.md): Alternating writers starved flushes and compactions
+- [fork-deadlock-in-takeover.md](fork-deadlock-in-takeover.md): `fork` deadlocked during a read's takeover
+- [forked-child-cache-directory.md](forked-child-cache-directory.md): A forked child resolved a relative `cache_dir` again
+- [forked-child-moved-label.md](forked-child-moved-label.md): A forked child resolved a label again
+- [forked-child-recreates-database.md](forked-child-recreates-database.md): A forked child created a deleted database again
+- [forked-child-settings.md](forked-child-settings.md): A forked child lost its store settings, or competed for its parent's lease
+- [interrupt-waits-for-store.md](interrupt-waits-for-store.md): sqlite3_interrupt does not end a wait for the store
+- [local-files-refused.md](local-files-refused.md): Two local files cannot commit beside a Coldpage main database (open)
+- [local-read-replaces-writer.md](local-read-replaces-writer.md): A local read with `lease=on` replaced a write transaction
+- [log-overwrites-commit.md](log-overwrites-commit.md): With standard error closed, a log line was committed over a page
+- [page-count-reads-database.md](page-count-reads-database.md): One spelling of `PRAGMA page_count` read the whole database
+- [page-wait-ignores-stop.md](page-wait-ignores-stop.md): Waits for store reads ignored the request's timeout and cancellation
+- [profile-callback-in-commit.md](profile-callback-in-commit.md): A profile callback ran inside a commit
+- [query-in-page-change.md](query-in-page-change.md): A query inside a page change made the host use freed memory
+- [relative-directory-after-chdir.md](relative-directory-after-chdir.md): The extension's relative directories changed with chdir
+- [savepoint-erases-database.md](savepoint-erases-database.md): A rolled-back savepoint committed an empty database
+- [schema-parsed-at-open.md](schema-parsed-at-open.md): The extension parsed the schema inside `sqlite3_open`
+- [serialize-page-size.md](serialize-page-size.md): `sqlite3_serialize` used an outdated page size
+- [shared-cache.md](shared-cache.md): SQLite's shared cache joined different databases
+- [single-threaded-host.md](single-threaded-host.md): The library's threads called a SQLite without mutexes
+- [stale-statement-undoes-write.md](stale-statement-undoes-write.md): A failed cached statement undoes a later write (open in the extension)
+- [thread-exit-use-after-free.md](thread-exit-use-after-free.md): A commit in a host's destructor used freed memory
+- [unended-read-transaction.md](unended-read-transaction.md): SQLite kept a read transaction without a statement
+- [vacuum-into-existing-database.md](vacuum-into-existing-database.md): `VACUUM INTO` wrote into an existing database
+- [wal-mode-skips-attached-file.md](wal-mode-skips-attached-file.md): `PRAGMA journal_mode=WAL` does not reach an attached local file
+
+## A token, limit or quota was not enforced
+
+- [bound-value-cpu-time.md](bound-value-cpu-time.md): A cold statement with a large bound value takes seconds of CPU time
+- [credential-refresh.md](credential-refresh.md): A process crashed if it exited during a credential refresh
+- [early-token-survives-revocation.md](early-token-survives-revocation.md): A token from a fast clock survived its revocation
+- [effects-before-token-check.md](effects-before-token-check.md): A token had effects before it was checked
+- [observed-columns-full.md](observed-columns-full.md): One tenant could fill the fleet's observed columns for good
+- [planner-replaces-module.md](planner-replaces-module.md): The planner freed SQLite's FTS5 module
+- [planner-unbounded-search.md](planner-unbounded-search.md): The planner's full-text work had no bound
+- [request-shares.md](request-shares.md): Shares of running requests refused the wrong requests
+- [size-limit-refuses-delete.md](size-limit-refuses-delete.md): A tenant at its size limit could not delete
+- [slow-function-cpu-share.md](slow-function-cpu-share.md): Slow functions took more than their tenant's share of the CPUs
+- [statement-crashes.md](statement-crashes.md): A tenant's statement crashed the node
+- [store-location-in-errors.md](store-location-in-errors.md): Tenants saw the bucket and keys in errors
+- [uncharged-statement-memory.md](uncharged-statement-memory.md): Readers, column names and error messages exceeded the memory limit
+- [varied-requests-crash-nodes.md](varied-requests-crash-nodes.md): A client that varied its requests could end every node
+
+## A store or clock differed from what was assumed
+
+- [cached-store-reply.md](cached-store-reply.md): A caching proxy served an old manifest
+- [damaged-replies.md](damaged-replies.md): One damaged reply counted as the stored state
+- [embedded-store-unsynced-commit.md](embedded-store-unsynced-commit.md): The embedded store acknowledged a commit after a failed fsync
+- [key-write-limit.md](key-write-limit.md): A limit of one write a second for each key revoked healthy nodes
+- [listing-never-confirmed.md](listing-never-confirmed.md): A listing was never confirmed during uploads
+- [paused-process-locks-embedded-store.md](paused-process-locks-embedded-store.md): A paused process blocked the embedded store's other writers
+- [peer-serves-another-store.md](peer-serves-another-store.md): Nodes forwarded to a node of another store
+- [peer-tls.md](peer-tls.md): Calls of nodes ignored the system's certificate bundle, and could end a command with SIGPIPE
+- [slow-download-cancelled.md](slow-download-cancelled.md): An export failed on a slow link
+- [slow-store-writes.md](slow-store-writes.md): Store writes above 2 s stopped all commits
+- [slow-transfers.md](slow-transfers.md): A slow transfer blocked a shutdown, or counted as no progress
+- [small-clock-error.md](small-clock-error.md): A small clock error lets a time select a later commit (narrowed)
+- [store-ignores-conditions-in-races.md](store-ignores-conditions-in-races.md): The probe accepted a store that enforces conditions only without races
+- [store-reply-classes.md](store-reply-classes.md): A gateway's reply counted as a missing object or as an SQL error
+- [time-read-needs-write.md](time-read-needs-write.md): Selecting a time after the last write needs write permission (open)
+- [unbounded-frame-retry.md](unbounded-frame-retry.md): A frame read could repeat without end
+- [upload-without-digest.md](upload-without-digest.md): A damaged upload was acknowledged
+- [wrong-clock-fills-manifest.md](wrong-clock-fills-manifest.md): One wrong clock filled a list of the manifest
+
+## A lease, lock or queue outlasted its purpose
+
+- [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script
+- [cache-drop-keeps-idle-database.md](cache-drop-keeps-idle-database.md): An idle database stayed warm after a cache drop
+- [compaction-stalls-commits.md](compaction-stalls-commits.md): A large compaction stops its database's commits for seconds
+- [create-waits-for-transaction.md](create-waits-for-transaction.md): The creation of an existing database waited for its transaction
+- [drain-behind-haproxy.md](drain-behind-haproxy.md): HAProxy ended the requests that a draining node forwarded
+- [duplicate-node-id.md](duplicate-node-id.md): A second process with a node's id displaced that node
+- [entry-node-check-revokes-lease.md](entry-node-check-revokes-lease.md): The check of an entry node revokes a slow lease
+- [fleet-availability.md](fleet-availability.md): Availability of a fleet under faults (open)
+- [hello-delays-shutdown.md](hello-delays-shutdown.md): A WebSocket's revocation check could not be stopped
+- [idle-compaction.md](idle-compaction.md): Idle compaction never ended, or kept replaced blobs
+- [load-balancer-waits-for-paused-node.md](load-balancer-waits-for-paused-node.md): HAProxy waited minutes for a paused node
+- [operator-action-gaps.md](operator-action-gaps.md): Gaps around updates and commands
+- [overdue-rewrite-blocks-writers.md](overdue-rewrite-blocks-writers.md): The wait for an overdue rewrite failed other writers
+- [paused-node-health.md](paused-node-health.md): A resumed node passed /health before it had erased a purged database
+- [paused-reader-delays-writes.md](paused-reader-delays-writes.md): A paused reader delayed each local write by 1 s
+- [reader-expires-draining-transaction.md](reader-expires-draining-transaction.md): A read rolled back a write transaction on a draining node
+- [restart-at-new-address.md](restart-at-new-address.md): Nodes used the previous address of a restarted peer
+- [rewrite-backoff-outlasts-fault.md](rewrite-backoff-outlasts-fault.md): Writes stayed refused after the store accepted uploads again
+- [sigterm-fails-requests.md](sigterm-fails-requests.md): SIGTERM failed requests that fit in the drain timeout
+- [stale-write-takes-lock.md](stale-write-takes-lock.md): A refused stale write failed the transaction that had the lease
+- [takeover-exceeds-busy-timeout.md](takeover-exceeds-busy-timeout.md): A read's takeover delayed a write beyond its busy timeout
+- [transaction-after-write-not-queued.md](transaction-after-write-not-queued.md): A deferred transaction in the request of an earlier write was not queued
+- [transaction-blocks-operator.md](transaction-blocks-operator.md): A transaction could prevent its token's revocation
+- [two-node-write-delays.md](two-node-write-delays.md): Slow writes in a cluster of two nodes
+- [write-waits-for-draining-queue.md](write-waits-for-draining-queue.md): A write waited for the whole queue of a draining owner
+- [writer-lock-outlives-holder.md](writer-lock-outlives-holder.md): A forked child kept its killed parent's writer lock
+- [writer-queue-unfair.md](writer-queue-unfair.md): The extension's writer queue was unfair, and doubled the busy timeout
+
+## Coldpage's SQL differed from SQLite's
+
+- [journal-mode-in-transaction.md](journal-mode-in-transaction.md): `PRAGMA journal_mode` reported a change that SQLite ignores
+- [limited-update-window.md](limited-update-window.md): `UPDATE ... FROM ... LIMIT` evaluates a window function after the limit
+- [moved-schema-page.md](moved-schema-page.md): A direct edit of a moved schema page kept the cookie
+- [pragma-classification.md](pragma-classification.md): Pragmas counted as writes, and took effect without running
+- [renamed-vector-table.md](renamed-vector-table.md): A renamed sqlite-vec table was unusable
+- [repeated-schema-cookie.md](repeated-schema-cookie.md): One schema cookie stood for two schemas
+- [schema-before-first-read.md](schema-before-first-read.md): A deferred transaction uses a newer schema than SQLite
+- [schema-check-omissions.md](schema-check-omissions.md): Import gave no warning for two unusable objects
+- [sqlite-differences.md](sqlite-differences.md): Small differences from a local SQLite connection
+- [update-from-limit.md](update-from-limit.md): `UPDATE ... FROM ... LIMIT` skipped rows
+- [upsert-corrupts-table.md](upsert-corrupts-table.md): An upsert with a deleting trigger committed a corrupt table
+- [writing-select-always-busy.md](writing-select-always-busy.md): A `SELECT` that writes got `SQLITE_BUSY` in every attempt
+
+## A test depended on timing or on its environment
+
+- [flaky-disk-cache-setup.md](flaky-disk-cache-setup.md): A test waited for optional disk cache writes
+- [flaky-preload-round-count.md](flaky-preload-round-count.md): A preloaded wake counted two rounds
+- [flaky-usage-after-pause.md](flaky-usage-after-pause.md): A test's read counted twice
+- [mutants-load-system-sqlite.md](mutants-load-system-sqlite.md): The simulator's SQL mutants proved nothing

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cli/migration/migration.h"
+
+namespace coldpage {
+
+struct DirectoryMigration {
+  std::string id;
+  // The ids that a run of the single file can have recorded: its hashes, number and file name.
+  std::vector<std::string> alternative_ids;
+  std::vector<std::string> sql_hashes;  // As in Migration.
+  std::string sql;  // Without a down section, BEGIN and COMMIT. Its lines keep their numbers.
+  // Not ok if the file can have another meaning. Only a database that lacks the migration fails.
+  Status ambiguity;
+  bool is_drizzle = false;  // drizzle-kit has written its directory.
+};
+
+// Reads and validates every migration of `directory`, and returns them in order.
+Result<std::vector<DirectoryMigration>> ReadMigrationDirectory(
+    const std::filesystem::path& directory);
+
+}  // namespace coldpage

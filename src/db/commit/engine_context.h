@@ -1,0 +1,101 @@
+#pragma once
+
+#include <atomic>
+
+#include "cache/preload_store.h"
+#include "db/base/change_log.h"
+#include "db/base/clock_calibrator.h"
+#include "db/base/memory_pool.h"
+#include "db/base/name_log.h"
+#include "db/lease/node_lease.h"
+#include "db/lease/store_probe.h"
+#include "db/manifest/retention.h"
+#include "snapshot/tiered_cache.h"
+#include "util/fifo_semaphore.h"
+
+namespace coldpage {
+
+struct EngineCounters {
+  std::atomic<uint64_t> cold_load_count = 0;
+  std::atomic<uint64_t> preloaded_wake_count = 0;
+  std::atomic<uint64_t> stale_preload_count = 0;
+  std::atomic<uint64_t> lease_read_count = 0;
+  std::atomic<uint64_t> validated_read_count = 0;
+  std::atomic<uint64_t> saved_commit_count = 0;
+  std::atomic<uint64_t> refused_commit_count = 0;
+  std::atomic<uint64_t> unknown_commit_count = 0;
+  std::atomic<uint64_t> takeover_count = 0;
+  std::atomic<uint64_t> flush_count = 0;
+  std::atomic<uint64_t> compaction_count = 0;
+  std::atomic<uint64_t> deleted_object_count = 0;
+};
+
+// The services that all databases of an engine share. It outlives them and their tasks.
+struct EngineContext {
+  static constexpr size_t kMaxConcurrentFlushCount = 32;
+  static constexpr size_t kMaxConcurrentCompactionCount = 4;
+
+  EngineContext(EngineOptions engine_options, std::shared_ptr<TieredCache> shared_cache)
+      : options(std::move(engine_options)), cache(std::move(shared_cache)) {
+    cache->SetDiskWriteCondition([this] { return scheduler.AllowsOptionalWork(); });
+    if (options.lease) {
+      lease = std::make_unique<NodeLease>(options, scheduler, store_format, revoker, shutdown);
+    }
+  }
+
+  bool IsNode() const { return options.lease && !options.lease->url.empty(); }
+  bool IsExtension() const { return !IsNode() && !options.is_short_lived; }
+
+  // Returns whether this process holds a lease and is responsible for the database.
+  bool IsPlacementNode(const std::string& database_name) const {
+    return options.lease &&
+           (!options.lease->is_placement_node || options.lease->is_placement_node(database_name));
+  }
+
+  // Stores what this process has recorded in `fleet_state` and `change_log`. Blocks.
+  Status StoreFleetChanges() {
+    Status log_status;
+    RETURN_IF_ERROR(RunInParallel(runtime, 2, 2, [&](size_t index) {
+      if (index == 1) return fleet_state->StoreChanges();
+      log_status = change_log.StoreChanges();
+      return Status();
+    }));
+    return log_status;
+  }
+
+  // Returns the time of the StoreClock in the unit of the manifest.
+  uint64_t GetUnixMilliseconds() const {
+    return ToWholeMilliseconds(scheduler.GetClock().GetTime().time_since_epoch());
+  }
+
+  const EngineOptions options;
+  Runtime& runtime = *options.runtime;
+  FetchScheduler scheduler{runtime, options.store, options.fetch};
+  const std::shared_ptr<TieredCache> cache;
+  const std::shared_ptr<FleetState> fleet_state = FleetState::Create(scheduler);
+  NameLog deletion_log{scheduler, "deletions", "pending-deletions/"};
+  ChangeLog change_log{scheduler};
+  std::shared_ptr<PreloadStore> preload_store;  // Null without index preload.
+  TaskGroup tasks{runtime};
+  // Shutdown waits for these, since destruction cancels their requests.
+  TaskGroup marker_deletions{runtime};
+  StopSignal shutdown{runtime};     // Ends periodic work and refuses new writers.
+  StopSignal destruction{runtime};  // Also ends the resolution of manifest writes.
+  StoreFormatTracker store_format{options, scheduler};
+  StoreProbe probe{scheduler, store_format, tasks};
+  ClockCalibrator clock_calibrator{scheduler};
+  LeaseRevoker revoker{scheduler, tasks, shutdown};
+  std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
+  FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};
+  FifoSemaphore compaction_permits{runtime, kMaxConcurrentCompactionCount};
+  // Lock order: history memory, bulk or flush memory, a rewrite lock, a writer lock, commit memory.
+  MemoryPool history_memory{runtime, options.history_memory_bytes};
+  MemoryPool bulk_memory{runtime, options.bulk_memory_bytes};
+  MemoryPool flush_memory{runtime, options.commit_memory_bytes / 2};
+  MemoryPool commit_memory{runtime, options.commit_memory_bytes};
+  std::atomic<bool> is_draining = false;  // See StartDraining.
+  std::atomic<bool> is_isolated = false;  // See SetIsolated.
+  EngineCounters counters;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,147 @@
+#include "db/commit/manifest_writer.h"
+
+#include <algorithm>
+
+#include "db/manifest/manifest_times.h"
+#include "db/manifest/manifest_transition.h"
+#include "format/keys.h"
+#include "util/backoff.h"
+#include "util/exceptions.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Backoff kManifestWriteBackoff{std::chrono::milliseconds(25), std::chrono::seconds(1)};
+// The timeout of an attempt grows to this multiple, so that a slow store still makes progress.
+constexpr int kMaxTimeoutFactor = 8;
+
+bool MayStillApply(const Status& status) {
+  switch (status.code()) {
+    case StatusCode::kPreconditionFailed:
+    case StatusCode::kPermissionDenied:
+    case StatusCode::kInvalidArgument:
+    case StatusCode::kNotFound:
+    case StatusCode::kOverloaded:
+      return false;
+    default:
+      return true;
+  }
+}
+
+Status MakeUnknownError(const Manifest& sent, std::string_view cause) {
+  return MakeError(StatusCode::kCommitUnknown,
+                   "version {} of database {:?} may or may not be saved: {}", sent.version(),
+                   sent.database_name(), cause);
+}
+
+// Returns nullopt if the write can still apply, or if the manifest could not be read.
+std::optional<WriteOutcome> ResolveRefusal(EngineContext& engine, const StoredManifest& base,
+                                           const Manifest& sent, bool may_have_applied) {
+  const Result<ManifestPointer> current =
+      ReadManifest(engine.scheduler, sent.database_name(), Priority::kControl);
+  if (!current.ok()) {
+    const StatusCode code = current.status().code();
+    if (code != StatusCode::kCorrupt && code != StatusCode::kUnsupported) return std::nullopt;
+    return WriteOutcome{MakeUnknownError(sent, current.status().message())};
+  }
+  if ((*current)->etag == base.etag) return std::nullopt;
+  if (!ContinuesOrigin(base.manifest, (*current)->manifest) ||
+      (*current)->manifest.version() <= base.manifest.version()) {
+    return WriteOutcome{
+        may_have_applied
+            ? MakeUnknownError(sent, "the store lost the manifest")
+            : MakeError(StatusCode::kFenced,
+                        "the store lost the manifest of database {:?}; the commit was refused",
+                        sent.database_name()),
+        *current};
+  }
+  if ((*current)->manifest.commit_id() == sent.commit_id()) return WriteOutcome{*current};
+  const Status status = ResolveOutcome(sent, (*current)->manifest);
+  if (!status.ok()) return WriteOutcome{status, *current};
+  return WriteOutcome{std::make_shared<StoredManifest>(StoredManifest{sent}), *current};
+}
+
+}  // namespace
+
+Status ResolveOutcome(const Manifest& sent, const Manifest& current) {
+  uint64_t last_commit_id = current.commit_id();
+  if (current.epoch() > sent.epoch()) {
+    const uint64_t history_index = current.epoch() - sent.epoch() - 1;
+    if (history_index >= static_cast<uint64_t>(current.history_size())) {
+      return MakeUnknownError(sent, "the manifest's history no longer includes its epoch");
+    }
+    last_commit_id = current.history(static_cast<int>(history_index));
+  }
+  if (last_commit_id == sent.commit_id()) return {};
+  return MakeError(StatusCode::kFenced,
+                   "another writer changed database {:?} (now epoch {}); the commit was refused",
+                   sent.database_name(), current.epoch());
+}
+
+Result<StoreRequest> CreateManifestRequest(const StoredManifest& base, const Manifest& next) {
+  ASSIGN_OR_RETURN(std::string bytes, EncodeManifest(next));
+  return StoreRequest{.method = StoreMethod::kPut,
+                      .key = GetManifestKey(next.database_name()),
+                      .if_match = base.etag,
+                      .if_none_match = base.etag.empty() ? "*" : "",
+                      .body = Bytes(std::move(bytes))};
+}
+
+ManifestPointer DescribeSavedManifest(const EngineContext& engine, Manifest saved,
+                                      const StoreRequest& request, const StoreResponse& response) {
+  return std::make_shared<StoredManifest>(
+      StoredManifest{.manifest = std::move(saved),
+                     .etag = response.etag,
+                     .size = request.body.size(),
+                     .save_time = ReadClocks(engine.scheduler).store_time});
+}
+
+WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
+                           const std::shared_ptr<QueryTrace>& trace) {
+  std::optional<StoreRequest> request;
+  // The caller must assume that an exception has followed the send.
+  Status preparation = CatchExceptions([&]() -> Status {
+    if (Status status = ValidateTransition(base.manifest, next); !status.ok()) {
+      GetLogger().error("{}", status.message());
+      return status;
+    }
+    ASSIGN_OR_RETURN(request, CreateManifestRequest(base, next));
+    return {};
+  });
+  if (!preparation.ok()) return {std::move(preparation)};
+  const Duration first_timeout = engine.options.limits.write_attempt_timeout;
+  FetchOptions options{.context = {Priority::kControl, trace, "commit"},
+                       .tenant = next.database_name(),
+                       .should_retry = false,
+                       .timeout = first_timeout};
+  bool may_have_applied = false;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<StoreResponse> response = engine.scheduler.Execute(*request, options);
+    if (response.ok()) {
+      if (engine.lease) engine.lease->ReportSavedWrite();
+      return {DescribeSavedManifest(engine, std::move(next), *request, *response)};
+    }
+    if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed) {
+      engine.lease->ReportFailedWrite();
+    }
+    if (response.status().code() == StatusCode::kPreconditionFailed) {
+      if (auto outcome = ResolveRefusal(engine, base, next, may_have_applied)) return *outcome;
+      may_have_applied = true;
+    } else if (MayStillApply(response.status())) {
+      may_have_applied = true;
+    } else if (!may_have_applied) {
+      return {response.status()};
+    }
+    const Duration delay =
+        kManifestWriteBackoff.ComputeDelay(attempt_count, engine.runtime.GenerateRandom());
+    if (!engine.destruction.SleepFor(delay)) {
+      return {MakeUnknownError(next, response.status().message())};
+    }
+    // An outage is no sign of a slow store, and a longer timeout would outlast it.
+    if (engine.lease && engine.lease->IsCutOff() && !engine.lease->IsStoreReplying()) continue;
+    options.timeout = std::min(2 * options.timeout, kMaxTimeoutFactor * first_timeout);
+  }
+}
+
+}  // namespace coldpage

@@ -1,0 +1,166 @@
+#include "db/commit/queued_transaction.h"
+
+#include "db/engine/settings.h"
+#include "util/cancellation.h"
+#include "util/stop_flag.h"
+
+namespace coldpage {
+namespace {
+
+// `has_uploads` says that the commit has stored objects, which are garbage unless it is saved.
+void RecordFailedCommit(DatabaseHandle& database, StatusCode code, bool has_uploads) {
+  EngineContext& engine = database.GetEngine();
+  ++(code == StatusCode::kCommitUnknown ? engine.counters.unknown_commit_count
+                                        : engine.counters.refused_commit_count);
+  if (has_uploads) database.SpawnTask([&database] { database.GetMaintenance().ScheduleCleanup(); });
+}
+
+}  // namespace
+
+// Holds no snapshot, since a request can have thousands of these.
+class QueuedTransaction::Pending final : public PendingCommit {
+ public:
+  // Queues `change`.
+  Pending(const QueuedTransaction& transaction, ManifestChange change)
+      : database_(transaction.database_),
+        queue_(transaction.access_.queue),
+        request_(change.request),
+        commit_number_(change.snapshot->GetContent().commit_number()),
+        has_uploads_(change.uploads != nullptr),
+        enqueue_time_(database_->GetEngine().runtime.GetTime()),
+        outcome_(queue_->Enqueue(std::move(change))),
+        has_earlier_commit_(request_ != nullptr &&
+                            std::exchange(request_->may_have_committed, true)) {}
+
+  bool IsResolved() const override { return outcome_.IsReady(); }
+
+  bool IsPrerequisiteOf(const WriteTransaction& later) const override {
+    return queue_ == static_cast<const QueuedTransaction&>(later).access_.queue;
+  }
+
+  Result<SavedVersion> WaitUntilSaved() override {
+    const Result<ManifestPointer> saved = queue_->WaitForOutcome(outcome_, enqueue_time_);
+    if (request_ != nullptr) {
+      request_->is_last_commit_saved = saved.ok();
+      request_->has_saved_commit |= saved.ok();
+      // The commits that the request has queued since are refused too.
+      if (!saved.ok() && saved.status().code() != StatusCode::kCommitUnknown) {
+        request_->may_have_committed = has_earlier_commit_;
+      }
+    }
+    if (!saved.ok()) {
+      Abandon(saved.status());
+      return saved.status();
+    }
+    ++database_->GetEngine().counters.saved_commit_count;
+    database_->RecordWrite();
+    const RetainedVersion published = FindCommit((*saved)->manifest, commit_number_);
+    return SavedVersion{published.version(), ToWallTime(published.time())};
+  }
+
+  void Abandon(const Status& cause) override {
+    RecordFailedCommit(*database_, cause.code(), has_uploads_);
+  }
+
+ private:
+  const std::shared_ptr<DatabaseHandle> database_;
+  const std::shared_ptr<CommitQueue> queue_;
+  TrackedRequest* const request_;
+  const uint64_t commit_number_;
+  const bool has_uploads_;
+  const TimePoint enqueue_time_;
+  const PublishOutcome outcome_;
+  const bool has_earlier_commit_;  // Of `request_`.
+};
+
+QueuedTransaction::QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access,
+                                     QueueHead base, FetchContext context, WriterSession& session)
+    : database_(std::move(database)),
+      access_(std::move(access)),
+      base_(std::move(base)),
+      context_(std::move(context)),
+      session_(session) {}
+
+Status QueuedTransaction::WaitUntilBaseIsPublished() {
+  if (!base_.outcome) return {};
+  const EngineContext& engine = database_->GetEngine();
+  // The wait for its own commit has included that for its base.
+  const TimePoint start_time = commit_time_.value_or(engine.runtime.GetTime());
+  const TimePoint deadline = start_time + engine.options.limits.commit_timeout;
+  // A stopped request waits for its own commits, but not for that of another transaction.
+  while (StopFlag::FindCurrent() != nullptr && !engine.is_isolated &&
+         engine.runtime.GetTime() < deadline &&
+         !base_.outcome->WaitUntil(engine.runtime.GetTime() + kCancellationCheckInterval)) {
+    if (StopFlag::IsCurrentSet()) {
+      return {StatusCode::kUnavailable,
+              "the request was stopped after it had read an unresolved commit"};
+    }
+  }
+  Status status = access_.queue->WaitForOutcome(*base_.outcome, start_time).status();
+  if (status.code() != StatusCode::kCommitUnknown) return status;
+  // The unknown outcome is that of another transaction.
+  return MakeError(StatusCode::kUnavailable, "this transaction read an unresolved commit: {}",
+                   status.message());
+}
+
+bool QueuedTransaction::DependsOnBaseOf(const WriteTransaction& earlier) const {
+  // A queue publishes in order, and closes at its first failure.
+  return access_.queue == static_cast<const QueuedTransaction&>(earlier).access_.queue;
+}
+
+Result<DatabaseVersion> QueuedTransaction::Commit(PageChanges& changes) {
+  ASSIGN_OR_RETURN(QueuedCommit commit, QueueCommit(changes, context_));
+  ASSIGN_OR_RETURN(const auto saved, commit.pending->WaitUntilSaved());
+  commit.version.version = saved.number;
+  commit.version.time = saved.time;
+  return std::move(commit.version);
+}
+
+Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
+                                                    const FetchContext& context) {
+  COLDPAGE_CHECK(access_.writer_lock.head != nullptr);
+  // The marker makes cleanup find the uploads of a large commit after a crash.
+  const std::shared_ptr<UploadBatch> uploads = access_.queue->StartUploads(
+      {Priority::kLarge, context.trace, "commit"},
+      [&maintenance = database_->GetMaintenance()] { maintenance.ScheduleCleanup(); });
+  Result<std::shared_ptr<Snapshot>> snapshot = BuildSnapshot(changes, *uploads, context);
+  if (!snapshot.ok()) {
+    ReleaseLock();
+    RecordFailedCommit(*database_, snapshot.status().code(), uploads->HasUploads());
+    return snapshot.status();
+  }
+  QueuedCommit commit{base_.version};
+  commit.version.snapshot = *std::move(snapshot);
+  commit.version.state_id = database_->GetEngine().runtime.GenerateRandom();
+  TrackedRequest* request = session_.request;
+  if (request != nullptr && request->position.statement_count == 0) request = nullptr;
+  commit_time_ = database_->GetEngine().runtime.GetTime();
+  commit.pending = std::make_unique<Pending>(
+      *this, ManifestChange{.snapshot = commit.version.snapshot,
+                            .state_id = commit.version.state_id,
+                            .uploads = uploads->HasUploads() ? uploads : nullptr,
+                            .trace = context.trace,
+                            .request = request});
+  ReleaseLock();
+  return commit;
+}
+
+Result<std::shared_ptr<Snapshot>> QueuedTransaction::BuildSnapshot(PageChanges& changes,
+                                                                   UploadBatch& uploads,
+                                                                   const FetchContext& context) {
+  RETURN_IF_ERROR(CheckSettingsAllowCommit(access_.queue->GetBase()->manifest,
+                                           *CreatePageSource(base_.version.snapshot, context),
+                                           changes));
+  EngineContext& engine = database_->GetEngine();
+  SnapshotLoader& loader = database_->GetReader().GetLoader();
+  ASSIGN_OR_RETURN(
+      const MemoryPool::Grant memory,
+      engine.commit_memory.Reserve(changes.ListChangedPages().size() * changes.GetPageSize(),
+                                   engine.options.transfer_concurrency));
+  ASSIGN_OR_RETURN(Content commit,
+                   EncodeCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
+                                {engine.runtime, uploads, loader, memory.concurrency}));
+  return loader.ExtendSnapshot(*base_.version.snapshot, std::move(commit), changes, context);
+}
+
+}  // namespace coldpage

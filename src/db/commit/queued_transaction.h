@@ -1,0 +1,43 @@
+#pragma once
+
+// A write transaction that builds on the head of a commit queue.
+//
+// Invariants:
+//  1. Commit succeeds only after the manifest that carries it is saved (P1).
+//  2. An error before the commit is queued means that it never appears.
+//  3. The base counts as read only once it is published, and known to include every commit that
+//     was acknowledged before the transaction began (P2, P6).
+
+#include "db/commit/database_handle.h"
+
+namespace coldpage {
+
+class QueuedTransaction final : public WriteTransaction {
+ public:
+  // A lease read or validated read must have followed the transaction's start.
+  QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access, QueueHead base,
+                    FetchContext context, WriterSession& session);
+
+  const DatabaseVersion& GetBase() const override { return base_.version; }
+  Status WaitUntilBaseIsPublished() override;
+  bool DependsOnBaseOf(const WriteTransaction& earlier) const override;
+  void ReleaseLock() override { access_.writer_lock.Release(); }
+  Result<QueuedCommit> QueueCommit(PageChanges& changes, const FetchContext& context) override;
+  bool MayHaveQueuedCommit() const override { return commit_time_.has_value(); }
+  Result<DatabaseVersion> Commit(PageChanges& changes) override;
+
+ private:
+  class Pending;
+
+  Result<std::shared_ptr<Snapshot>> BuildSnapshot(PageChanges& changes, UploadBatch& uploads,
+                                                  const FetchContext& context);
+
+  const std::shared_ptr<DatabaseHandle> database_;
+  WriteAccess access_;
+  const QueueHead base_;
+  const FetchContext context_;
+  WriterSession& session_;
+  std::optional<TimePoint> commit_time_;  // When its commit was queued.
+};
+
+}  // namespace coldpage

@@ -1,0 +1,98 @@
+#include "db/commit/time_barrier.h"
+
+#include "db/commit/manifest_writer.h"
+#include "db/lifecycle/upgrade.h"
+#include "db/manifest/manifest_times.h"
+#include "db/manifest/version_selector.h"
+#include "fetch/retry_policy.h"
+
+namespace coldpage {
+namespace {
+
+// A client's clock can be slightly ahead, so such a time is awaited. A later one is refused.
+constexpr uint64_t kMaxFutureMilliseconds = 1000;
+// No barrier replaces a younger manifest, so a writer has this long to repeat its refused write.
+constexpr uint64_t kMinManifestAgeMilliseconds = 1000;
+constexpr Duration kSettlementPollInterval = std::chrono::milliseconds(100);
+
+// The source of a backup decides what was committed when, until nodes serve the backup instead.
+Status CheckIsNoBackup(FetchScheduler& scheduler, const Manifest& manifest) {
+  if (manifest.owner().id() != kBackupOwnerId) return {};
+  ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(scheduler, SIZE_MAX));
+  if (!leases.empty()) return {};
+  return {StatusCode::kNotFound, "the store is a backup, whose source can have later commits"};
+}
+
+// Makes one attempt. An unknown outcome needs no resolution, since a barrier changes no pages.
+Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest& base) {
+  RETURN_IF_ERROR(CheckIsNoBackup(engine.scheduler, base.manifest));
+  RETURN_IF_ERROR(engine.probe.WaitForResult());
+  RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
+  const ClockReadings clocks = ReadClocks(engine.scheduler);
+  Manifest next = base.manifest;
+  CorrectTimes(next, base.save_time, clocks);
+  next.set_version(next.version() + 1);
+  next.set_write_time(std::max(GetSettledTime(next), clocks.ChooseTime(GetSettledTime(next))));
+  ASSIGN_OR_RETURN(const StoreRequest request, CreateManifestRequest(base, next));
+  ASSIGN_OR_RETURN(const StoreResponse response,
+                   engine.scheduler.Execute(
+                       request, {.context = {.priority = Priority::kControl, .reason = "barrier"},
+                                 .tenant = next.database_name(),
+                                 .should_retry = false}));
+  return DescribeSavedManifest(engine, std::move(next), request, response);
+}
+
+}  // namespace
+
+Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTracker& tracker,
+                                            const std::string& selector,
+                                            const FetchContext& context) {
+  ASSIGN_OR_RETURN(ManifestPointer stored, tracker.Refresh(context));
+  const int64_t parsed_time = ParseTime(selector).value_or(0);
+  if (parsed_time <= 0) return stored;
+  const auto time = static_cast<uint64_t>(parsed_time);
+  const TimePoint deadline = engine.runtime.GetTime() + engine.options.limits.commit_timeout;
+  for (bool is_calibrated = false;;) {
+    const Manifest& manifest = stored->manifest;
+    RETURN_IF_ERROR(CheckIsLive(manifest));
+    const ClockReadings clocks = ReadClocks(engine.scheduler);
+    const uint64_t settled_time =
+        clocks.IsImplausible(GetSettledTime(manifest)) ? 0 : GetSettledTime(manifest);
+    if (time <= settled_time) return stored;
+    if (!std::exchange(is_calibrated, true) && engine.scheduler.GetClock().NeedsCalibration()) {
+      RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
+      // A write during the calibration can have settled the time.
+      ASSIGN_OR_RETURN(stored, tracker.Refresh(context));
+      continue;
+    }
+    const uint64_t now = ReadClocks(engine.scheduler).ChooseTime(settled_time);
+    if (time > now + kMaxFutureMilliseconds) {
+      return MakeError(StatusCode::kNotFound, "{:?} is in the future; the time is {}", selector,
+                       FormatWallTime(ToWallTime(now)));
+    }
+    if (engine.runtime.GetTime() >= deadline) {
+      return MakeError(StatusCode::kUnavailable,
+                       "timeout while writing the manifest of database {:?} to select {:?}",
+                       manifest.database_name(), selector);
+    }
+    if (now >= std::max(time, settled_time + kMinManifestAgeMilliseconds)) {
+      Result<ManifestPointer> barrier = WriteBarrier(engine, *stored);
+      if (barrier.ok()) {
+        stored = *std::move(barrier);
+        tracker.Install(stored);
+        continue;
+      }
+      const Status& error = barrier.status();
+      if (error.code() != StatusCode::kPreconditionFailed && !IsTransientError(error.code())) {
+        return MakeError(error.code(),
+                         "selecting {:?} needs a manifest write, because it is after the last one; "
+                         "the number of the newest version, {}, needs none: {}",
+                         selector, manifest.state_version(), error.message());
+      }
+    }
+    engine.runtime.SleepFor(kSettlementPollInterval);
+    ASSIGN_OR_RETURN(stored, tracker.Refresh(context));
+  }
+}
+
+}  // namespace coldpage

@@ -1,0 +1,22 @@
+#pragma once
+
+// Makes a time select one version permanently. A write that is dated before that time can still be
+// in flight, for an unbounded duration, and only a new ETag excludes it.
+//
+// Invariants:
+//  1. A time is resolved only in a manifest whose settled time has reached it.
+//  2. A barrier is a manifest write by any process that changes only `version` and times. It keeps
+//     `commit_id`, by which a writer recognizes it and builds its refused write again.
+
+#include "db/commit/engine_context.h"
+#include "db/manifest/manifest_tracker.h"
+
+namespace coldpage {
+
+// Reads the manifest. If `selector` is a time, returns one in which it is settled, after waiting
+// for the next write or writing a barrier. Returns kNotFound for a future time. Blocks.
+Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTracker& tracker,
+                                            const std::string& selector,
+                                            const FetchContext& context = {});
+
+}  // namespace coldpage

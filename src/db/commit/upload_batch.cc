@@ -1,0 +1,117 @@
+#include "db/commit/upload_batch.h"
+
+#include "db/manifest/manifest_store.h"
+#include "format/keys.h"
+#include "util/future.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kBaseUploadTimeout = std::chrono::seconds(60);
+constexpr uint64_t kMinUploadBytesPerSecond = 256 * kKiB;
+
+}  // namespace
+
+uint64_t UploadSequencer::GetSealedSequence() const {
+  const MutexLock lock(mutex_);
+  return open_batches_.empty() ? last_sequence_ : *open_batches_.begin() - 1;
+}
+
+void UploadSequencer::SkipSequences(uint64_t sequence) {
+  const MutexLock lock(mutex_);
+  last_sequence_ = std::max(last_sequence_, sequence);
+}
+
+UploadBatch::UploadBatch(EngineContext& engine, std::string database_name,
+                         std::shared_ptr<UploadSequencer> sequencer, FetchContext context,
+                         Task before_upload)
+    : engine_(engine),
+      database_name_(std::move(database_name)),
+      sequencer_(std::move(sequencer)),
+      context_(std::move(context)),
+      before_upload_(std::move(before_upload)) {}
+
+ObjectName UploadBatch::AllocateName() {
+  ObjectName name;
+  name.set_epoch(sequencer_->epoch_);
+  name.set_nonce(engine_.runtime.GenerateRandom());
+  const MutexLock lock(sequencer_->mutex_);
+  name.set_sequence(++sequencer_->last_sequence_);
+  if (first_sequence_ == 0) {
+    first_sequence_ = name.sequence();
+    sequencer_->open_batches_.insert(first_sequence_);
+  }
+  return name;
+}
+
+Result<ObjectName> UploadBatch::UploadObject(Bytes body) {
+  ObjectName name = AllocateName();
+  RETURN_IF_ERROR(SendRequest({.method = StoreMethod::kPut, .body = std::move(body)}, name));
+  return name;
+}
+
+Result<ObjectName> UploadBatch::UploadManifestCopy(Manifest manifest, bool keeps_labels) {
+  ObjectName name = AllocateName();
+  ASSIGN_OR_RETURN(std::string body, EncodeManifestCopy(std::move(manifest), name, keeps_labels));
+  RETURN_IF_ERROR(SendRequest({.method = StoreMethod::kPut, .body = Bytes(std::move(body))}, name));
+  return name;
+}
+
+Result<ArchiveUploads> UploadBatch::UploadArchiveNodes(const Manifest& source) {
+  ArchiveUploads uploads;
+  const std::optional<Manifest> index_node =
+      BuildIndexNode(source, engine_.options.limits.index_node_entry_count);
+  RETURN_IF_ERROR(
+      RunInParallel(engine_.runtime, index_node ? 2 : 1, 2, [&](size_t index) -> Status {
+        if (index == 0) {
+          Manifest leaf = source;
+          leaf.clear_archive();
+          ASSIGN_OR_RETURN(uploads.copy, UploadManifestCopy(std::move(leaf)));
+        } else {
+          ASSIGN_OR_RETURN(const ObjectName name, UploadManifestCopy(*index_node));
+          uploads.index_entry = DescribeIndexNode(*index_node, name);
+        }
+        return {};
+      }));
+  return uploads;
+}
+
+Status UploadBatch::CopyObject(const std::string& source_key, const ObjectName& name) {
+  return SendRequest({.method = StoreMethod::kCopy, .source_key = source_key}, name);
+}
+
+Status UploadBatch::CheckFence() const {
+  if (!is_fenced_ || !is_fenced_()) return {};
+  return {StatusCode::kFenced, "another writer took the database over"};
+}
+
+Status UploadBatch::SendRequest(StoreRequest request, const ObjectName& name) {
+  if (before_upload_) before_upload_();
+  RETURN_IF_ERROR(CheckFence());
+  request.key = GetObjectKey(database_name_, name);
+  const Duration timeout =
+      kBaseUploadTimeout + std::chrono::seconds(request.body.size() / kMinUploadBytesPerSecond);
+  const Future<Status> outcome(engine_.runtime);
+  const FetchId fetch_id = engine_.scheduler.Submit(
+      std::move(request), {.context = context_, .tenant = database_name_, .timeout = timeout},
+      [outcome](const Result<StoreResponse>& response) { outcome.SetValue(response.status()); });
+  while (is_fenced_ && !outcome.WaitUntil(engine_.runtime.GetTime() + kCancellationCheckInterval)) {
+    if (Status status = CheckFence(); !status.ok()) {
+      engine_.scheduler.Cancel(fetch_id);
+      return status;
+    }
+  }
+  return outcome.WaitForValue();
+}
+
+bool UploadBatch::HasUploads() const {
+  const MutexLock lock(sequencer_->mutex_);
+  return first_sequence_ != 0;
+}
+
+void UploadBatch::Close() {
+  const MutexLock lock(sequencer_->mutex_);
+  sequencer_->open_batches_.erase(first_sequence_);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,37 @@
+#pragma once
+
+// The operator's settings of one database. They are in its manifest, so every node, command and
+// extension applies them to its next transaction.
+
+#include "db/engine/engine.h"
+#include "format/manifest.pb.h"
+#include "sqlite_file/page_changes.h"
+
+namespace coldpage {
+
+// A token's "iat" can be this far ahead of the time at which it was issued.
+inline constexpr std::chrono::milliseconds kMaxIssuerClockLead = std::chrono::seconds(5);
+
+struct SettingsChange {
+  std::optional<uint64_t> max_bytes;
+  std::optional<bool> blocks_writes;
+  bool revokes_tokens = false;
+};
+
+// Returns the settings after `change`, which can be empty. Blocks.
+Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& database_name,
+                                        const SettingsChange& change);
+
+Status CheckWritesAreNotBlocked(const Manifest& manifest);
+// Returns an error if the settings forbid a commit of `changes` to `base`. Blocks.
+Status CheckSettingsAllowCommit(const Manifest& manifest, PageSource& base, PageChanges& changes);
+
+// Returns kTokenRevoked unless `issue_time` follows `revocation_time`. An admin has no issue time.
+Status CheckTokenIssueTime(const std::string& database_name, uint64_t revocation_time,
+                           std::optional<uint64_t> issue_time);
+// The same check, against the newest manifest that this process knows. Reads the manifest before a
+// refusal, and always with `needs_current_manifest`, unless a lease read is possible.
+Status CheckTokenIsNotRevoked(Engine& engine, const std::string& database_name,
+                              std::optional<uint64_t> issue_time, bool needs_current_manifest);
+
+}  // namespace coldpage

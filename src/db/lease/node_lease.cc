@@ -1,0 +1,310 @@
+#include "db/lease/node_lease.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
+// Until every node has seen the finalized format, some still find their members by the renewals.
+constexpr Duration kFormatAdoptionTime = std::chrono::seconds(30);
+// Every node has had a reply to a poll or a renewal this long after the end of an outage.
+constexpr Duration kOutageRecoveryTime = std::chrono::seconds(1);
+constexpr int kMaxFailedRenewalCount = 4;
+// Some stores, such as R2, throttle a write of a key that follows the previous one within this
+// time.
+constexpr Duration kKeyWriteInterval = std::chrono::seconds(1);
+constexpr int kHedgeCopyCount = 2;
+constexpr int kMaxEndingFailureCount = 3;
+
+// The lease is safe while two clocks differ in rate by less than 10%.
+Duration SubtractDriftMargin(Duration duration) { return duration - duration / 10; }
+
+// Not a divisor of a second, so that the replies reach each phase of the store's second, which
+// narrows the StoreClock of an idle node.
+Duration GetPollInterval(const LeaseOptions& options) {
+  return options.revocation_delay * 51 / 100;
+}
+
+Duration GetRenewalInterval(Duration duration) { return duration * 2 / 7; }
+
+}  // namespace
+
+NodeLease::NodeLease(const EngineOptions& options, FetchScheduler& scheduler,
+                     const StoreFormatTracker& store_format, LeaseRevoker& revoker,
+                     const StopSignal& shutdown)
+    : options_(*options.lease),
+      build_{options.build_version, kNewestStoreFormat},
+      scheduler_(scheduler),
+      runtime_(scheduler.GetRuntime()),
+      store_format_(store_format),
+      revoker_(revoker),
+      shutdown_(shutdown),
+      state_changed_(runtime_.CreateCondition()),
+      start_result_(runtime_) {}
+
+Status NodeLease::Start(TaskGroup& tasks, std::function<void(const std::string&)> start_release) {
+  start_release_ = std::move(start_release);
+  tasks.Spawn([this] { RunPolls(); });
+  tasks.Spawn([this, finished = writes_finished_.emplace(runtime_)] {
+    RunIncarnations();
+    finished.SetValue(true);
+  });
+  if (!start_result_.WaitUntil(runtime_.GetTime() + FetchOptions().timeout)) {
+    return MakeError(StatusCode::kUnavailable, "timeout while writing the lease of node {:?}",
+                     options_.node_id);
+  }
+  return start_result_.WaitForValue();
+}
+
+bool NodeLease::IsValid(uint64_t incarnation) const {
+  // The incarnation is cleared before the times of the next one are set, so it is loaded last.
+  const TimePoint expiry_time =
+      std::min(confirmation_time_.load() + SubtractDriftMargin(options_.revocation_delay),
+               expiry_time_.load());
+  return incarnation != 0 && incarnation == incarnation_ && runtime_.GetTime() < expiry_time &&
+         !is_stopped_;
+}
+
+bool NodeLease::IsHeld() const {
+  return incarnation_ != 0 && !is_stopped_ &&
+         runtime_.GetTime() <
+             std::min(confirmation_time_.load() + options_.duration, write_deadline_.load());
+}
+
+bool NodeLease::IsCutOff() const {
+  return failed_renewal_count_ >= kMaxFailedRenewalCount ||
+         (!IsValid(incarnation_) &&
+          scheduler_.GetUnresponsiveDuration() >= GetPollInterval(options_));
+}
+
+bool NodeLease::IsStoreReplying() const {
+  return scheduler_.GetUnresponsiveDuration() < kOutageRecoveryTime;
+}
+
+bool NodeLease::IsStoreStable() const {
+  return scheduler_.GetUnresponsiveDuration() == Duration::zero() &&
+         runtime_.GetTime() > cut_off_time_.load() + kOutageRecoveryTime;
+}
+
+Result<uint64_t> NodeLease::WaitForIncarnation(TimePoint deadline) {
+  if (const uint64_t incarnation = incarnation_; incarnation != 0) return incarnation;
+  MutexLock lock(mutex_);
+  if (state_changed_->WaitUntil(lock, deadline, [&] { return incarnation_ != 0; })) {
+    return incarnation_.load();
+  }
+  return MakeError(StatusCode::kOverloaded, "node {:?} does not hold its lease", options_.node_id);
+}
+
+void NodeLease::SetIncarnation(uint64_t incarnation) {
+  const MutexLock lock(mutex_);
+  incarnation_ = incarnation;
+  state_changed_->NotifyAll();
+}
+
+ObservedLease NodeLease::GetKnownLease() const {
+  const MutexLock lock(mutex_);
+  return known_lease_;
+}
+
+void NodeLease::RunPolls() {
+  const Duration interval = GetPollInterval(options_);
+  bool was_reply_prompt = true;
+  for (TimePoint time = runtime_.GetTime(); shutdown_.SleepUntil(time + interval);) {
+    time = runtime_.GetTime();
+    if (IsCutOff()) cut_off_time_ = time;
+    LogExceptions([this] { SendPoll(1); });
+    shutdown_.SleepUntil(time + interval * 2 / 3);
+    // One late reply is hedged. A store that is always this slow gets no more requests.
+    const bool is_reply_prompt = confirmation_time_.load() >= time;
+    if (std::exchange(was_reply_prompt, is_reply_prompt) && !is_reply_prompt) {
+      LogExceptions([this] { SendPoll(kHedgeCopyCount); });
+    }
+  }
+  const MutexLock lock(mutex_);
+  state_changed_->NotifyAll();
+}
+
+void NodeLease::SendPoll(int copy_count) {
+  MutexLock lock(mutex_);
+  const uint64_t incarnation = incarnation_;
+  if (incarnation == 0 || is_stopped_) return;
+  const ObservedLease known = known_lease_;
+  lock.unlock();
+  PollLease(scheduler_, known, copy_count,
+            [this, incarnation, etag = known.etag,
+             send_time = runtime_.GetTime()](const ObservedLease& lease) {
+              const MutexLock reply_lock(mutex_);
+              if (incarnation != incarnation_) return;
+              if (lease.IsHeldBy(incarnation)) {
+                confirmation_time_ = std::max(confirmation_time_.load(), send_time);
+              }
+              if (lease.etag == etag || known_lease_.etag != etag) return;
+              changed_lease_ = lease;
+              state_changed_->NotifyAll();
+            });
+}
+
+void NodeLease::RunIncarnations() {
+  for (;;) {
+    const Status status = CatchExceptions([this] { return RunIncarnation(); });
+    start_result_.SetValue(status);
+    if (shutdown_.IsSet()) return;
+    const bool was_registered = incarnation_ != 0;
+    // Whoever sees the incarnation cleared also sees the loss.
+    if (was_registered && !status.ok()) ++loss_count_;
+    SetIncarnation(0);
+    if (status.ok()) continue;
+    GetLogger().warn("node {} does not hold its lease: {}", options_.node_id, status.ToString());
+    // The process that revoked the lease takes its databases over first.
+    if (!shutdown_.SleepFor(was_registered ? 2 * options_.revocation_delay : kRetryDelay)) return;
+  }
+}
+
+Status NodeLease::RunIncarnation() {
+  ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(scheduler_, options_.node_id));
+  const bool has_ended = lease.record && (lease.record->state == LeaseState::kEnded ||
+                                          revoker_.HasEnded(lease.record->incarnation));
+  if (!lease.etag.empty() && !has_ended) return EndPredecessor(lease);
+  {
+    const MutexLock lock(mutex_);
+    known_lease_ = lease;
+  }
+  const uint64_t incarnation = runtime_.GenerateRandom() | 1;
+  RETURN_IF_ERROR(RenewLease(incarnation));
+  SetIncarnation(incarnation);
+  start_result_.SetValue({});
+  for (;;) {
+    std::optional<ObservedLease> changed = WaitForChange();
+    if (shutdown_.IsSet()) return {};
+    // A damaged reply proves nothing, so the renewal finds out whether the lease is lost.
+    if (changed && changed->record) {
+      RETURN_IF_ERROR(AdoptLease(incarnation, *changed));
+      if (changed->record->release_requests.empty()) continue;
+    }
+    RETURN_IF_ERROR(RenewLease(incarnation));
+  }
+}
+
+Status NodeLease::EndPredecessor(const ObservedLease& lease) {
+  start_result_.SetValue({});
+  const LeaseRecord record = lease.record.value_or(LeaseRecord{.node_id = options_.node_id});
+  // This process listens at the predecessor's URL, so that one has exited.
+  const bool is_restart = loss_count_ == 0 && !record.url.empty() && record.url == options_.url;
+  Status status = (is_restart ? revoker_.StartRevocation(GetHolder(record))
+                              : revoker_.StartRequest(GetHolder(record), ""))
+                      .WaitForValue();
+  if (status.code() != StatusCode::kBusy) return status;
+  shutdown_.SleepFor(options_.duration);
+  return status.AddContext("another process uses the same node id");
+}
+
+std::optional<ObservedLease> NodeLease::WaitForChange() {
+  MutexLock lock(mutex_);
+  const TimePoint renewal_time = send_time_ + GetRenewalInterval(known_lease_.record->duration);
+  const auto is_ready = [&]() REQUIRES(mutex_) { return changed_lease_ || shutdown_.IsSet(); };
+  TimePoint time = send_time_;
+  while (!state_changed_->WaitUntil(lock, time + GetRenewalInterval(options_.duration), is_ready)) {
+    time = runtime_.GetTime();
+    if (has_failed_write_.exchange(false) || time >= renewal_time) break;
+  }
+  return std::exchange(changed_lease_, {});
+}
+
+Status NodeLease::AdoptLease(uint64_t incarnation, const ObservedLease& lease) {
+  if (!lease.IsHeldBy(incarnation))
+    return {StatusCode::kFenced, "the lease was revoked or replaced"};
+  change_time_ = runtime_.GetTime();
+  MutexLock lock(mutex_);
+  const LeaseRecord previous = std::exchange(known_lease_, lease).record.value_or(LeaseRecord());
+  changed_lease_.reset();
+  lock.unlock();
+  for (const ReleaseRequest& request : lease.record->release_requests) {
+    const bool is_new = std::ranges::count(previous.release_requests, request) == 0;
+    if (is_new && !request.database_name.empty()) start_release_(request.database_name);
+  }
+  return {};
+}
+
+Status NodeLease::RenewLease(uint64_t incarnation) {
+  write_deadline_ = runtime_.GetTime() + options_.duration;
+  ObservedLease next{.record = CreateRecord(incarnation)};
+  for (;;) {
+    if (next.body.empty()) {
+      next.body = EncodeLeaseRecord(*next.record, runtime_.GenerateRandom());
+      send_time_ = runtime_.GetTime();
+    }
+    const bool follows_write = runtime_.GetTime() < change_time_ + kKeyWriteInterval;
+    const std::string known_etag = GetKnownLease().etag;
+    const bool is_store_slow = failed_renewal_count_ >= kMaxFailedRenewalCount && IsStoreReplying();
+    Result<std::string> etag =
+        WriteLease(scheduler_, options_.node_id, known_etag, next.body, is_store_slow);
+    if (etag.status().code() == StatusCode::kPreconditionFailed) {
+      const Result<ObservedLease> lease = ReadLease(scheduler_, options_.node_id);
+      if (lease.ok() && lease->body.view() == next.body.view()) {
+        etag = lease->etag;
+      } else if (lease.ok() && lease->etag != known_etag) {
+        RETURN_IF_ERROR(AdoptLease(incarnation, *lease));
+        write_deadline_ = runtime_.GetTime() + options_.duration;
+        next.body = {};
+        continue;
+      }
+    }
+    if (etag.ok()) {
+      next.etag = *etag;
+      ReportSavedWrite();
+      break;
+    }
+    if (!follows_write || etag.status().code() != StatusCode::kThrottled) ++failed_renewal_count_;
+    if (etag.status().code() == StatusCode::kPermissionDenied)
+      start_result_.SetValue(etag.status());
+    if (!shutdown_.SleepFor(kRetryDelay)) return etag.status();
+  }
+  RETURN_IF_ERROR(AdoptLease(incarnation, next));
+  const MutexLock lock(mutex_);
+  confirmation_time_ = std::max(confirmation_time_.load(), send_time_);
+  expiry_time_ = send_time_ + SubtractDriftMargin(next.record->duration);
+  write_deadline_ = kNoDeadline;
+  return {};
+}
+
+Status NodeLease::EndOwnLease() {
+  StopLeaseReads();
+  if (writes_finished_) writes_finished_->WaitForValue();
+  const uint64_t incarnation = incarnation_;
+  if (incarnation == 0) return {};
+  LeaseRecord record = CreateRecord(incarnation);
+  record.state = LeaseState::kEnded;
+  record.url.clear();  // To the previous release, this shows a graceful exit.
+  const Bytes body = EncodeLeaseRecord(record, runtime_.GenerateRandom());
+  ObservedLease lease = GetKnownLease();
+  for (int failure_count = 0;;) {
+    const Result<std::string> etag = WriteLease(scheduler_, options_.node_id, lease.etag, body);
+    if (etag.status().code() != StatusCode::kPreconditionFailed) {
+      if (etag.ok() || ++failure_count == kMaxEndingFailureCount) return etag.status();
+      continue;
+    }
+    // A request was appended, or the last renewal applied without a reply.
+    ASSIGN_OR_RETURN(lease, ReadLease(scheduler_, options_.node_id));
+    if (!lease.IsHeldBy(incarnation)) return {};
+  }
+}
+
+LeaseRecord NodeLease::CreateRecord(uint64_t incarnation) {
+  const TimePoint now = runtime_.GetTime();
+  // The previous release can end a lease only by waiting for its duration.
+  if (store_format_.GetWritableFormat() < kNewestStoreFormat) {
+    short_duration_end_time_ = now + kFormatAdoptionTime;
+  }
+  return {.node_id = options_.node_id,
+          .url = options_.url,
+          .incarnation = incarnation,
+          .duration = now < short_duration_end_time_ ? options_.duration : kMaxLeaseDuration,
+          .build = build_,
+          .revocation_delay = options_.revocation_delay,
+          .had_url = !options_.url.empty()};
+}
+
+}  // namespace coldpage

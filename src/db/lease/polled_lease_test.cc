@@ -1,0 +1,189 @@
+#include "db/engine/engine.h"
+#include "db/lifecycle/upgrade.h"
+#include "tests/support/engine_fixture.h"
+
+namespace coldpage {
+namespace {
+
+class PolledLeaseTest : public EngineFixture {
+ protected:
+  TestProcess& StartOwner() {
+    TestProcess& owner = StartNode("owner");
+    EXPECT_OK(owner.Increment());
+    return owner;
+  }
+  LeaseRecord GetLease() {
+    return GetValueOrThrow(DecodeLeaseRecord(store_.GetObject("nodes/owner").value().view()));
+  }
+  Future<Status> StartRevocation(const TestProcess& contender) {
+    return contender.engine->GetContext().revoker.StartRevocation(GetManifest().owner());
+  }
+  // Makes `delay_reply` decide the delay of each reply to a lease read.
+  static void DelayPolls(const TestProcess& owner, std::function<Duration()> delay_reply) {
+    owner.store->SetFaultHook([delay_reply = std::move(delay_reply)](const StoreRequest& request) {
+      const bool is_poll = request.key == "nodes/owner" && request.method == StoreMethod::kGet;
+      return is_poll ? StoreFault{.reply_delay = delay_reply()} : StoreFault();
+    });
+  }
+};
+
+TEST_F(PolledLeaseTest, RevocationEndsLeaseReadsWithinASecondAtEveryPollPhase) {
+  tool_->store->SetDelay(150ms);
+  TestProcess& owner = StartOwner();
+  runtime_.SleepFor(5s);  // The scheduler measures the store's latency.
+  for (int phase = 0; phase < 10; ++phase) {
+    runtime_.SleepFor(phase * 27ms);
+    ASSERT_TRUE(owner.Open()->CanReadUnderLease());
+    owner.Disconnect();
+    const TimePoint start_time = runtime_.GetTime();
+    ASSERT_OK(StartRevocation(*tool_).WaitForValue());
+    EXPECT_LE(runtime_.GetTime() - start_time, 800ms);
+    EXPECT_FALSE(owner.Open()->CanReadUnderLease());
+    EXPECT_TRUE(owner.engine->IsCutOffFromStore());
+    owner.Reconnect();
+    runtime_.SleepFor(2s);
+    ASSERT_OK(owner.Increment());
+  }
+  EXPECT_EQ(owner.engine->GetStats().lost_lease_count, 10);
+}
+
+TEST_F(PolledLeaseTest, ProcessThatFindsARevocationWaitsToo) {
+  StartOwner().Disconnect();
+  LeaseRecord record = GetLease();
+  record.state = LeaseState::kRevoked;
+  store_.PutObject("nodes/owner", std::string(EncodeLeaseRecord(record, 1).view()));
+  const TimePoint start_time = runtime_.GetTime();
+  EXPECT_FALSE(
+      GetValueOrThrow(tool_->engine->GetContext().revoker.ReadOwnerLease(GetManifest().owner())));
+  EXPECT_EQ(runtime_.GetTime() - start_time, kStoreDelay + 500ms);
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(GetLease().state, LeaseState::kEnded);
+}
+
+TEST_F(PolledLeaseTest, PollCountsFromItsSend) {
+  const TestProcess& owner = StartOwner();
+  DelayPolls(owner, [] { return 400ms; });
+  runtime_.SleepFor(2s);
+  owner.store->ResetCounters();
+  for (int step = 0; step < 500; ++step) {
+    ASSERT_FALSE(owner.Open()->CanReadUnderLease());
+    ASSERT_FALSE(owner.engine->IsCutOffFromStore());
+    runtime_.SleepFor(10ms);
+  }
+  EXPECT_TRUE(owner.engine->GetStats().has_valid_lease);
+  EXPECT_LE(owner.CountRequests(StoreMethod::kGet, "nodes/owner"), 20);
+}
+
+TEST_F(PolledLeaseTest, LateRepliesDoNotMakeANodeLookFailed) {
+  const TestProcess& owner = StartOwner();
+  DelayPolls(owner, [poll_count = 0]() mutable { return ++poll_count % 7 == 0 ? 3s : 0s; });
+  for (int step = 0; step < 3000; ++step) {
+    ASSERT_FALSE(owner.engine->IsCutOffFromStore());
+    ASSERT_TRUE(owner.engine->GetStats().has_valid_lease);
+    runtime_.SleepFor(10ms);
+  }
+}
+
+TEST_F(PolledLeaseTest, NodeThatCannotWriteStopsServing) {
+  TestProcess& owner = StartOwner();
+  owner.store->SetFaultHook([](const StoreRequest& request) {
+    return request.method == StoreMethod::kPut ? StoreFault::Fail(StatusCode::kPermissionDenied)
+                                               : StoreFault();
+  });
+  EXPECT_STATUS(owner.Increment(), kPermissionDenied);
+  runtime_.SleepFor(5s);
+  EXPECT_FALSE(owner.engine->GetStats().has_valid_lease);
+  owner.Reconnect();
+  runtime_.SleepFor(1s);
+  EXPECT_TRUE(owner.engine->GetStats().has_valid_lease);
+}
+
+TEST_F(PolledLeaseTest, ConcurrentProcessesEachGetTheirDatabase) {
+  constexpr size_t kProcessCount = 24;
+  TestProcess& program = StartProcess(LeaseOptions{.node_id = "owner"});
+  std::vector<TestProcess*> contenders;
+  for (size_t index = 0; index < kProcessCount; ++index) {
+    ASSERT_OK(CreateDatabase(*tool_->engine, std::to_string(index)));
+    ASSERT_OK(program.Increment(0, std::to_string(index)));
+    contenders.push_back(&StartProcess());
+  }
+  EXPECT_OK(RunInParallel(runtime_, kProcessCount, kProcessCount, [&](size_t index) {
+    return contenders[index]->Increment(0, std::to_string(index)).status();
+  }));
+  EXPECT_EQ(program.engine->GetStats().lost_lease_count, 0);
+}
+
+TEST_F(PolledLeaseTest, ReleasedDatabaseIsReservedForItsRequester) {
+  StartOwner();
+  TestProcess& other_node = StartNode("other");
+  const auto transaction = GetValueOrThrow(tool_->BeginWrite());
+  const auto other_commit = StartTask([&] { return other_node.Increment(); });
+  runtime_.SleepFor(700ms);
+  EXPECT_OK(CommitIncrement(*transaction));
+  EXPECT_OK(other_commit.WaitForValue());
+  EXPECT_EQ(ReadCold(), 3);
+}
+
+TEST_F(PolledLeaseTest, DamagedLeaseOfADeadNodeIsEnded) {
+  StartOwner().Disconnect();
+  store_.PutObject("nodes/owner", "damaged");
+  EXPECT_OK(tool_->Increment());
+  EXPECT_EQ(GetLease().state, LeaseState::kEnded);
+}
+
+TEST_F(PolledLeaseTest, RunningNodeReplacesItsDamagedLease) {
+  TestProcess& owner = StartOwner();
+  store_.PutObject("nodes/owner", "damaged");
+  runtime_.SleepFor(500ms);
+  EXPECT_FALSE(owner.Open()->CanReadUnderLease());
+  runtime_.SleepFor(8s);
+  EXPECT_OK(owner.Increment());
+  EXPECT_TRUE(owner.Open()->CanReadUnderLease());
+}
+
+TEST_F(PolledLeaseTest, PreviousFormatAlsoCountsFromTheFirstSendOfARenewal) {
+  options_.store_format = kPreviousStoreFormat;
+  TestProcess& owner = StartOwner();
+  // One renewal applies at once, the node learns that 2 s later, and every later renewal fails.
+  TimePoint send_time;
+  Bytes body;
+  owner.store->SetFaultHook([&](const StoreRequest& request) {
+    if (request.key != "nodes/owner" || request.method != StoreMethod::kPut) return StoreFault();
+    if (body.empty()) std::tie(body, send_time) = std::pair(request.body, runtime_.GetTime());
+    if (request.body.view() != body.view()) return StoreFault::Fail();
+    return runtime_.GetTime() < send_time + 2s ? StoreFault::LoseReply() : StoreFault();
+  });
+  runtime_.SleepFor(1100ms);
+  runtime_.SleepFor(send_time + 3s - runtime_.GetTime());
+  EXPECT_TRUE(owner.Open()->CanReadUnderLease());
+  runtime_.SleepFor(200ms);
+  EXPECT_FALSE(owner.Open()->CanReadUnderLease());
+  owner.Reconnect();
+}
+
+TEST_F(PolledLeaseTest, FinalizationEndsTheFrequentRenewals) {
+  store_.PutObject("format", "damaged");
+  const TestProcess& owner = StartOwner();
+  EXPECT_EQ(GetLease().duration, 3500ms);
+  ASSERT_OK(FinalizeUpgrade(*StartProcess().engine));
+  runtime_.SleepFor(40s);
+  owner.store->ResetCounters();
+  runtime_.SleepFor(1min);
+  EXPECT_EQ(owner.CountRequests(StoreMethod::kPut, "nodes/owner"), 0);
+  EXPECT_TRUE(owner.Open()->CanReadUnderLease());
+}
+
+TEST_F(PolledLeaseTest, HolderOfThePreviousReleaseKeepsItsFullDuration) {
+  StartOwner().Disconnect();
+  LeaseRecord record = GetLease();
+  record.duration = 3500ms;
+  record.revocation_delay = {};
+  store_.PutObject("nodes/owner", std::string(EncodeLeaseRecord(record, 1).view()));
+  const Future<Status> result = StartRevocation(*tool_);
+  EXPECT_FALSE(result.WaitUntil(runtime_.GetTime() + record.duration));
+  EXPECT_EQ(GetLease().state, LeaseState::kLive);
+  EXPECT_OK(result.WaitForValue());
+}
+
+}  // namespace
+}  // namespace coldpage

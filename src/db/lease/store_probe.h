@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "db/lease/store_format_tracker.h"
+#include "fetch/racing_write_probe.h"
+#include "util/task_group.h"
+
+namespace coldpage {
+
+// Runs the probes of conditional writes and StoreFormatTracker::PrepareForWrites concurrently: once
+// for a process, or again after a failure. Thread-safe.
+class StoreProbe {
+ public:
+  StoreProbe(FetchScheduler& scheduler, StoreFormatTracker& store_format, TaskGroup& tasks)
+      : scheduler_(scheduler), store_format_(store_format), tasks_(tasks) {}
+
+  // Does not block. No manifest or lease is written before the future reports success.
+  Future<Status> Start() {
+    const MutexLock lock(mutex_);
+    if (!result_ || (result_->IsReady() && !result_->WaitForValue().ok())) {
+      const Future<Status> result(scheduler_.GetRuntime());
+      tasks_.Spawn(
+          [this, result] { result.SetValue(CatchExceptions([&] { return RunChecks(); })); });
+      result_ = result;  // If Spawn throws, the next call starts the probes.
+    }
+    return *result_;
+  }
+
+  Status WaitForResult() {
+    RETURN_IF_ERROR(Status(Start().WaitForValue()));
+    return store_format_.CheckMemberFormats();
+  }
+
+ private:
+  Status RunChecks() {
+    Status race_status;
+    Status format_status;
+    RETURN_IF_ERROR(RunInParallel(scheduler_.GetRuntime(), 3, 3, [&](size_t index) {
+      if (index == 0) return ProbeConditionalWrites(scheduler_);
+      if (index == 1) format_status = store_format_.PrepareForWrites();
+      if (index == 2) race_status = ProbeRacingWrites(scheduler_);
+      return Status();  // If several fail, the first probe's error names the cause.
+    }));
+    return race_status.ok() ? format_status : race_status;
+  }
+
+  FetchScheduler& scheduler_;
+  StoreFormatTracker& store_format_;
+  TaskGroup& tasks_;
+  Mutex mutex_;
+  std::optional<Future<Status>> result_ GUARDED_BY(mutex_);
+};
+
+}  // namespace coldpage

@@ -1,0 +1,159 @@
+#pragma once
+
+// The operations behind the CLI and the admin API. All block, and all work with or without nodes.
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "db/engine/engine.h"
+#include "util/file_descriptor.h"
+
+namespace coldpage {
+
+class MemoryPool;
+
+using ProgressCallback = std::function<void(uint64_t finished_count, uint64_t total_count)>;
+
+Status CreateDatabase(Engine& engine, const std::string& database_name);
+
+struct DeleteOptions {
+  // Otherwise a database with labels, or a delete that cannot be undone, gets kAlreadyExists.
+  bool is_forced = false;
+  // Called if the delete cannot be undone. By default, that is logged.
+  std::function<void(const std::string&)> report_warning;
+};
+
+// db/lifecycle/deletion.h has undelete and purge.
+Status DeleteDatabase(Engine& engine, const std::string& database_name,
+                      const DeleteOptions& options = {});
+// Streams the names of all databases that exist, in hash order, until `visit` returns an error.
+// A name whose manifest the store does not return is visited, so that a bulk command fails for that
+// database only. Without `visits_unreadable`, it is omitted, and the error of a failed read is
+// returned at the end.
+Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
+                     std::string_view name_prefix = {}, bool visits_unreadable = true);
+
+struct TransferOptions {
+  bool should_overwrite = false;
+  std::string version_selector;  // Export and fork: see Database::BeginReadAt. Empty for current.
+  // False if the caller runs Engine::StoreFleetChanges after a batch of imports or forks.
+  bool stores_size_class = true;
+  // Import: a small file needs 40% less CPU time, and 1 to 2% more stored bytes. That pays only
+  // for many files. See journal/cutover.md.
+  bool prefers_fast_compression = false;
+  // Import: the result of HashFileMetadata before the call, or zero.
+  uint64_t file_metadata_hash = 0;
+  // Optional. An import copies its file into this memory, and then neither locks it nor uses
+  // TMPDIR.
+  MemoryPool* file_copy_memory = nullptr;
+  ProgressCallback report_progress;  // Optional. Counts bytes.
+  // Optional. An import passes it each result of ListSchemaProblems.
+  std::function<void(const std::string&)> report_warning;
+  // Optional. An import calls it after reading the file, and publishes nothing if it fails.
+  std::function<Status()> verify_file;
+  // Optional. An export passes it each page that it writes, from several tasks at once. An error
+  // ends the export.
+  std::function<Status(uint64_t offset, std::string_view page)> observe_write;
+  // Optional. See ExportOptions. An export of an unchanged import does not call it.
+  std::function<Status(const FileDescriptor&, uint32_t page_size, uint64_t file_size)> modify_file;
+};
+
+Status ImportDatabase(Engine& engine, const std::string& file_path,
+                      const std::string& database_name, const TransferOptions& options = {});
+// As ImportDatabase, but uploads only the pages that differ from an existing database. Returns
+// whether any did. Unless `should_overwrite`, returns kAlreadyExists if anything but an update has
+// changed the database's pages since its import.
+Result<bool> UpdateDatabase(Engine& engine, const std::string& file_path,
+                            const std::string& database_name, const TransferOptions& options = {});
+Status ExportDatabase(Engine& engine, const std::string& database_name,
+                      const std::string& file_path, const TransferOptions& options = {});
+Status ForkDatabase(Engine& engine, const std::string& source_name,
+                    const std::string& database_name, const TransferOptions& options = {});
+
+struct VersionInfo {
+  uint64_t version = 0;
+  WallTime time;
+  std::string label;
+  uint64_t database_bytes = 0;
+  bool is_current = false;
+};
+
+struct VersionRange {
+  std::string start;  // A version number or a time. Empty for the oldest version.
+  uint64_t max_count = UINT64_MAX;
+};
+
+// Streams the versions, oldest first and once for each label, until `visit` returns an error.
+Status ListVersions(Engine& engine, const std::string& database_name, const VersionRange& range,
+                    const std::function<Status(const VersionInfo&)>& visit);
+// Returns the version that `selector` names now, and replaces `selector` by its number, so that
+// the operation that follows reads the version that its caller reports.
+Result<VersionInfo> ResolveSelector(Engine& engine, const std::string& database_name,
+                                    std::string& selector);
+// Retains the current version under `label`, until DeleteSnapshotLabel.
+Result<VersionInfo> CreateSnapshotLabel(Engine& engine, const std::string& database_name,
+                                        const std::string& label);
+Status DeleteSnapshotLabel(Engine& engine, const std::string& database_name,
+                           const std::string& label);
+
+struct RestoreReport {
+  VersionInfo source;
+  VersionInfo published;
+};
+
+// Publishes the pages of a retained version as a new version.
+Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& database_name,
+                                      const std::string& version_selector);
+
+Status CompactDatabase(Engine& engine, const std::string& database_name);
+
+struct CleanupReport {
+  uint64_t deleted_object_count = 0;
+  uint64_t deleted_bytes = 0;
+  uint64_t expired_version_count = 0;
+};
+
+Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,
+                                     bool is_dry_run);
+// Streams over every database prefix, deleted databases included. Stops if `visit` returns an
+// error.
+Status CollectAllGarbage(
+    Engine& engine, bool is_dry_run,
+    const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit);
+
+struct RoleSummary {
+  std::string role;
+  uint64_t object_count = 0;
+  uint64_t stored_bytes = 0;
+};
+
+struct DatabaseInfo {
+  std::string name;
+  uint32_t format_version = 0;
+  uint64_t version = 0;
+  uint64_t epoch = 0;
+  std::string owner;
+  uint32_t page_size = 0;
+  uint32_t page_count = 0;
+  uint64_t manifest_bytes = 0;
+  uint64_t retained_version_count = 0;
+  std::vector<RoleSummary> roles;
+  uint64_t stored_bytes = 0;  // Everything under the database's prefix, hints included.
+};
+
+Result<DatabaseInfo> InspectDatabase(Engine& engine, const std::string& database_name);
+
+struct VerifyReport {
+  uint64_t version_count = 0;
+  uint64_t object_count = 0;
+  uint64_t checked_bytes = 0;
+  std::vector<std::string> problems;  // Empty if every object is intact.
+};
+
+// Reads every object of every retained version from the store, not from a cache.
+Result<VerifyReport> VerifyDatabase(Engine& engine, const std::string& database_name,
+                                    const ProgressCallback& report_progress = {});
+
+}  // namespace coldpage

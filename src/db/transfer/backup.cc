@@ -1,0 +1,311 @@
+#include "db/transfer/backup.h"
+
+#include "db/base/store_id.h"
+#include "db/commit/manifest_writer.h"
+#include "db/engine/exclusive_write.h"
+#include "db/lifecycle/catalog.h"
+#include "db/manifest/backup_exclusion.h"
+#include "db/manifest/manifest_ancestry.h"
+#include "db/manifest/version_history.h"
+#include "db/transfer/backup_history.h"
+#include "fetch/racing_write_probe.h"
+#include "format/keys.h"
+
+namespace coldpage {
+namespace {
+
+constexpr const char* kSourceIdKey = "backup-source-id";
+constexpr int kMaxBackupAttemptCount = 6;
+
+// A backup writes kSourceIdKey before any database, so the listing comes first.
+Status CheckIsUnusedOrBackup(FetchScheduler& destination) {
+  Status status = destination.ListAll(
+      {.delimiter = "/"}, MakeBackupFetchOptions(), [](const StoreResponse& page) -> Status {
+        for (const std::string& prefix : page.common_prefixes) {
+          if (prefix != kLeasePrefix && !ParseDatabasePrefix(prefix)) continue;
+          return {StatusCode::kAlreadyExists,
+                  "the destination has databases or nodes, and is no backup; use another "
+                  "destination, or --force to replace the databases of the same names"};
+        }
+        return {};
+      });
+  if (status.code() != StatusCode::kAlreadyExists) return status;
+  const Status id_status =
+      destination.Execute({.key = kSourceIdKey}, MakeBackupFetchOptions()).status();
+  return id_status.code() == StatusCode::kNotFound ? status : id_status;
+}
+
+// Cleanup takes objects without a manifest for the remains of a lost database, and keeps them.
+Manifest MakePlaceholder(const Manifest& original) {
+  Manifest placeholder;
+  placeholder.set_database_name(original.database_name());
+  placeholder.set_state(Manifest::CREATING);
+  placeholder.set_version(1);
+  placeholder.set_epoch(original.epoch());
+  placeholder.mutable_owner()->set_id(kBackupOwnerId);
+  placeholder.set_commit_id(~original.commit_id());
+  placeholder.set_origin_id(placeholder.commit_id());
+  placeholder.set_write_time(original.write_time());
+  placeholder.set_deletion_time(GetTokenRevocationTime(original));
+  return placeholder;
+}
+
+bool IsPlaceholder(const Manifest& copy) {
+  return copy.state() == Manifest::CREATING && copy.owner().id() == kBackupOwnerId;
+}
+
+// Returns the entry of `version` in `original`, or in the deleted database that had it.
+Result<FoundVersion> FindSourceVersion(FetchScheduler& source, const Manifest& original,
+                                       uint64_t version) {
+  const FetchContext context = MakeBackupFetchOptions().context;
+  ArchiveReader archive(source, context);
+  for (const DeletedDatabase& deleted : original.deleted_databases()) {
+    if (deleted.version() <= version) continue;
+    ASSIGN_OR_RETURN(
+        const Manifest last_manifest,
+        ReadManifestCopy(source, original.database_name(), deleted.manifest_copy(), context));
+    return FindVersion(archive, last_manifest, std::to_string(version));
+  }
+  return FindVersion(archive, original, std::to_string(version));
+}
+
+Result<bool> CanBeDescendant(FetchScheduler& source, const Manifest& copy,
+                             const Manifest& original) {
+  if (ResolveOutcome(copy, original).ok()) return true;
+  if (copy.has_source_diverged() || HasDiverged(copy, original)) return false;
+  if (copy.version() >= original.state_version()) {
+    return copy.state_version() == original.state_version() &&
+           copy.state_id() == original.state_id();
+  }
+  if (copy.state() != Manifest::LIVE) return true;
+  const Result<FoundVersion> found = FindSourceVersion(source, original, copy.state_version());
+  // A correction only lowers a time.
+  if (found.ok()) {
+    const uint64_t last_version = found->retained.last_version();
+    return found->retained.version() == copy.state_version() &&
+           found->retained.time() <= copy.state_time() &&
+           (last_version == 0 || last_version >= copy.version());
+  }
+  const StatusCode code = found.status().code();
+  if (code != StatusCode::kNotFound && code != StatusCode::kNoSuchDatabase &&
+      code != StatusCode::kSnapshotExpired && code != StatusCode::kCorrupt) {
+    return found.status();
+  }
+  return true;
+}
+
+Status CheckIsReplaceable(FetchScheduler& source, const Manifest& copy, const Manifest& original) {
+  if (copy.state() == Manifest::ABSENT || IsPlaceholder(copy)) return {};
+  std::string_view reason = "a node or command has taken its copy over";
+  if (copy.owner().id() == kBackupOwnerId) {
+    ASSIGN_OR_RETURN(const bool is_descendant, CanBeDescendant(source, copy, original));
+    if (is_descendant) return {};
+    reason =
+        "the source has lost the database that the backup holds, and has since been rolled back, "
+        "purged the name or created another one; export the backup's if you need it";
+  }
+  return MakeError(StatusCode::kAlreadyExists, "{}; `--force --database {}` replaces it", reason,
+                   copy.database_name());
+}
+
+// Omits the fields that a takeover or a release changes.
+std::string SerializeStoredState(Manifest manifest) {
+  manifest.clear_version();
+  manifest.clear_epoch();
+  manifest.clear_owner();
+  manifest.clear_sealed_sequence();
+  manifest.clear_commit_id();
+  manifest.clear_history();
+  manifest.clear_epoch_starts();
+  manifest.clear_first_recorded_epoch();
+  manifest.clear_first_recorded_commit_id();
+  manifest.clear_write_time();
+  manifest.clear_expired_through_time();
+  manifest.clear_request_log();
+  manifest.clear_is_backup_unfinished();
+  manifest.clear_backup_listing_hash();
+  manifest.clear_has_source_diverged();
+  return manifest.SerializeAsString();
+}
+
+// Writing an equal manifest can leave the ETag equal, so it does not stop a concurrent backup of a
+// later version, whose objects look unneeded. Without a later version, there is no such backup.
+Status CheckSourceIsUnchanged(FetchScheduler& source, const Manifest& original) {
+  ASSIGN_OR_RETURN(const ManifestPointer latest,
+                   ReadManifest(source, original.database_name(), Priority::kLarge));
+  if (SerializeStoredState(latest->manifest) == SerializeStoredState(original)) return {};
+  return {StatusCode::kPreconditionFailed, "the source has changed during the copy"};
+}
+
+}  // namespace
+
+Backup::Backup(Engine& source, FetchScheduler& destination, bool is_forced)
+    : stores_{source.GetContext(), destination, is_forced} {}
+
+Status Backup::CheckSourceIdentity() {
+  ASSIGN_OR_RETURN(const std::string id, ReadOrCreateStoreId(stores_.source.scheduler));
+  ASSIGN_OR_RETURN(const std::string destination_id, ReadOrCreateStoreId(stores_.destination));
+  if (destination_id == id) {
+    return {StatusCode::kInvalidArgument,
+            "the destination is the source store, or a copy of its object \"store-id\""};
+  }
+  if (stores_.is_forced) {
+    return stores_.destination
+        .Execute({.method = StoreMethod::kPut, .key = kSourceIdKey, .body = Bytes(id)},
+                 MakeBackupFetchOptions())
+        .status();
+  }
+  ASSIGN_OR_RETURN(const std::string recorded_id,
+                   ReadOrCreateValue(stores_.destination, kSourceIdKey, id));
+  if (recorded_id == id) return {};
+  return {StatusCode::kAlreadyExists,
+          "the destination is a backup of another store, or the source has been emptied since; "
+          "use another destination, or --force to replace the databases of the same names"};
+}
+
+Status Backup::Prepare() {
+  if (!stores_.is_forced) RETURN_IF_ERROR(CheckIsUnusedOrBackup(stores_.destination));
+  RETURN_IF_ERROR(ProbeConditionalWrites(stores_.destination));
+  RETURN_IF_ERROR(ProbeRacingWrites(stores_.destination));
+  RETURN_IF_ERROR(CheckSourceIdentity());
+  RETURN_IF_ERROR(CopyFormatObject(stores_.source.scheduler, stores_.destination));
+  return stores_.source.scheduler.ListAll(
+      {.key = "fleet/"}, MakeBackupFetchOptions(), [&](const StoreResponse& page) {
+        return RunInParallel(stores_.source.runtime, page.objects.size(),
+                             BackupObjects::kConcurrency,
+                             [&](size_t index) { return stores_.CopyHint(page.objects[index]); });
+      });
+}
+
+Result<std::vector<std::string>> Backup::ListDatabaseNames() const {
+  std::vector<std::string> names;
+  RETURN_IF_ERROR(ListDatabasePrefixes(stores_.source.scheduler, [&](const auto& page) {
+    names.insert(names.end(), page.begin(), page.end());
+    return Status();
+  }));
+  return names;
+}
+
+Result<bool> Backup::CopyDatabase(const std::string& database_name) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<bool> result = TryCopyDatabase(database_name, attempt_count > 1);
+    // An object can expire during the copy, a transfer can damage it, and another backup can run.
+    const StatusCode code = result.status().code();
+    if (attempt_count == kMaxBackupAttemptCount ||
+        (code != StatusCode::kCorrupt && code != StatusCode::kPreconditionFailed)) {
+      return result;
+    }
+  }
+}
+
+Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_repeated) {
+  ASSIGN_OR_RETURN(const ManifestPointer previous,
+                   ReadReplaceableManifest(stores_.destination, database_name));
+  ASSIGN_OR_RETURN(const ManifestPointer current,
+                   ReadManifest(stores_.source.scheduler, database_name, Priority::kLarge));
+  const Manifest& copy = previous->manifest;
+  if (copy.state() == Manifest::ABSENT && !previous->etag.empty() && !stores_.is_forced) {
+    return MakeError(StatusCode::kCorrupt,
+                     "the manifest of its copy is damaged; `--force --database {}` replaces it",
+                     database_name);
+  }
+  Manifest manifest = current->manifest;
+  if (manifest.state() == Manifest::ABSENT && previous->etag.empty()) {
+    return MakeLostManifestError(database_name);
+  }
+  // An unfinished import must not hide the delete or purge that preceded it.
+  if (manifest.state() == Manifest::CREATING &&
+      (!previous->etag.empty() || !manifest.deleted_databases().empty())) {
+    ConvertToTombstone(manifest);
+  }
+  if (manifest.state() != Manifest::LIVE && manifest.state() != Manifest::DELETED) return false;
+  manifest.clear_owner();
+  manifest.mutable_owner()->set_id(kBackupOwnerId);
+  manifest.clear_read_takeover_time();
+  manifest.clear_reserved_until();
+  manifest.clear_has_source_diverged();
+
+  const Status replaceable = CheckIsReplaceable(stores_.source.scheduler, copy, manifest);
+  if (replaceable.code() != StatusCode::kAlreadyExists) RETURN_IF_ERROR(replaceable);
+  const bool is_descendant = replaceable.ok();
+  const bool keeps_history = is_descendant && ContinuesDatabase(copy, manifest);
+  if (keeps_history) InheritPreservedVersions(copy, manifest);
+
+  const bool is_taken_over = copy.owner().id() != kBackupOwnerId;
+  const bool is_current = SerializeStoredState(manifest) == SerializeStoredState(copy) &&
+                          (is_descendant || !stores_.is_forced);
+  // An attempt that lost to another backup can have copied what that one had deleted.
+  const bool checks_objects =
+      stores_.is_forced || (!is_taken_over && (is_repeated || copy.is_backup_unfinished()));
+  const bool is_purged =
+      manifest.state() == Manifest::DELETED && manifest.deleted_databases().empty();
+  if (is_current && !checks_objects && !is_purged) {
+    ASSIGN_OR_RETURN(const bool is_unchanged, stores_.IsListingUnchanged(copy));
+    if (is_unchanged) return false;
+    RETURN_IF_ERROR(replaceable);
+  }
+  if (!is_current && !is_descendant) {
+    if (!stores_.is_forced && !is_taken_over && !copy.has_source_diverged()) {
+      Manifest flagged_copy = copy;
+      flagged_copy.set_has_source_diverged(true);
+      RETURN_IF_ERROR(WriteManifestCopy(*previous, flagged_copy, copy.is_backup_unfinished()));
+    }
+    if (!stores_.is_forced) return replaceable;
+    RETURN_IF_ERROR(WriteReplacementMarker(stores_.destination, copy));
+  }
+
+  ManifestPointer saved = previous;
+  if (previous->etag.empty() && !is_purged) {
+    ASSIGN_OR_RETURN(saved,
+                     WriteManifestCopy(*saved, MakePlaceholder(manifest), /*is_unfinished=*/true));
+  }
+  BackupObjects objects(stores_, copy, manifest);
+  RETURN_IF_ERROR(
+      objects.CopyObjects(checks_objects || copy.lineage_id() != manifest.lineage_id()));
+  ASSIGN_OR_RETURN(const bool preserves_versions,
+                   keeps_history && !is_current ? objects.CanLoseLoggedVersions() : false);
+  if (preserves_versions) {
+    RETURN_IF_ERROR(PreserveLoggedVersions(stores_, objects, copy, manifest));
+    RETURN_IF_ERROR(objects.CopyObjects(/*replaces_all_hints=*/false));
+  }
+  if (is_current && objects.HasUnneededObjects()) {
+    RETURN_IF_ERROR(CheckSourceIsUnchanged(stores_.source.scheduler, current->manifest));
+  }
+  manifest.set_backup_listing_hash(objects.ComputeListingHash());
+  // The write also proves that no later manifest references the unneeded objects.
+  if (!is_current ||
+      (!is_taken_over && (objects.HasUnneededObjects() ||
+                          manifest.backup_listing_hash() != copy.backup_listing_hash()))) {
+    ASSIGN_OR_RETURN(saved, WriteManifestCopy(*saved, manifest,
+                                              !is_descendant || objects.HasUnneededObjects() ||
+                                                  objects.HasDeferredDeletions() ||
+                                                  !objects.CheckIsComplete().ok()));
+  }
+  if (!is_descendant && objects.HasCopiedObjects()) {
+    // The marker can have expired, and the cleanup of an earlier release ignores it.
+    RETURN_IF_ERROR(
+        BackupObjects(stores_, copy, manifest).CopyObjects(/*replaces_all_hints=*/false));
+  }
+  RETURN_IF_ERROR(objects.DeleteUnneededObjects());
+  RETURN_IF_ERROR(objects.CheckIsComplete());
+  if (saved->manifest.is_backup_unfinished() && !objects.HasDeferredDeletions() &&
+      saved->manifest.owner().id() == kBackupOwnerId) {
+    const Status status =
+        WriteManifestCopy(*saved, saved->manifest, /*is_unfinished=*/false).status();
+    // After a concurrent write, the flag is that backup's.
+    if (status.code() != StatusCode::kPreconditionFailed) RETURN_IF_ERROR(status);
+  }
+  return !is_current || objects.HasCopiedObjects() || objects.HasUnneededObjects();
+}
+
+Result<ManifestPointer> Backup::WriteManifestCopy(const StoredManifest& previous, Manifest manifest,
+                                                  bool is_unfinished) const {
+  manifest.set_is_backup_unfinished(is_unfinished);
+  ASSIGN_OR_RETURN(StoreRequest request, CreateManifestRequest(previous, manifest));
+  ASSIGN_OR_RETURN(StoreResponse response,
+                   stores_.destination.Execute(std::move(request), MakeBackupFetchOptions()));
+  return std::make_shared<StoredManifest>(
+      StoredManifest{std::move(manifest), std::move(response.etag)});
+}
+
+}  // namespace coldpage

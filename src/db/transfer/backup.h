@@ -1,0 +1,45 @@
+#pragma once
+
+// Copies databases, with their history, to a second store, which nodes can then serve.
+//
+// Invariants:
+//  1. The destination gets a manifest only after every object that it references, each checked
+//     against its checksum. The write is conditional on a manifest that was read before the
+//     source's, so concurrent backups never go back in time.
+//  2. An object is deleted only if it is dead in that manifest, and so in every later one.
+//  3. Unless forced, a backup replaces only what a backup of the same source has written, and only
+//     by a descendant. Evidence against that expires in the source, so `has_source_diverged`
+//     keeps the result.
+//  4. `is_backup_unfinished` is set until the deletions have succeeded, so the next run repeats
+//     them although the source is unchanged. It stays set while both stores lack an object of a
+//     past version, the exception to 1.
+//  5. A run reads every copied object, unless their listing matches `backup_listing_hash`.
+
+#include "db/engine/engine.h"
+#include "db/transfer/backup_objects.h"
+
+namespace coldpage {
+
+// Thread-safe after Prepare. Every function blocks.
+class Backup {
+ public:
+  Backup(Engine& source, FetchScheduler& destination, bool is_forced);
+
+  // Checks both stores, and copies the objects that belong to no database.
+  Status Prepare();
+  // Returns the names in the source, those of deleted databases included.
+  Result<std::vector<std::string>> ListDatabaseNames() const;
+  // Returns false if the destination was current.
+  Result<bool> CopyDatabase(const std::string& database_name);
+  const std::atomic<uint64_t>& GetCopiedBytes() const { return stores_.copied_bytes; }
+
+ private:
+  Status CheckSourceIdentity();
+  Result<bool> TryCopyDatabase(const std::string& database_name, bool is_repeated);
+  Result<ManifestPointer> WriteManifestCopy(const StoredManifest& previous, Manifest manifest,
+                                            bool is_unfinished) const;
+
+  BackupStores stores_;
+};
+
+}  // namespace coldpage

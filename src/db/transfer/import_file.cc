@@ -1,0 +1,75 @@
+#include "db/transfer/import_file.h"
+
+#include <filesystem>
+#include <numeric>
+
+#include "sqlite_compat/index_import.h"
+#include "sqlite_compat/schema_check.h"
+#include "sqlite_file/sqlite_file.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+
+Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::string& path,
+                                    const TransferOptions& options, bool can_block_writers) {
+  constexpr uint64_t kMaxCopyMemoryBytes = 256 * kMiB;
+  constexpr uint64_t kMaxWalMemoryBytes = 64 * kMiB;
+  ImportFile file;
+  SqliteFileOptions file_options{.can_block_writers = can_block_writers,
+                                 .concurrency = engine.options.transfer_concurrency};
+  std::error_code error;
+  const uint64_t file_bytes = std::filesystem::file_size(path, error);
+  if (options.file_copy_memory != nullptr && !error &&
+      (!can_block_writers || file_bytes <= kMaxCopyMemoryBytes)) {
+    file_options.can_block_writers = false;
+    file_options.max_memory_bytes = std::min(file_bytes, kMaxCopyMemoryBytes);
+    file_options.max_wal_bytes = kMaxWalMemoryBytes;
+    uint64_t wal_bytes = std::filesystem::file_size(path + "-wal", error);
+    wal_bytes = error ? 0 : std::min(wal_bytes, kMaxWalMemoryBytes);
+    ASSIGN_OR_RETURN(file.memory, options.file_copy_memory->ReserveBytes(
+                                      file_options.max_memory_bytes + wal_bytes));
+  }
+  ASSIGN_OR_RETURN(file.pages, OpenSqliteFile(path, file_options));
+  ASSIGN_OR_RETURN(file.page_checksums,
+                   ComputePageChecksums(engine.runtime, *file.pages, file_options.concurrency));
+  file.source.set_page_checksum(
+      std::reduce(file.page_checksums.begin(), file.page_checksums.end()));
+  file.source.set_metadata_hash(options.file_metadata_hash);
+  return file;
+}
+
+Status ImportFile::PrepareIndexes(EngineContext& engine) {
+  const size_t concurrency = engine.options.transfer_concurrency;
+  ASSIGN_OR_RETURN(const MemoryPool::Grant check_memory,
+                   engine.bulk_memory.ReserveWithLowPriority(
+                       uint64_t{pages->GetPageCount()} * pages->GetPageSize(), 1));
+  // A node limits SQLite's memory for the request's own thread only.
+  ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), warnings,
+                                                  engine.options.is_short_lived ? concurrency : 1));
+  if (warnings.empty()) return {};
+  ASSIGN_OR_RETURN(page_checksums, ComputePageChecksums(engine.runtime, *pages, concurrency));
+  return {};
+}
+
+void ImportFile::ClosePages(const TransferOptions& options, bool checks_pages) {
+  if (pages->GetPageCount() == 0)
+    warnings.emplace_back("the file is empty, so the database is too");
+  if (options.report_warning)
+    std::ranges::move(ListSchemaProblems(*pages), std::back_inserter(warnings));
+  if (options.report_warning && checks_pages) {
+    if (auto damage = FindFileDamage(*pages)) warnings.push_back(*std::move(damage));
+  }
+  pages.reset();
+  memory.reservation.reset();
+}
+
+void ImportFile::ReportWarnings(const TransferOptions& options) const {
+  if (options.report_warning) std::ranges::for_each(warnings, options.report_warning);
+}
+
+uint64_t HashFilePath(const std::string& path) {
+  std::error_code ignored;
+  return ComputeChecksum(std::filesystem::weakly_canonical(path, ignored).string());
+}
+
+}  // namespace coldpage

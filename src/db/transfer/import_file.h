@@ -1,0 +1,32 @@
+#pragma once
+
+#include "db/commit/engine_context.h"
+#include "db/lifecycle/lifecycle.h"
+#include "db/manifest/page_checksums.h"
+
+namespace coldpage {
+
+// One consistent version of the file that an import or update stores.
+struct ImportFile {
+  // Blocks. See OpenSqliteFile.
+  static Result<ImportFile> Open(const EngineContext& engine, const std::string& path,
+                                 const TransferOptions& options, bool can_block_writers);
+
+  // Applies PrepareIndexesForImport to `pages` and `page_checksums`. Blocks.
+  Status PrepareIndexes(EngineContext& engine);
+  // Adds the schema's problems to `warnings`, and releases `pages` and `memory`. Blocks.
+  // `checks_pages` also scans the file for damage.
+  void ClosePages(const TransferOptions& options, bool checks_pages = true);
+  void ReportWarnings(const TransferOptions& options) const;
+
+  MemoryPool::Grant memory;
+  std::unique_ptr<PageSource> pages;
+  PageChecksums page_checksums;
+  ImportSource source;  // Describes the file before PrepareIndexes.
+  std::vector<std::string> warnings;
+};
+
+// Returns a hash of the absolute path, without symbolic links.
+uint64_t HashFilePath(const std::string& path);
+
+}  // namespace coldpage

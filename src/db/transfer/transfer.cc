@@ -1,0 +1,278 @@
+// Import, fork and export.
+//
+// Invariants:
+//  1. Import and fork publish a takeover first, and upload in its epoch.
+//  2. That takeover keeps the pages of an existing database. One write replaces them at the end and
+//     retains them as a restore point, so no failure loses them.
+//  3. A fork copies every object, so databases never share one.
+//  4. A cleanup marker exists from before the first upload until the uploads are published.
+
+#include "db/transfer/transfer.h"
+
+#include "db/commit/cleanup_markers.h"
+#include "db/commit/replay_memory.h"
+#include "db/manifest/page_checksums.h"
+#include "db/manifest/references.h"
+#include "format/keys.h"
+#include "pack/export_file.h"
+#include "snapshot/hydration_copy.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kCopyConcurrency = 32;
+// Larger databases hold most of the stored bytes.
+constexpr uint64_t kMaxFastCompressionBytes = 16 * kMiB;
+constexpr int kFastCompressionLevel = 1;
+
+Status PrepareDestination(DatabaseHandle& database) {
+  database.GetEngine().probe.Start();
+  return database.GetReader().GetTracker().Refresh().status();
+}
+
+// Publishes the Content that `upload_content` stores. Requires PrepareDestination.
+Result<ManifestPointer> ReplaceDatabase(
+    DatabaseHandle& database, const ManifestCheck& check_manifest,
+    const std::optional<ImportSource>& import_source,
+    const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
+  EngineContext& engine = database.GetEngine();
+  WriteAccess access;
+  std::string marker_key;
+  bool follows_unfinished_attempt = false;
+  RETURN_IF_ERROR(RunValidatedExclusiveWrite(
+      database, true, check_manifest, [&](WriteAccess& granted) -> Status {
+        follows_unfinished_attempt |=
+            granted.queue->GetBase()->manifest.state() == Manifest::CREATING;
+        RETURN_IF_ERROR(RunInParallel(engine.runtime, 2, 2, [&](size_t index) -> Status {
+          if (index == 0) return PublishTakeover(database, *granted.queue);
+          if (!marker_key.empty()) return {};
+          ASSIGN_OR_RETURN(marker_key, WriteUploadMarker(engine, database.GetName()));
+          return {};
+        }));
+        access = std::move(granted);
+        return {};
+      }));
+  const std::shared_ptr<UploadBatch> uploads =
+      StartLongUploads(database, *access.queue, GetTransferContext());
+  ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
+  ASSIGN_OR_RETURN(
+      ManifestPointer saved,
+      PublishReplacement(database, *access.queue, std::move(content), uploads, import_source));
+  if (follows_unfinished_attempt) database.GetMaintenance().ScheduleCleanup();
+  StartMarkerDeletion(engine, std::move(marker_key));
+  return saved;
+}
+
+// `replay_memory` must outlive the result.
+Result<std::shared_ptr<Snapshot>> ReadSource(DatabaseHandle& source, const std::string& selector,
+                                             MemoryPool::Grant& replay_memory) {
+  if (!selector.empty()) {
+    ASSIGN_OR_RETURN(replay_memory, ReserveReplayMemory(source.GetEngine()));
+  }
+  ASSIGN_OR_RETURN(DatabaseVersion version,
+                   selector.empty()
+                       ? source.GetReader().ReadValidated({.context = GetTransferContext()})
+                       : source.BeginReadAt(selector, GetTransferContext()));
+  source.RecordUse();
+  ShrinkReplayMemory(replay_memory, version.snapshot->GetContent());
+  return std::move(version.snapshot);
+}
+
+// The copies keep their sequences and nonces. A fork of an import then has the same Content as its
+// source, so that its hints can be copied inside the store too.
+Content RenameObjects(Content content, CommitQueue& queue) {
+  for (ObjectRef& object : *content.mutable_objects()) {
+    object.mutable_name()->set_epoch(queue.GetEpoch());
+    queue.GetSequencer().SkipSequences(object.name().sequence());
+  }
+  return content;
+}
+
+Status CopyObject(EngineContext& engine, const std::string& source_name, const ObjectName& source,
+                  UploadBatch& uploads, const ObjectName& destination) {
+  const std::string key = GetObjectKey(source_name, source);
+  Status status = uploads.CopyObject(key, destination);
+  if (status.code() != StatusCode::kNotFound) return status;
+  ASSIGN_OR_RETURN(const bool is_referenced,
+                   IsObjectReferenced(engine.scheduler, source_name, source));
+  return MakeError(is_referenced ? StatusCode::kCorrupt : StatusCode::kSnapshotExpired,
+                   "object {} of the fork's source does not exist", key);
+}
+
+// Copies the objects, and with them the hints.
+Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& destination,
+                   const Content& content, UploadBatch& uploads,
+                   const ProgressCallback& report_progress) {
+  EngineContext& engine = source.GetEngine();
+  const uint64_t total_bytes = GetObjectBytes(content);
+  Mutex progress_mutex;
+  uint64_t finished_bytes = 0;
+  return RunInParallel(
+      engine.runtime, content.objects_size() + 2, kCopyConcurrency, [&](size_t index) -> Status {
+        if (index == 0) {
+          // The store copies the objects. Only the boot hint can pass through memory.
+          ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                           engine.bulk_memory.Reserve(content.boot().length(), 1));
+          LogHintError(destination, source.GetReader().GetLoader().CopyHints(
+                                        snapshot, destination.GetName(), content));
+          return {};
+        }
+        if (index == 1) {
+          LogHintError(destination, ForkHydrationCopy(engine.scheduler, source.GetName(),
+                                                      destination.GetName()));
+          return {};
+        }
+        const int object_index = static_cast<int>(index - 2);
+        const ObjectRef& object = content.objects(object_index);
+        RETURN_IF_ERROR(CopyObject(engine, source.GetName(),
+                                   snapshot.GetContent().objects(object_index).name(), uploads,
+                                   object.name()));
+        const MutexLock lock(progress_mutex);
+        finished_bytes += object.size();
+        if (report_progress) report_progress(finished_bytes, total_bytes);
+        return {};
+      });
+}
+
+}  // namespace
+
+const FetchContext& GetTransferContext() {
+  static const FetchContext context{.priority = Priority::kLarge, .reason = "transfer"};
+  return context;
+}
+
+Status CheckHasNoPages(const Manifest& manifest) {
+  if (manifest.content().page_count() == 0) return {};
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the file is empty, and database {:?} is not; to empty the database, delete and create it",
+      manifest.database_name());
+}
+
+Result<PageChecksums> DownloadPageChecksums(EngineContext& engine,
+                                            const std::shared_ptr<Snapshot>& snapshot) {
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                   engine.bulk_memory.ReserveWithLowPriority(
+                       uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize(),
+                       engine.options.transfer_concurrency));
+  return ComputePageChecksums(engine.runtime, *CreatePageSource(snapshot, GetTransferContext()),
+                              memory.concurrency);
+}
+
+Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_manifest,
+                       ImportFile file, const TransferOptions& options) {
+  EngineContext& context = database.GetEngine();
+  PageSource& pages = *file.pages;
+  const uint64_t file_bytes = uint64_t{pages.GetPageCount()} * pages.GetPageSize();
+  LayoutOptions layout;
+  if (options.prefers_fast_compression && file_bytes <= kMaxFastCompressionBytes) {
+    layout.compression_level = kFastCompressionLevel;
+  }
+  ASSIGN_OR_RETURN(MemoryPool::Grant memory, context.bulk_memory.ReserveWithLowPriority(
+                                                 file_bytes, context.options.transfer_concurrency));
+  SnapshotLoader& loader = database.GetReader().GetLoader();
+  std::shared_ptr<Snapshot> snapshot;
+  const auto upload_content = [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
+    ASSIGN_OR_RETURN(Content content,
+                     PackDatabase(pages, {context.runtime, uploads, loader, memory.concurrency,
+                                          context.fleet_state->GetObservedJoinColumns(),
+                                          options.report_progress, layout}));
+    if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
+    ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
+    // Another import can use the CPUs during the remaining rounds, which hold the hydration copy.
+    file.ClosePages(options);
+    memory.ShrinkReservation(2 * GetObjectBytes(content));
+    return content;
+  };
+  ASSIGN_OR_RETURN(const ManifestPointer saved,
+                   ReplaceDatabase(database, check_manifest, file.source, upload_content));
+  LogHintError(
+      database, RunInParallel(context.runtime, 4, 4, [&](size_t index) {
+        if (index == 3)
+          return StorePageChecksums(context.scheduler, saved->manifest, file.page_checksums);
+        if (index == 2)
+          return StoreHydrationCopy(context.scheduler, database.GetName(), snapshot->GetView());
+        return index == 0 ? loader.StoreBootHint(*snapshot) : loader.UpdateSectionBundle(*snapshot);
+      }));
+  file.ReportWarnings(options);
+  RecordSizeClass(database, GetSizeClass(*snapshot), options.stores_size_class);
+  return {};
+}
+
+Status ImportDatabase(Engine& engine, const std::string& file_path,
+                      const std::string& database_name, const TransferOptions& options) {
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  RETURN_IF_ERROR(PrepareDestination(*database));
+  const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
+  ManifestCheck check_manifest;
+  if (!options.should_overwrite) {
+    check_manifest = CheckIsNotLive;
+    // Opening the file can copy all of it.
+    RETURN_IF_ERROR(check_manifest(latest->manifest));
+  }
+  const EngineContext& context = database->GetEngine();
+  ASSIGN_OR_RETURN(ImportFile file,
+                   ImportFile::Open(context, file_path, options, /*can_block_writers=*/true));
+  if (options.should_overwrite && file.pages->GetPageCount() == 0) check_manifest = CheckHasNoPages;
+  // A forced import also replaces a database that is still being created.
+  if (latest->manifest.deletion_time() != 0 ||
+      (options.should_overwrite && latest->manifest.state() != Manifest::ABSENT)) {
+    file.source.set_required_path_hash(HashFilePath(file_path));
+  }
+  RETURN_IF_ERROR(file.PrepareIndexes(database->GetEngine()));
+  return ReplaceWithFile(*database, check_manifest, std::move(file), options);
+}
+
+Status ForkDatabase(Engine& engine, const std::string& source_name,
+                    const std::string& database_name, const TransferOptions& options) {
+  ASSIGN_OR_RETURN(const auto source, engine.OpenHandle(source_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  if (source == database) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot fork database {:?} onto itself",
+                     source_name);
+  }
+  MemoryPool::Grant replay_memory;
+  std::shared_ptr<Snapshot> snapshot;
+  RETURN_IF_ERROR(RunInParallel(engine.GetRuntime(), 2, 2, [&](size_t index) -> Status {
+    if (index == 1) return PrepareDestination(*database);
+    ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector, replay_memory));
+    return {};
+  }));
+  if (!options.should_overwrite) {
+    // A transaction of an existing database can hold the writer lock.
+    RETURN_IF_ERROR(CheckIsNotLive(database->GetReader().GetTracker().GetLatest()->manifest));
+  }
+  RETURN_IF_ERROR(ReplaceDatabase(
+      *database, options.should_overwrite ? ManifestCheck() : CheckIsNotLive, std::nullopt,
+      [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {
+        Content content = RenameObjects(snapshot->GetContent(), queue);
+        RETURN_IF_ERROR(
+            CopyContent(*source, *snapshot, *database, content, uploads, options.report_progress));
+        return content;
+      }));
+  RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
+  if (!options.version_selector.empty()) CompactReplayedLog(*database);
+  return {};
+}
+
+Status ExportDatabase(Engine& engine, const std::string& database_name,
+                      const std::string& file_path, const TransferOptions& options) {
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  MemoryPool::Grant replay_memory;
+  ASSIGN_OR_RETURN(const auto snapshot,
+                   ReadSource(*database, options.version_selector, replay_memory));
+  EngineContext& context = database->GetEngine();
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                   context.bulk_memory.ReserveWithLowPriority(
+                       uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize(),
+                       context.options.transfer_concurrency));
+  const ManifestPointer stored = database->GetReader().GetTracker().GetLatest();
+  const bool is_unchanged_import =
+      options.version_selector.empty() && stored && IsUnchangedSinceImport(stored->manifest);
+  return ExportSnapshot(
+      engine.GetRuntime(), snapshot, file_path,
+      {options.should_overwrite, memory.concurrency, options.report_progress, options.observe_write,
+       is_unchanged_import ? nullptr : options.modify_file});
+}
+
+}  // namespace coldpage

@@ -1,0 +1,1 @@
+coldpage_add_module(execution DEPENDENCIES coldpage_btree)

@@ -1,0 +1,204 @@
+#include "server/query/request_copy.h"
+
+#include "db/engine/request_tracking.h"
+#include "db/engine/settings.h"
+#include "server/query/query_runner.h"
+#include "server/query/request_identity.h"
+
+namespace coldpage {
+namespace {
+
+// A sender also disconnects when it resends a request. Its next copy normally arrives in this time.
+constexpr Duration kResendGracePeriod = std::chrono::seconds(2);
+
+uint32_t GetBodyHash(const RequestIdentity& identity) {
+  return identity.key ? identity.key->body_hash : 0;
+}
+
+uint64_t GetIssueTime(const Query& query) { return query.token_issue_time.value_or(UINT64_MAX); }
+
+}  // namespace
+
+RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, const Query& query,
+                         Duration lock_timeout)
+    : engine_(engine),
+      replies_(replies),
+      query_(query),
+      lock_timeout_(lock_timeout),
+      request_{*query.identity},
+      id_key_(request_.identity.id.nonce, query.database_name),
+      shared_key_(request_.identity.key ? request_.identity.key->key_hash : id_key_.first,
+                  query.database_name) {}
+
+Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpResponse>()>& run_query) {
+  Result<ReplyCache::KeyLock> lock = replies_.LockKey(shared_key_, query_.is_client_disconnected);
+  if (!lock.ok()) return Status(StatusCode::kCommitUnknown, lock.status().message());
+  if (std::optional<HttpResponse> reply = FindCachedReply()) {
+    RETURN_IF_ERROR(CheckToken());
+    return *std::move(reply);
+  }
+
+  Result<HttpResponse> response = query_.allows_writes ? RunUnlessRecorded(run_query) : run_query();
+  const bool has_results = response.ok() && response->status_code == 200;
+  if (has_results && IsReplyFinal() && response->body.size() <= ReplyCache::kMaxReplyBytes) {
+    // A key that has saved nothing can run again.
+    replies_.AddReply(request_.is_last_commit_saved ? shared_key_ : id_key_,
+                      {*response, GetBodyHash(request_.identity), GetIssueTime(query_)});
+  }
+  lock->reset();  // Two nodes can ask each other for the reply.
+  if (!has_results && response.status().code() != StatusCode::kFenced &&
+      request_.identity.is_resent && request_.lookup.kind == RequestLookup::Kind::kCommitted &&
+      query_.fetch_remote_reply) {
+    if (std::optional<HttpResponse> reply = query_.fetch_remote_reply()) return *std::move(reply);
+  }
+  return response;
+}
+
+Result<HttpResponse> RequestCopy::WaitForCachedReply() {
+  ASSIGN_OR_RETURN(const ReplyCache::KeyLock lock,
+                   replies_.LockKey(shared_key_, query_.is_client_disconnected));
+  if (std::optional<HttpResponse> reply = FindCachedReply()) return *std::move(reply);
+  return Status(StatusCode::kNotFound, "this node has no reply for the request's id");
+}
+
+Status RequestCopy::CheckToken() const {
+  if (request_.identity.is_resent) return {};
+  return CheckTokenIsNotRevoked(engine_, query_.database_name, query_.token_issue_time,
+                                /*needs_current_manifest=*/true);
+}
+
+std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
+  std::optional<ReplyCache::Reply> reply = replies_.FindReply(id_key_);
+  if (!reply && request_.identity.key && query_.allows_writes) {
+    reply = replies_.FindReply(shared_key_);
+  }
+  // Another token can be for an earlier or later database of the same name.
+  if (!reply || reply->body_hash != GetBodyHash(request_.identity) ||
+      reply->token_issue_time != GetIssueTime(query_)) {
+    return std::nullopt;
+  }
+  return std::move(reply->response);
+}
+
+bool RequestCopy::IsCancelled() {
+  if (is_abandoned_) return true;
+  if (!query_.is_client_disconnected()) return false;
+  if (!query_.may_be_resent) return true;
+  const TimePoint now = GetSystemRuntime().GetTime();
+  TimePoint disconnect_time = kNoDeadline;
+  disconnect_time_.compare_exchange_strong(disconnect_time, now);
+  if (now - kResendGracePeriod < std::max(disconnect_time, replies_.GetLastWaitTime(shared_key_)) &&
+      !replies_.IsRequestCancelled(id_key_.first)) {
+    return false;
+  }
+  return is_abandoned_ = true;
+}
+
+Status RequestCopy::MakeCancellationError() const {
+  if (!is_abandoned_) return {StatusCode::kCancelled, "the client disconnected"};
+  // A later copy can deliver this error to a client that is still connected.
+  return {StatusCode::kUnavailable, "the node that forwarded the request disconnected"};
+}
+
+bool RequestCopy::IsReplyFinal() const {
+  // After a store error, an isolated node sends a detached stream to another node.
+  return request_.has_saved_commit || request_.identity.is_resent || query_.pipeline.baton ||
+         (query_.is_detached_stream && !query_.has_store_error);
+}
+
+Result<HttpResponse> RequestCopy::RunUnlessRecorded(
+    const std::function<Result<HttpResponse>()>& run_query) {
+  const Status admission = AdmitRequest(engine_, query_.database_name, request_);
+  Result<HttpResponse> response =
+      Status(StatusCode::kUnavailable, "an earlier copy of the request saved nothing");
+  if (!admission.ok()) {
+    settlement_ = admission;
+  } else if (IsAbsent() ||
+             (IsKeyReused() && (query_.pipeline.baton || query_.is_detached_stream))) {
+    response = run_query();
+  }
+  const StatusCode code = response.status().code();
+  const bool is_routed_again = code == StatusCode::kFenced && !query_.pipeline.baton;
+  if (request_.identity.is_resent && request_.may_have_committed && !request_.has_saved_commit) {
+    // If that commit is refused, another copy can run all statements, with other results.
+    return Status(StatusCode::kCommitUnknown, "a copy of the request may or may not be saved");
+  }
+  if (request_.may_have_committed || is_routed_again) return response;
+
+  if (!settlement_ && is_abandoned_) settlement_ = MakeCancellationError();
+  request_.is_stream_lost = code == StatusCode::kNotFound && query_.pipeline.baton;
+  if (!settlement_) settlement_ = SettleRecord(/*holds_writer_lock=*/false);
+  if (settlement_->ok()) return IsAbsent() ? std::move(response) : MakeLookupResponse();
+  if (!request_.identity.is_resent || settlement_->code() == StatusCode::kFenced) {
+    return *settlement_;
+  }
+  return MakeError(StatusCode::kCommitUnknown,
+                   "an earlier copy of the request may or may not be saved: {}",
+                   settlement_->ToString());
+}
+
+void RequestCopy::IgnoreKey() {
+  if (request_.may_have_committed) return;
+  request_.identity.key.reset();
+  if (IsKeyReused()) request_.lookup = {};
+}
+
+Status RequestCopy::ConfirmOutcome(bool holds_writer_lock) {
+  if (request_.may_have_committed || !query_.allows_writes) return {};
+  if (is_abandoned_) return MakeCancellationError();
+  settlement_ = SettleRecord(holds_writer_lock);
+  RETURN_IF_ERROR(*settlement_);
+  return IsAbsent() ? Status() : Status(StatusCode::kAlreadyExists, "the request has a record");
+}
+
+Status RequestCopy::SettleRecord(bool holds_writer_lock) {
+  using Kind = RequestLookup::Kind;
+  if (!request_.identity.is_resent) {
+    if (!request_.identity.key) return {};
+    if (IsAbsent()) {
+      // The statements can have failed because they read the commit of the same key.
+      RETURN_IF_ERROR(AdmitRequest(engine_, query_.database_name, request_));
+    }
+    // A lookup also finds the records of commits that are not saved yet.
+    const bool has_record = !IsAbsent() && request_.lookup.kind != Kind::kExpired;
+    if (!has_record && !request_.is_stream_lost) return {};
+  }
+  RETURN_IF_ERROR(CheckToken());
+  return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
+}
+
+Result<HttpResponse> RequestCopy::MakeLookupResponse() const {
+  using Kind = RequestLookup::Kind;
+  const RequestLookup& lookup = request_.lookup;
+  if (lookup.kind == Kind::kAborted) {
+    return Status(StatusCode::kUnavailable, "the request saved nothing, and its reply was lost");
+  }
+  if (lookup.kind == Kind::kStreamLost) {
+    return MakeStreamExpiredResponse("a request with the same Idempotency-Key found it closed");
+  }
+  if (lookup.kind == Kind::kKeyReused) {
+    return MakeErrorResponse(422,
+                             {"IDEMPOTENCY_KEY_REUSED",
+                              "a request with this Idempotency-Key and another body was saved"});
+  }
+  if (lookup.kind == Kind::kExpired) {
+    if (!request_.identity.is_resent) return MakeExpiredIdResponse(lookup.retry_time);
+    return Status(StatusCode::kCommitUnknown,
+                  "an earlier copy of the request may or may not be saved: its id has expired");
+  }
+  // A client without a key relies on every other HTTP error having saved nothing.
+  const bool has_key = request_.identity.key.has_value();
+  ApiError error = ToApiError(MakeError(
+      has_key ? StatusCode::kPartiallySaved : StatusCode::kCommitUnknown,
+      "the request has run, and its reply was lost; its last saved commit is statement {} of "
+      "requests[{}]",
+      lookup.position.statement_count, lookup.position.request_index));
+  if (lookup.position.error_count != 0) {
+    error.message += fmt::format("; {} of its statements before that commit failed",
+                                 lookup.position.error_count);
+  }
+  error.saved_position = lookup.position;
+  return MakeErrorResponse(has_key ? 409 : 500, error);
+}
+
+}  // namespace coldpage

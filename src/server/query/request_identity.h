@@ -1,0 +1,30 @@
+#pragma once
+
+// The identity of a request in HTTP header fields.
+
+#include "db/engine/engine.h"
+#include "db/manifest/request_records.h"
+#include "net/http_connection.h"
+
+namespace coldpage {
+
+// For a client's request, generates an id and reads the Idempotency-Key. `body` must be as the
+// client sent it. For a forwarded request, returns the sender's identity, if it sent one.
+Result<std::optional<RequestIdentity>> ReadRequestIdentity(const HttpHead& head,
+                                                           std::string_view body, bool is_forwarded,
+                                                           FetchScheduler& scheduler);
+void AddIdentityField(const RequestIdentity& identity, HttpFields& fields);
+
+// Returns whether every node saves request records, so that a write that may have run can be
+// resent.
+inline bool CanResendWrites(const Engine& engine) {
+  return engine.GetWritableFormat() == kNewestStoreFormat;
+}
+
+// The reply to the only copy of a request whose id has expired. See RequestLookup::retry_time.
+HttpResponse MakeExpiredIdResponse(uint64_t retry_time);
+// If `response` is that reply and no other copy exists, replaces the id and returns true. Only the
+// node that generated the id may call it.
+bool RenewRefusedId(const HttpResponse& response, RequestIdentity& identity);
+
+}  // namespace coldpage

@@ -1,0 +1,1 @@
+coldpage_add_module(sqlite_compat DEPENDENCIES coldpage_sqlite_file)

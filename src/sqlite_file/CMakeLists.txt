@@ -1,0 +1,2 @@
+coldpage_add_module(sqlite_file DEPENDENCIES coldpage_format
+  TEST_DEPENDENCIES coldpage_test_packed_database)
