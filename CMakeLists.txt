@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(coldpage VERSION 0.3.0 LANGUAGES C CXX)
+project(coldpage VERSION 0.4.0 LANGUAGES C CXX)
 
 option(COLDPAGE_BUILD_TESTS "Build the test programs" ON)
 set(COLDPAGE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
