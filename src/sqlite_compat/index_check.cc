@@ -16,7 +16,6 @@
 #include "btree/sqlite_coding.h"
 #include "btree/text_encoding.h"
 #include "sql/tokenizer.h"
-#include "sqlite_compat/full_text_import.h"
 #include "sqlite_compat/partial_tree_source.h"
 #include "sqlite_compat/replaced_functions.h"
 #include "util/checksum.h"
@@ -1283,13 +1282,7 @@ Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> 
                      sqlite3_libversion(), index.name, dependent);
   };
   ASSIGN_OR_RETURN(const auto old_state, ReadForeignKeyState(connection, schema, index));
-  const Status status = PreserveContentlessIndexes(connection, schema, table, [&] {
-    return UpdateFullTextContent(connection, schema, table.name, update_rows);
-  });
-  if (status.code() == StatusCode::kUnsupported) {
-    return make_error(fmt::format("a full-text index ({})", status.message()));
-  }
-  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(update_rows());
   ASSIGN_OR_RETURN(const auto state, ReadForeignKeyState(connection, schema, index));
   const bool keeps_parents = state.key_hashes == old_state.key_hashes &&
                              std::ranges::includes(old_state.orphans, state.orphans);
