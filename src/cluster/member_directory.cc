@@ -47,7 +47,7 @@ std::string ReadNodeUrl(FetchScheduler& scheduler, const std::string& node_id) {
 
 Result<bool> MemberDirectory::Read(StoreFormat format) {
   // A node of the previous release would remove every node that no longer renews its lease often.
-  const std::string key = format < kNewestStoreFormat ? "members" : "members-3";
+  const std::string key = GetStoreFeatures(format).polls_leases ? "members-3" : "members";
   if (std::exchange(key_, key) != key) is_intact_ = false;
   const Result<StoreResponse> response = scheduler_.Execute(
       {.key = key_, .if_none_match = is_intact_ ? etag_ : ""}, MakeMembershipFetchOptions());

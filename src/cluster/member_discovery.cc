@@ -176,9 +176,10 @@ void MemberDiscovery::HandleJoin(const Member& member, const std::optional<Build
   state.grace_end_time = scheduler_.GetRuntime().GetTime() + kJoinGracePeriod;
   membership_.AddMember(member);
   // The build is no longer the predecessor's. A probe then tells format 1 from format 2.
-  if (!build &&
-      membership_.FindBuild(member.node_id).value_or(membership_.GetLocalBuild()).max_format >=
-          kNewestStoreFormat) {
+  if (!build && membership_.FindBuild(member.node_id)
+                    .value_or(membership_.GetLocalBuild())
+                    .GetFeatures()
+                    .polls_leases) {
     membership_.SetBuild(member.node_id, BuildInfo());
   }
   membership_.SetBuild(member.node_id, build);

@@ -25,7 +25,7 @@ Status MemberHeartbeats::WriteIfDue(const std::string& node_id, bool is_forced) 
 }
 
 Result<std::vector<std::string>> MemberHeartbeats::ListRecentNodes(StoreFormat format) {
-  const bool lists_leases = format < kNewestStoreFormat;
+  const bool lists_leases = !GetStoreFeatures(format).polls_leases;
   const std::string prefix(lists_leases ? kLeasePrefix : kHeartbeatPrefix);
   const TimePoint start_time = scheduler_.GetRuntime().GetTime();
   ASSIGN_OR_RETURN(const std::vector<ListedObject> objects,

@@ -81,7 +81,7 @@ std::vector<Member> Membership::GetMembersToIdentify() const {
 }
 
 Status Membership::CheckMemberFormats() const {
-  if (store_format_ == kNewestStoreFormat) return {};
+  if (GetStoreFeatures(store_format_).polls_leases) return {};
   const std::vector<Member> members =
       SelectMembers([](const Entry& entry) { return entry.IsOlderThan(kPreviousStoreFormat); });
   return members.empty() ? Status() : MakeObsoleteNodeError(members.front().node_id);
@@ -89,7 +89,7 @@ Status Membership::CheckMemberFormats() const {
 
 bool Membership::IsActive(const Entry& entry) const {
   return !entry.is_suspected &&
-         !(entry.IsOlderThan(kNewestStoreFormat) && store_format_ == kNewestStoreFormat);
+         !(entry.IsOlderThan(store_format_) && GetStoreFeatures(store_format_).polls_leases);
 }
 
 std::vector<Member> Membership::GetActiveMembers() const {

@@ -73,9 +73,8 @@ RoutingHistory ParseRoutingHistory(const HttpHead& head) {
 }
 
 bool Router::HasCurrentBuild(const Member& member) const {
-  return engine_.GetWritableFormat() == kNewestStoreFormat ||
-         membership_.FindBuild(member.node_id).value_or(BuildInfo()).max_format >=
-             kNewestStoreFormat;
+  return engine_.GetStoreFeatures().records_requests ||
+         membership_.FindBuild(member.node_id).value_or(BuildInfo()).GetFeatures().records_requests;
 }
 
 bool Router::IsResendCheap(const RoutedRequest& request) const {
@@ -400,7 +399,7 @@ void Router::UpdateIsolation() {
   const TimePoint now = GetSystemRuntime().GetTime();
   // Without request records, a write that stopped waiting could not be resent.
   const bool has_lost_store_alone = engine_.IsCutOffFromStore() &&
-                                    engine_.GetWritableFormat() == kNewestStoreFormat &&
+                                    engine_.GetStoreFeatures().records_requests &&
                                     !IsOutageShared();
   isolation_time_ =
       has_lost_store_alone ? std::min(isolation_time_, now + kIsolationDelay) : kNoDeadline;

@@ -353,7 +353,7 @@ Status Node::Shutdown() {
     const std::vector<Member> members = membership_->GetActiveMembers();
     const auto is_previous_release = [this](const Member& member) {
       const std::optional<BuildInfo> build = membership_->FindBuild(member.node_id);
-      return build && build->max_format < kNewestStoreFormat;
+      return build && !build->GetFeatures().records_requests;
     };
     runner_.SetReroutesWaiters(!members.empty() &&
                                std::ranges::none_of(members, is_previous_release));

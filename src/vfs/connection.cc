@@ -185,7 +185,7 @@ class SqliteConnection final : public Connection {
       // A command can be reading a backup. Until the store is finalized, the previous release can
       // return, and it would trust an index of this SQLite.
       const bool can_commit =
-          expects_write || (is_node && engine.GetWritableFormat() != kPreviousStoreFormat);
+          expects_write || (is_node && engine.GetStoreFeatures().checks_index_versions);
       return can_commit ? IndexRepair::kCommit : IndexRepair::kOverlay;
     }
     // Such a commit only saves later checks, so it must not fence an active writer.

@@ -431,7 +431,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   RecordDeletionTime(next);
   // A build of format 2 would commit a saved key again. It refuses a manifest that has settings.
   if (!next.request_log().key_records().empty() &&
-      engine_.store_format.GetWritableFormat() == kNewestStoreFormat) {
+      engine_.store_format.GetFeatures().records_requests) {
     next.mutable_settings();
   }
   // Either clock can be wrong, so retention starts by the later one and ends by the earlier one.

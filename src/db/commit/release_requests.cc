@@ -74,7 +74,7 @@ void PollPreviousReleaseRequests(EngineContext& engine,
                                  const std::function<void(const std::string&)>& release_database) {
   const LeaseOptions& lease = *engine.options.lease;
   std::string etag;
-  while (engine.store_format.GetWritableFormat() < kNewestStoreFormat &&
+  while (!engine.store_format.GetFeatures().polls_leases &&
          engine.shutdown.SleepFor(kRequestTimeout)) {
     const Result<StoreResponse> response = engine.scheduler.Execute(
         {.key = GetRequestKey(lease.node_id), .if_none_match = etag}, GetFetchOptions());

@@ -79,7 +79,7 @@ void DeletionPurger::AppendPendingNamesIfDue() {
   if (now >= frequent_listing_end_time_ && now < next_listing_time_) return;
   next_listing_time_ = now + kPendingListingInterval;
   // Until an upgrade is finalized, the placement node can run a release without pending objects.
-  if (engine_.store_format.GetWritableFormat() >= kNewestStoreFormat &&
+  if (engine_.store_format.GetFeatures().retains_deleted_databases &&
       !engine_.IsPlacementNode("deletions")) {
     return;
   }

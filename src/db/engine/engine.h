@@ -47,6 +47,7 @@ class Engine {
   // Returns the format that this process may write. It never decreases, and is the store's before
   // the first lease or manifest is written. Takes no lock and makes no request.
   StoreFormat GetWritableFormat() const { return context_.store_format.GetWritableFormat(); }
+  StoreFeatures GetStoreFeatures() const { return context_.store_format.GetFeatures(); }
 
   Runtime& GetRuntime() { return context_.runtime; }
   FetchScheduler& GetScheduler() { return context_.scheduler; }

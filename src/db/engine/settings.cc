@@ -16,7 +16,7 @@ Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& datab
   EngineContext& context = database->GetEngine();
   RETURN_IF_ERROR(context.probe.WaitForResult());
   RETURN_IF_ERROR(context.store_format.RefreshFormat());
-  if (engine.GetWritableFormat() < kNewestStoreFormat) {
+  if (!engine.GetStoreFeatures().enforces_settings) {
     return Status(
         StatusCode::kUnsupported,
         "the previous release would ignore this setting; run `coldpage upgrade --finalize` first");

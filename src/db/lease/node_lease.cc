@@ -295,7 +295,7 @@ Status NodeLease::EndOwnLease() {
 LeaseRecord NodeLease::CreateRecord(uint64_t incarnation) {
   const TimePoint now = runtime_.GetTime();
   // The previous release can end a lease only by waiting for its duration.
-  if (store_format_.GetWritableFormat() < kNewestStoreFormat) {
+  if (!store_format_.GetFeatures().polls_leases) {
     short_duration_end_time_ = now + kFormatAdoptionTime;
   }
   return {.node_id = options_.node_id,

@@ -126,7 +126,7 @@ Status StoreFormatTracker::PrepareForWrites() {
   RETURN_IF_ERROR(AdoptFormat(format));
   is_prepared_ = true;
   // A node checks its members continuously, through CheckMemberFormats.
-  if (format == kNewestStoreFormat || HasNodeUrl(options_) || !options_.peer_client) return {};
+  if (GetFeatures().polls_leases || HasNodeUrl(options_) || !options_.peer_client) return {};
   return CheckForObsoleteNodes(scheduler_, *options_.peer_client);
 }
 
@@ -194,7 +194,9 @@ Result<StoreFormat> StoreFormatTracker::ReadOrCreateObject() {
 
 Status StoreFormatTracker::AdoptFormat(StoreFormat format) {
   RETURN_IF_ERROR(CheckIsKnownFormat(format));
-  if (format == kNewestStoreFormat) format_ = format;
+  for (StoreFormat known = format_;
+       known < format && !format_.compare_exchange_weak(known, format);) {
+  }
   return {};
 }
 

@@ -30,6 +30,7 @@ class StoreFormatTracker {
 
   // Returns the format that this process may write. Takes no lock and makes no request.
   StoreFormat GetWritableFormat() const { return format_; }
+  StoreFeatures GetFeatures() const { return GetStoreFeatures(format_); }
 
   // Gives `manifest` the nodes' restore window, unless it has a longer one.
   void ExtendRestoreWindow(Manifest& manifest) const;

@@ -39,7 +39,7 @@ void RetainDeletedDatabase(const Manifest& source, const ObjectName& copy, Manif
 std::string ExplainIrreversibility(const EngineContext& engine, Manifest manifest) {
   if (manifest.state() != Manifest::LIVE) return "";
   // The previous release's cleanup would delete the objects.
-  if (engine.store_format.GetWritableFormat() < kNewestStoreFormat) {
+  if (!engine.store_format.GetFeatures().retains_deleted_databases) {
     return "the store's upgrade is not finalized";
   }
   engine.store_format.ExtendRestoreWindow(manifest);

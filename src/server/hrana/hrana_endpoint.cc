@@ -211,7 +211,7 @@ class RoutedQuery {
     if (!MayLoseKey()) return {};
     for (const Member& member : node_.membership.GetActiveMembers()) {
       const std::optional<BuildInfo> build = node_.membership.FindBuild(member.node_id);
-      if (!build || build->max_format >= kNewestStoreFormat) continue;
+      if (!build || build->GetFeatures().records_requests) continue;
       return MakeKeyUnsupportedError(member);
     }
     return {};

@@ -18,7 +18,7 @@ void AddIdentityField(const RequestIdentity& identity, HttpFields& fields);
 // Returns whether every node saves request records, so that a write that may have run can be
 // resent.
 inline bool CanResendWrites(const Engine& engine) {
-  return engine.GetWritableFormat() == kNewestStoreFormat;
+  return engine.GetStoreFeatures().records_requests;
 }
 
 // The reply to the only copy of a request whose id has expired. See RequestLookup::retry_time.
