@@ -49,3 +49,23 @@ def test_dump_omits_column_alias(deployment: Deployment, query: str, column_name
     with closing(sqlite3.connect(":memory:")) as connection:
         connection.executescript(dump)
         assert connection.execute("SELECT * FROM v").description[0][0] == column_name
+
+
+@pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16le", "UTF-16be"])
+@pytest.mark.parametrize("other_sql", [
+    "", "CREATE VIRTUAL TABLE f USING fts4(a DEFAULT 'x\r\ny')",
+    "CREATE TRIGGER ignore_row INSTEAD OF INSERT ON v BEGIN SELECT 1; END"],
+    ids=["only_view", "module_argument", "trigger"])
+def test_shell_loads_exact_view_definition(deployment: Deployment, encoding: str,
+                                           other_sql: str) -> None:
+    source_path = deployment.import_database("acme", f"""PRAGMA encoding = '{encoding}';
+        CREATE VIEW v AS SELECT 'é\r\n', 4\n/\n2; {other_sql}""")
+    dump = deployment.start_node().send_request("GET", "/db/acme/dump").body.decode()
+    copy_path = deployment.work_directory / "copy.db"
+    deployment.run_process(["sqlite3", "-bail", copy_path], dump)
+    query = "SELECT * FROM sqlite_schema WHERE rootpage = 0 ORDER BY name"
+    with closing(sqlite3.connect(source_path)) as source:
+        expected_rows = source.execute(query).fetchall()
+    with closing(sqlite3.connect(copy_path)) as copy:
+        assert copy.execute(query).fetchall() == expected_rows
+        assert copy.execute("SELECT * FROM v").fetchall() == [("é\r\n", 2)]

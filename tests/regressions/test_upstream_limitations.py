@@ -1,6 +1,8 @@
 """Limitations of SQLite, its shell and sqlite-vec that users of a node see."""
 
-from pathlib import Path
+import subprocess
+
+import pytest
 
 from support.deployment import Deployment
 from support.javascript import find_vector_extension, needs_npm_packages
@@ -18,12 +20,20 @@ def test_new_stream_uses_statistics_of_other_process(deployment: Deployment) -> 
     assert "by_a" in str(node.run_sql("acme", plan_sql))
 
 
-def test_shell_loads_carriage_return_in_dumped_name(deployment: Deployment, tmp_path: Path) -> None:
-    node = deployment.start_node()
-    node.create_database("acme", 'CREATE TABLE "a\r\nb"(x)')
-    dump = node.send_request("GET", "/db/acme/dump").body.decode()
-    script = dump + "SELECT hex(name) FROM sqlite_schema WHERE name LIKE 'a%';"
-    assert deployment.run_process(["sqlite3", tmp_path / "copy.db"], script).stdout == "610D0A62\n"
+@pytest.mark.parametrize("schema", [
+    'CREATE TABLE "a\r\nb"(x)',
+    "CREATE TABLE t(x); CREATE TRIGGER r DELETE ON t BEGIN SELECT RAISE(FAIL, 'a\r\nb'); END"],
+    ids=["name", "raise_message"])
+def test_shell_drops_carriage_return_as_for_local_dump(deployment: Deployment, schema: str) -> None:
+    path = deployment.import_database("acme", schema)
+    node_dump = deployment.start_node().send_request("GET", "/db/acme/dump").body.decode()
+    local_dump = subprocess.check_output(["sqlite3", path, ".dump"]).decode()
+    assert "a\r\nb" in node_dump and "a\r\nb" in local_dump
+    query = "SELECT hex(sql) FROM sqlite_schema;"
+    node_output, local_output = (deployment.run_process(["sqlite3"], dump + query).stdout
+                                 for dump in (node_dump, local_dump))
+    assert node_output == local_output
+    assert b"a\nb".hex().upper() in node_output
 
 
 @needs_npm_packages

@@ -4,7 +4,6 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/replace.hpp>
-#include <boost/algorithm/string/trim.hpp>
 #include <cmath>
 
 #include "server/api/statement_codec.h"
@@ -124,54 +123,6 @@ std::string EscapeForShell(std::string_view sql) {
   return escaped;
 }
 
-// Returns the column names of a view that EscapeForShell would change as expressions.
-std::set<std::string> ListEscapedColumnNames(sqlite3* connection, const std::string& view_name) {
-  const std::string query = "SELECT * FROM " + QuoteIdentifier(view_name);
-  std::string_view query_text = query;
-  const StatementHandle statement = PrepareFirstStatement(connection, query_text).statement;
-  std::set<std::string> names;
-  for (int column = 0; column < sqlite3_column_count(statement.get()); ++column) {
-    const char* name = sqlite3_column_name(statement.get(), column);
-    if (name == nullptr) continue;
-    // The rest of the expression's last line can be blank.
-    const std::string body = fmt::format("AS SELECT {}\n;", name);
-    if (EscapeForShell(body) != body) names.insert(name);
-  }
-  return names;
-}
-
-// The default name of a result column is its text, with any comments that follow it. Returns the
-// view definition `sql` with an alias for each result column whose text is in `names`.
-std::string AddColumnAliases(std::string_view sql, const std::set<std::string>& names) {
-  std::string result;
-  const char* copied_end = sql.data();
-  // For each level of parentheses, the start of the current result column, or null outside one.
-  std::vector<const char*> column_starts = {nullptr};
-  SqlTokenizer tokenizer(sql);
-  for (SqlToken previous = tokenizer.ReadToken(), token; previous; previous = token) {
-    token = tokenizer.ReadToken();
-    const char*& start = column_starts.back();
-    if (start != nullptr && (!token || (token.Matches("FROM") && !previous.Matches("DISTINCT")) ||
-                             token.MatchesAny({",", ")", "WHERE", "GROUP", "HAVING", "ORDER",
-                                               "LIMIT", "UNION", "INTERSECT", "EXCEPT"}))) {
-      const std::string name =
-          boost::trim_right_copy(std::string(start, token ? token.text.begin() : sql.end()));
-      if (names.contains(name)) {
-        result.append(copied_end, previous.text.end()) += " AS " + QuoteIdentifier(name);
-        copied_end = previous.text.end();
-      }
-      start = token.Matches(",") ? tokenizer.PeekToken().text.begin() : nullptr;
-    }
-    if (token.Matches("SELECT") ||
-        (previous.Matches("SELECT") && token.MatchesAny({"DISTINCT", "ALL"}))) {
-      start = tokenizer.PeekToken().text.begin();
-    }
-    if (token.Matches("(")) column_starts.push_back(nullptr);
-    if (token.Matches(")") && column_starts.size() > 1) column_starts.pop_back();
-  }
-  return result.append(copied_end, sql.end());
-}
-
 bool HasAutoincrement(std::string_view sql) {
   SqlTokenizer tokenizer(sql);
   SqlToken token = tokenizer.ReadToken();
@@ -218,8 +169,9 @@ class SqlDump {
     // change it.
     ASSIGN_OR_RETURN(
         const TextRows objects,
-        QueryTextRows("SELECT type, name, sql, ifnull(rootpage, 0) FROM sqlite_schema WHERE sql "
-                      "NOT NULL ORDER BY type != 'table', name = 'sqlite_sequence', rowid"));
+        QueryTextRows(
+            "SELECT type, name, sql, ifnull(rootpage, 0), rowid FROM sqlite_schema "
+            "WHERE sql NOT NULL ORDER BY type != 'table', name = 'sqlite_sequence', rowid"));
     // After exactly these two statements, the shell allows writes to the schema and shadow tables.
     output_ = "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n";
     ASSIGN_OR_RETURN(const TextRows encoding, QueryTextRows("PRAGMA encoding"));
@@ -234,15 +186,12 @@ class SqlDump {
       const std::string& name = object[1];
       const std::string& sql = object[2];
       if (object[0] == "view" && EscapeForShell(sql) != sql) {
-        RETURN_IF_ERROR(RunStatement("SELECT 1", [&](sqlite3_stmt* row) {
-          WriteDefinition(
-              AddColumnAliases(sql, ListEscapedColumnNames(sqlite3_db_handle(row), name)));
-          return Status();
-        }));
+        RETURN_IF_ERROR(WriteVerbatimView(name, object[4]));
       } else if (object[0] != "table") {
         WriteDefinition(sql);
       } else if (object[3] == "0") {
-        WriteVirtualTable(name, sql);
+        // CREATE VIRTUAL TABLE would need the module, and would create the shadow tables itself.
+        RETURN_IF_ERROR(WriteSchemaRow(object[4]));
       } else if (name == "sqlite_sequence") {
         RETURN_IF_ERROR(WriteSequences(objects));
       } else if (name == "sqlite_stat1") {
@@ -257,7 +206,7 @@ class SqlDump {
       if (rows.at(0).at(0) != "0") output_ += fmt::format("{}={};\n", pragma, rows[0][0]);
     }
     RETURN_IF_ERROR(QueryTextRows("COMMIT"));
-    if (has_virtual_table_) output_ += "PRAGMA writable_schema=RESET;\n";
+    WriteSchemaReset();
     output_ += "PRAGMA ignore_check_constraints=OFF;\nCOMMIT;\n";
     return write_(output_);
   }
@@ -315,12 +264,24 @@ class SqlDump {
                                  name));
   }
 
-  // CREATE VIRTUAL TABLE would need the module, and would create the shadow tables itself.
-  void WriteVirtualTable(const std::string& name, const std::string& sql) {
-    if (!std::exchange(has_virtual_table_, true)) output_ += "PRAGMA writable_schema=ON;\n";
-    output_ += FormatSql(
-        "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql) VALUES('table',%Q,%Q,0,%Q);\n",
-        name.c_str(), name.c_str(), sql.c_str());
+  Status WriteSchemaRow(const std::string& rowid) {
+    if (!std::exchange(is_schema_writable_, true)) output_ += "PRAGMA writable_schema=ON;\n";
+    output_ += "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql) VALUES(";
+    return RunStatement("SELECT * FROM sqlite_schema WHERE rowid = " + rowid,
+                        std::bind_front(&SqlDump::WriteRowValues, this));
+  }
+
+  void WriteSchemaReset() {
+    if (std::exchange(is_schema_writable_, false)) output_ += "PRAGMA writable_schema=RESET;\n";
+  }
+
+  // An escape would rename a column, whose default name is the text of its expression.
+  Status WriteVerbatimView(const std::string& name, const std::string& rowid) {
+    // Only a CREATE statement stores the text encoding and changes the schema cookie.
+    output_ += fmt::format("CREATE VIEW {0} AS SELECT 1;\nDROP VIEW {0};\n", QuoteIdentifier(name));
+    RETURN_IF_ERROR(WriteSchemaRow(rowid));
+    WriteSchemaReset();  // A trigger on the view can follow.
+    return {};
   }
 
   // Returns the columns that are not generated. They include the rowid unless a column is its
@@ -372,16 +333,21 @@ class SqlDump {
         ASSIGN_OR_RETURN(rowid, QueryRowid(sqlite3_db_handle(row), rowid_sql + rowid));
         output_.append(rowid) += ',';
       }
-      for (int column = 0; column < sqlite3_column_count(row); ++column) {
-        if (column != 0) output_ += ',';
-        RETURN_IF_ERROR(WriteValue(row, column));
-      }
-      output_ += ");\n";
-      return FlushFullChunk();
+      return WriteRowValues(row);
     };
     return RunStatement(
         fmt::format("SELECT {} FROM {} NOT INDEXED", fmt::join(columns, ","), quoted_name),
         write_row);
+  }
+
+  // Ends an INSERT statement.
+  Status WriteRowValues(sqlite3_stmt* row) {
+    for (int column = 0; column < sqlite3_column_count(row); ++column) {
+      if (column != 0) output_ += ',';
+      RETURN_IF_ERROR(WriteValue(row, column));
+    }
+    output_ += ");\n";
+    return FlushFullChunk();
   }
 
   Status WriteValue(sqlite3_stmt* row, int column) {
@@ -445,7 +411,7 @@ class SqlDump {
   const BodyConsumer& write_;
   std::optional<std::string> baton_;
   std::string output_;
-  bool has_virtual_table_ = false;
+  bool is_schema_writable_ = false;
   bool is_utf16_ = false;
   bool is_big_endian_ = false;
 };
