@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,6 +24,10 @@ struct VirtualTableDefinition {
   }
   // Requires IsRtree().
   size_t CountRtreeCoordinates() const;
+  // Returns the last value of an FTS4 or FTS5 option, whose name is in lower case.
+  std::optional<std::string> FindOption(std::string_view option_name) const;
+  // Returns whether a built-in module creates the table NAME_suffix for these arguments.
+  bool HasShadowTable(std::string_view suffix) const;
 
   std::string name;
   std::string module_name;                       // In lower case.
@@ -31,5 +37,16 @@ struct VirtualTableDefinition {
 inline bool IsVirtualTable(const SchemaEntry& entry) {
   return entry.type == "table" && entry.root_page == 0;
 }
+
+struct ShadowTableOwner {
+  const SchemaEntry* virtual_table = nullptr;
+  std::string suffix;  // In lower case.
+  // False for another module than FTS, R-tree and Geopoly. Only the name's prefix then suggests the
+  // owner, which may affect no result and no limit.
+  bool is_verified = false;
+};
+
+// Returns the owner of each shadow table, by that table's name. The result refers to `schema`.
+std::map<std::string_view, ShadowTableOwner> FindShadowTables(std::span<const SchemaEntry> schema);
 
 }  // namespace coldpage

@@ -1,7 +1,6 @@
 #include "explain/schema_copy.h"
 
-#include <set>
-
+#include "btree/virtual_table_definition.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
@@ -18,18 +17,22 @@ Status RunGeneratedSql(sqlite3* source, const std::string& query, sqlite3* targe
 
 // A virtual table creates its own shadow tables, and can need its content table to exist.
 Status CopyDefinitions(sqlite3* source, sqlite3* target) {
-  enum { kTableName = 1, kTableType = 2 };
-  ASSIGN_OR_RETURN(const TextRows tables, QueryTextRows(source, "PRAGMA table_list"));
-  std::set<std::string_view> shadow_table_names;
-  for (const auto& table : tables) {
-    if (table[kTableType] == "shadow") shadow_table_names.insert(table[kTableName]);
+  ASSIGN_OR_RETURN(const TextRows rows, QueryTextRows(source, R"(
+      SELECT type, name, rootpage, sql FROM sqlite_schema
+      WHERE type != 'trigger' AND sql LIKE 'CREATE %' ORDER BY rootpage = 0, rowid)"));
+  std::vector<SchemaEntry> schema;
+  for (const auto& row : rows) {
+    schema.push_back(
+        {.type = row[0], .name = row[1], .root_page = row[2] == "0" ? 0U : 1U, .sql = row[3]});
   }
-  ASSIGN_OR_RETURN(const TextRows definitions, QueryTextRows(source, R"(
-      SELECT name, sql FROM sqlite_schema WHERE type != 'trigger' AND sql LIKE 'CREATE %'
-      ORDER BY type != 'table', rootpage = 0, rowid)"));
-  for (const auto& row : definitions) {
-    if (!shadow_table_names.contains(row[0])) std::ignore = QueryTextRows(target, row[1]);
-  }
+  // A shadow table follows its owner, and its statement fails if the owner has created it.
+  const auto shadow_tables = FindShadowTables(schema);
+  std::vector<const SchemaEntry*> entries;
+  for (const SchemaEntry& entry : schema) entries.push_back(&entry);
+  std::ranges::stable_sort(entries, {}, [&](const SchemaEntry* entry) {
+    return std::pair(entry->type != "table", shadow_tables.contains(entry->name));
+  });
+  for (const SchemaEntry* entry : entries) std::ignore = QueryTextRows(target, entry->sql);
   return {};
 }
 

@@ -175,19 +175,15 @@ class LayoutPlanner {
   }
 
   Result<std::vector<TreeStructure>> WalkTrees(const std::vector<SchemaEntry>& schema) {
-    std::set<std::string_view> virtual_table_names;
-    for (const SchemaEntry& entry : schema) {
-      if (IsVirtualTable(entry)) virtual_table_names.insert(entry.name);
-    }
+    const auto shadow_tables = FindShadowTables(schema);
     ASSIGN_OR_RETURN(const std::set<PageNumber> index_roots, FindIndexRoots(schema));
     std::vector<TreeStructure> trees;
     for (const SchemaEntry& entry : schema) {
       ASSIGN_OR_RETURN(trees.emplace_back(), WalkTree(entry.root_page));
-      const bool is_shadow_table =
-          virtual_table_names.contains(entry.name.substr(0, entry.name.rfind('_')));
       trees.back().is_table = !index_roots.contains(entry.root_page);
       trees.back().table_name = entry.table_name;
-      trees.back().is_overflow_optional = entry.type == "table" && !is_shadow_table;
+      trees.back().is_overflow_optional =
+          entry.type == "table" && !shadow_tables.contains(entry.name);
     }
     return trees;
   }

@@ -100,16 +100,15 @@ Result<RowPages> ListRowPages(PageSource& pages) {
   if (pages.GetPageCount() == 0) return page_numbers;
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(std::vector<SchemaEntry> schema, ReadSchema(pages, header));
-  std::set<std::string> full_text_tables;
-  for (const SchemaEntry& entry : schema) {
-    if (!IsVirtualTable(entry) || !VirtualTableDefinition(entry).IsFullText()) continue;
-    for (const char* suffix : {"_data", "_idx", "_segments", "_segdir", "_stat"}) {
-      full_text_tables.insert(entry.name + suffix);
-    }
-  }
   schema.push_back({.root_page = 1});
+  auto index_tables = FindShadowTables(schema);
+  std::erase_if(index_tables, [](const auto& table) {
+    const std::string& suffix = table.second.suffix;
+    return !table.second.is_verified ||
+           (suffix != "data" && suffix != "idx" && suffix != "segments" && suffix != "segdir");
+  });
   for (const SchemaEntry& entry : schema) {
-    if (entry.root_page == 0 || full_text_tables.contains(entry.name)) continue;
+    if (entry.root_page == 0 || index_tables.contains(entry.name)) continue;
     ASSIGN_OR_RETURN(const TreePages tree,
                      ListTreePages(pages, header.usable_size, entry.root_page));
     for (const PageNumber number : tree.interior_pages) {
@@ -209,16 +208,17 @@ void AddTriggerTargets(std::string_view trigger_sql, TableNames& target_names) {
 // `changed_names`, directly or through others.
 TableNames ListTriggeredTables(const std::vector<SchemaEntry>& schema, TableNames changed_names) {
   TableNames triggered_names = {"sqlite_sequence"};
+  const auto shadow_tables = FindShadowTables(schema);
   for (size_t previous_count = 0; previous_count != triggered_names.size();) {
     previous_count = triggered_names.size();
     for (const SchemaEntry& entry : schema) {
       const std::string name = ConvertToLowerCase(entry.table_name);
       if (entry.type == "trigger") {
         if (changed_names.contains(name)) AddTriggerTargets(entry.sql, triggered_names);
-      } else if (IsVirtualTable(entry) && triggered_names.contains(name)) {
-        for (const SchemaEntry& other : schema) {
-          const std::string shadow_name = ConvertToLowerCase(other.table_name);
-          if (shadow_name.starts_with(name + '_')) triggered_names.insert(shadow_name);
+      } else if (const auto shadow = shadow_tables.find(entry.name);
+                 shadow != shadow_tables.end() && shadow->second.is_verified) {
+        if (triggered_names.contains(ConvertToLowerCase(shadow->second.virtual_table->name))) {
+          triggered_names.insert(name);
         }
       } else if (entry.type == "table" &&
                  IsUpdatedByParent(entry.sql, changed_names, triggered_names)) {

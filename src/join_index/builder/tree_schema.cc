@@ -6,6 +6,7 @@
 
 #include "btree/page_source_connection.h"
 #include "btree/tree.h"
+#include "btree/virtual_table_definition.h"
 #include "sql/cpu_limit.h"
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
@@ -140,10 +141,7 @@ DeclaredTable ReadDeclaredTable(PragmaReader& pragmas, const SchemaEntry& entry)
 
 // Returns no tables after any failure.
 TableMap ReadDeclaredTables(sqlite3* connection, const std::vector<SchemaEntry>& entries) {
-  std::set<std::string_view> virtual_table_names;
-  for (const SchemaEntry& entry : entries) {
-    if (entry.type == "table" && entry.root_page == 0) virtual_table_names.insert(entry.name);
-  }
+  const auto shadow_tables = FindShadowTables(entries);
   TableMap tables;
   PragmaReader pragmas(connection);
   for (const SchemaEntry& entry : entries) {
@@ -151,9 +149,7 @@ TableMap ReadDeclaredTables(sqlite3* connection, const std::vector<SchemaEntry>&
       continue;
     DeclaredTable table = ReadDeclaredTable(pragmas, entry);
     if (table.columns.empty() || pragmas.HasFailed()) return {};
-    // SQLite takes the name of a shadow table's virtual table from before the last underscore.
-    table.is_shadow_table =
-        virtual_table_names.contains(entry.name.substr(0, entry.name.rfind('_')));
+    table.is_shadow_table = shadow_tables.contains(entry.name);
     tables[ConvertToLowerCase(entry.name)] = std::move(table);
   }
   return tables;

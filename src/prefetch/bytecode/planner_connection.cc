@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "btree/page_source_connection.h"
-#include "btree/virtual_table_definition.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
@@ -186,6 +185,7 @@ void PlannerConnection::CloseConnection() {
   overlay_.clear();
   overlay_charge_ = {};
   subset_ = {};
+  shadow_tables_.clear();
   schema_.clear();
   schema_charge_ = {};
 }
@@ -201,6 +201,7 @@ bool PlannerConnection::LoadSchema() {
   }
   if (!schema_charge_.TryRaiseTo(schema_bytes)) return false;
   schema_ = *std::move(schema);
+  shadow_tables_ = FindShadowTables(schema_);
   statistics_checksum_ = ComputeStatisticsChecksum();
   subset_ = SchemaSubset(schema_);
   return true;
@@ -255,6 +256,11 @@ int PlannerConnection::AuthorizeAction(int action, const char* name) {
     if (sqlite3_stricmp(name, pragma) == 0) return SQLITE_OK;
   }
   return SQLITE_DENY;
+}
+
+const SchemaEntry* PlannerConnection::FindOwningVirtualTable(const SchemaEntry& tree) const {
+  const auto shadow = shadow_tables_.find(tree.table_name);
+  return shadow == shadow_tables_.end() ? nullptr : shadow->second.virtual_table;
 }
 
 const SchemaEntry* PlannerConnection::FindSchemaEntry(PageNumber root_page) const {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "btree/virtual_table_definition.h"
 #include "prefetch/bytecode/placeholder_tables.h"
 #include "prefetch/bytecode/program.h"
 #include "prefetch/bytecode/schema_subset.h"
@@ -45,6 +46,8 @@ class PlannerConnection : private PageSource {
   const std::vector<SchemaEntry>& GetSchema() const { return schema_; }
   const SchemaEntry* FindSchemaEntry(PageNumber root_page) const;
   const SchemaEntry* FindSchemaEntry(const std::string& name) const;
+  // Returns null unless `tree` is a shadow table, or an index of one.
+  const SchemaEntry* FindOwningVirtualTable(const SchemaEntry& tree) const;
   // ExplainStatement replaces the handle if its statement reaches a further table.
   sqlite3* GetHandle() const { return connection_.get(); }
 
@@ -83,6 +86,7 @@ class PlannerConnection : private PageSource {
   FetchContext context_;
   DatabaseHeader header_;
   std::vector<SchemaEntry> schema_;
+  std::map<std::string_view, ShadowTableOwner> shadow_tables_;
   MemoryCharge schema_charge_;
   SchemaSubset subset_;
   PageOverlay overlay_;  // Hides what is outside `subset_`.

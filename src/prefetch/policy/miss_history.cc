@@ -3,8 +3,6 @@
 #include <climits>
 #include <cmath>
 
-#include "btree/virtual_table_definition.h"
-
 namespace coldpage {
 namespace {
 
@@ -91,20 +89,6 @@ class FileScan : public PageStream {
   PageNumber last_page_;
 };
 
-// As in SQLite, the name of a shadow table is that of its virtual table, an underscore and a
-// suffix.
-bool IsShadowTree(const SchemaEntry& tree, const SchemaEntry& virtual_table) {
-  return tree.table_name.starts_with(virtual_table.name + "_");
-}
-
-const SchemaEntry* FindOwningVirtualTable(const PlannerConnection& connection,
-                                          const SchemaEntry& tree) {
-  const auto owner = std::ranges::find_if(connection.GetSchema(), [&](const SchemaEntry& entry) {
-    return IsVirtualTable(entry) && IsShadowTree(tree, entry);
-  });
-  return owner == connection.GetSchema().end() ? nullptr : &*owner;
-}
-
 // The trees share `benefit`. Returns whether `tree` itself is among them.
 bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree, FetchPolicy& policy,
                        FetchBenefit benefit, PageBatch& batch) {
@@ -119,10 +103,10 @@ bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree, F
   };
   const bool is_whole = predict_tree(tree.root_page);
   // An index leads to its table, and a module reads its shadow tables together.
-  const SchemaEntry* owner = FindOwningVirtualTable(connection, tree);
+  const SchemaEntry* owner = connection.FindOwningVirtualTable(tree);
   for (const SchemaEntry& other : connection.GetSchema()) {
-    const bool is_related =
-        owner != nullptr ? IsShadowTree(other, *owner) : other.name == tree.table_name;
+    const bool is_related = owner != nullptr ? connection.FindOwningVirtualTable(other) == owner
+                                             : other.name == tree.table_name;
     if (is_related && &other != &tree && other.root_page != 0 && !state.budget.IsFull()) {
       predict_tree(other.root_page);
     }
@@ -177,7 +161,7 @@ MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostMo
   if (leaf) last_leaf_ = leaf;
   const SchemaEntry* tree =
       last_leaf_ ? connection.FindSchemaEntry(last_leaf_->root_page) : nullptr;
-  const SchemaEntry* owner = tree != nullptr ? FindOwningVirtualTable(connection, *tree) : nullptr;
+  const SchemaEntry* owner = tree != nullptr ? connection.FindOwningVirtualTable(*tree) : nullptr;
   if (tree != nullptr) missed_names_.insert((owner != nullptr ? owner : tree)->name);
   const FetchBenefit benefit = CountMiss(page_number, !has_plan || owner != nullptr);
   // Speculation on a working set that exceeds the cache only evicts other pages of it.

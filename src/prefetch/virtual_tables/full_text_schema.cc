@@ -35,10 +35,9 @@ FullTextOptions ReadColumnsAndOptions(const VirtualTableDefinition& definition,
   return options;
 }
 
-std::string GetOption(const FullTextOptions& options, const std::string& name,
-                      const std::string& default_value = "") {
+std::string GetOption(const FullTextOptions& options, const std::string& name) {
   const auto entry = options.find(name);
-  return entry == options.end() || entry->second.empty() ? default_value : entry->second[0];
+  return entry == options.end() || entry->second.empty() ? "" : entry->second[0];
 }
 
 // Splits values that are lists in one string, such as 'porter ascii' or '2,3'.
@@ -106,17 +105,20 @@ FullTextSchema ReadFullTextSchema(const VirtualTableDefinition& definition,
   }
   schema.language_column = GetOption(options, "languageid");
   schema.is_descending = ConvertToLowerCase(GetOption(options, "order")) == "desc";
-  if (const std::string table_name = GetOption(options, "content"); !table_name.empty()) {
+  const std::optional<std::string> content_name = definition.FindOption("content");
+  if (content_name && !content_name->empty()) {
     schema.has_own_content = false;
-    ResolveExternalContent(table_name, GetOption(options, "content_rowid", "rowid"), connection,
-                           reader, schema);
+    ResolveExternalContent(*content_name, definition.FindOption("content_rowid").value_or("rowid"),
+                           connection, reader, schema);
     return schema;
   }
   // A contentless table has no %_content table, or one with only its unindexed columns.
-  schema.content_root = FindTableRoot(connection, schema.name + "_content");
+  if (definition.HasShadowTable("content")) {
+    schema.content_root = FindTableRoot(connection, schema.name + "_content");
+  }
   int position = 0;
   for (FullTextColumn& column : schema.columns) {
-    if (!options.contains("content") || !column.is_indexed) column.content_column = ++position;
+    if (!content_name || !column.is_indexed) column.content_column = ++position;
   }
   return schema;
 }

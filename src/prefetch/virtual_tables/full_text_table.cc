@@ -18,7 +18,9 @@ FullTextTable::FullTextTable(const VirtualTableDefinition& definition, PassConte
       is_fts5_(definition.IsFts5()),
       schema_(ReadFullTextSchema(definition, pass.connection, pass.state.reader)),
       index_((is_fts5_ ? CreateFts5Index : CreateFts3Index)(pass.state, pass.connection, schema_)),
-      document_sizes_(pass.state, FindTableRoot(pass.connection, schema_.name + "_docsize")),
+      document_sizes_(pass.state, definition.HasShadowTable("docsize")
+                                      ? FindTableRoot(pass.connection, schema_.name + "_docsize")
+                                      : 0),
       content_(pass.state, schema_.content_root) {}
 
 std::unique_ptr<Cursor> FullTextTable::OpenCursor(const Program& program) {

@@ -1,7 +1,5 @@
 #include "vfs/checks/fts5_guard.h"
 
-#include <map>
-
 #include "btree/error_recording_source.h"
 #include "btree/sqlite_coding.h"
 #include "btree/virtual_table_definition.h"
@@ -27,16 +25,15 @@ Result<std::vector<SchemaEntry>> ListFts5DataTables(PageSource& pages,
   Result<std::vector<SchemaEntry>> entries =
       ReadUnlessMalformed(pages, [&](PageSource& source) { return ReadSchema(source, header); });
   RETURN_IF_ERROR(entries);
-  std::map<std::string, std::string> sql_by_name;
+  const auto shadow_tables = FindShadowTables(*entries);
+  std::vector<SchemaEntry> data_tables;
   for (const SchemaEntry& entry : *entries) {
-    if (IsVirtualTable(entry) && VirtualTableDefinition(entry).IsFts5()) {
-      sql_by_name[entry.name + std::string(kDataTableSuffix)] = entry.sql;
-    }
+    const auto shadow = shadow_tables.find(entry.name);
+    if (entry.type != "table" || shadow == shadow_tables.end()) continue;
+    if (!shadow->second.is_verified || shadow->second.suffix != "data") continue;
+    data_tables.emplace_back(entry).sql = shadow->second.virtual_table->sql;
   }
-  std::erase_if(*entries,
-                [&](const SchemaEntry& entry) { return !sql_by_name.contains(entry.name); });
-  for (SchemaEntry& entry : *entries) entry.sql = sql_by_name[entry.name];
-  return entries;
+  return data_tables;
 }
 
 }  // namespace
