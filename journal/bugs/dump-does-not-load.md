@@ -23,14 +23,16 @@ A model testing this fix found `dump_escape_changes_names`: the escapes also rep
 was not alone on its line. They now apply only where an expression is expected, and to a lone `/`.
 `test_dump_escape_changes_names` shows it.
 
-## Carriage returns where SQL allows no expression (open)
+## Carriage returns where SQL allows no expression
 
 **Attempt.** The script ended with an `UPDATE` of `sqlite_schema` that restored the names and `RAISE` messages, and a `REINDEX`.
 The shell then loaded them whole, but nodes refused the dump with `SQLITE_AUTH`. They had loaded it correctly before, so the
 change was undone. Doubling the carriage return would be right for the shell and silently wrong for every other program.
 The shell's own `.dump` of such a table loads without the carriage return too, in 3.40.1 and 3.53.4.
 
-**Tests:** `test_shell_loads_carriage_return_in_dumped_name`, an expected failure. `test_dump_escape_changes_names` fails
+So this is the shell's behavior, and the manual describes it.
+
+**Tests:** `test_shell_drops_carriage_return_as_for_local_dump` compares both dumps. `test_dump_escape_changes_names` fails
 with the attempt.
 
 ## Escapes that changed names
@@ -47,6 +49,16 @@ A model testing these fixes found `dump_renames_division_column`: the comment be
 A result column whose text equals an escaped name of the view gets that name as its alias, also in a subquery. That fixes both reports, and
 `test_dumped_view_keeps_names_after_added_column` covers other forms. A view that the node cannot prepare has no known names, and gets no alias.
 
-**Open:** a model reviewing the aliases generated 131 views, of which 13 differ after a load, and 56 did before. Ten select a subquery's escaped expression by its
+A model reviewing the aliases generated 131 views, of which 13 differ after a load, and 56 did before. Ten select a subquery's escaped expression by its
 quoted text under another name, and fail with an error. Three have `WINDOW` without `FROM`, and their column is renamed. The first name is not one of the view's, and
-`WINDOW`, which can be an identifier, does not end a result column. No fix was tried. **Test:** `test_dump_omits_column_alias`, an expected failure.
+`WINDOW`, which can be an identifier, does not end a result column.
+
+## A view is now written unchanged
+
+Each fix above handled one more way in which an escape renames a column. The aliases are deleted. A view that would need an escape is inserted into
+`sqlite_schema` with its exact text, which is hexadecimal if it has a carriage return. Virtual tables use the same code, so their arguments keep one too.
+
+The script first creates and drops a view of that name, because an `INSERT` into an empty file does not store its text encoding. It reloads the schema
+afterwards, for a trigger on the view.
+
+**Cost:** nodes refuse such a script, as they do one with a virtual table. **Tests:** `test_dump_omits_column_alias`, `test_shell_loads_exact_view_definition`.

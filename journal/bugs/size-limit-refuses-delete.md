@@ -77,3 +77,17 @@ A model testing that fix found that a commit did not end within 100 s, instead o
 **Cause:** all leaves of a moved tree are compared. The fix read the new version first, and a transaction's pages are not read in batches. Before, the old version had filled the cache.
 
 **Fix:** unchanged pages are read from the old version, in batches. Rowids are looked up only in changed leaves. **Cost:** none. **Test:** `test_size_check_reads_leaves_in_batches`.
+
+## An ordinary table counted as a shadow table
+
+A model testing the clients found that `docs_stat`, beside the FTS5 table `docs`, could take the file to twice the limit. The check exempted the suffixes of
+both FTS4 and FTS5, and gave a trigger's allowance to every table whose name starts with that of a written virtual table. The layout, the join index, the planner, the
+FTS5 guard and `explain` each had another rule.
+
+**Fix:** `FindShadowTables` derives the names from the module and its arguments, such as `content=` and `columnsize=0`. For an unknown module it reports tables with the
+prefix as unverified. Those serve only as hints for fetching, and get no allowance.
+
+**Rejected:** `PRAGMA table_list`. It needs a connection with the module, and calls `docs_content` a shadow table even if that is the external content of `docs`.
+
+**Cost:** a delete whose trigger adds rows to a loaded module's table gets no allowance. **Tests:** `test_size_limit_counts_table_with_shadow_name`,
+`test_trigger_allowance_omits_table_with_shadow_prefix`, and `ShadowTableTest`, which compares the names with the tables that SQLite creates for 23 definitions.
