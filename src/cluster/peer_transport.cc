@@ -94,23 +94,7 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
   return head->is_keep_alive;
 }
 
-Status CheckKeySupport(HttpConnection& connection, const Member& peer, PeerRequest probe) {
-  probe.target = kProbePath;
-  probe.body = {};
-  probe.waits_for_continue = false;
-  probe.check_progress = nullptr;
-  PeerReply reply;
-  ASSIGN_OR_RETURN(const bool is_reusable, Exchange(connection, probe, reply));
-  if (reply.response.status_code == 200 && !reply.build) return MakeKeyUnsupportedError(peer);
-  return reply.build && is_reusable ? Status() : MakeNotServingError();
-}
-
 }  // namespace
-
-Status MakeKeyUnsupportedError(const Member& member) {
-  return MakeError(StatusCode::kUnsupported, "node {} must be upgraded for Idempotency-Key",
-                   member.node_id);
-}
 
 PeerRequest MakeProbeRequest(Duration timeout) {
   return {.target = kProbePath, .connect_timeout = timeout, .inactivity_timeout = timeout};
@@ -153,10 +137,6 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
 
 PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
                                           const Member& peer, const PeerRequest& request) {
-  if (request.needs_key_support) {
-    const Status status = CheckKeySupport(*connection, peer, request);
-    if (!status.ok()) return {PeerOutcome::kNotRun, status};
-  }
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
   if (reply.outcome == PeerOutcome::kAbandoned && request.get_cancellation_target) {

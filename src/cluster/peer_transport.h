@@ -28,9 +28,6 @@ struct PeerRequest {
   // If true, the body follows the peer's "100 Continue", so a peer that failed earlier is kNotRun.
   bool waits_for_continue = false;
   bool keeps_connection = true;
-  // If true, a probe on the same connection must first show that the peer saves idempotency keys.
-  // Otherwise the outcome is kNotRun, with MakeKeyUnsupportedError.
-  bool needs_key_support = false;
   // Optional. Called before a connect and at a timeout. True adds kCongestionTimeout.
   std::function<bool()> is_congested;
   // Optional. Called for each heartbeat with kStalledField. True abandons the request.
@@ -44,8 +41,6 @@ struct PeerRequest {
 
 // The request checks whether its receiver serves.
 PeerRequest MakeProbeRequest(Duration timeout);
-
-Status MakeKeyUnsupportedError(const Member& member);
 
 enum class PeerOutcome {
   kReplied,

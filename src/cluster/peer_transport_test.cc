@@ -102,16 +102,6 @@ TEST_F(PeerTransportTest, RefusalCanPrecedeTheBody) {
   EXPECT_STATUS(ReadBody(*connection), kIoError);
 }
 
-TEST_F(PeerTransportTest, PeerWithoutKeySupportReceivesOnlyAProbe) {
-  request_.needs_key_support = true;
-  std::future<PeerReply> reply = StartRequest();
-  const auto connection = AcceptConnection();
-  EXPECT_EQ(GetValueOrThrow(connection->ReadRequestHead())->target, kProbePath);
-  EXPECT_OK(connection->WriteResponse({}, true));
-  EXPECT_STATUS(reply.get().error, kUnsupported);
-  EXPECT_STATUS(connection->ReadRequestHead(), kIoError);
-}
-
 TEST_F(PeerTransportTest, OnlyAStalledHeartbeatCallsTheHandler) {
   int call_count = 0;
   request_.stops_at_stall = [&] { return ++call_count == 2; };

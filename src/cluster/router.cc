@@ -34,7 +34,6 @@ bool CanResend(const RoutedRequest& request) {
 
 // Returns an error if the request must not be sent again after `reply`.
 Status CheckResend(const RoutedRequest& request, const Member& peer, const PeerReply& reply) {
-  if (reply.error.code() == StatusCode::kUnsupported) return reply.error;
   if (reply.outcome == PeerOutcome::kNotRun) return {};
   if (CanResend(request)) return reply.outcome == PeerOutcome::kAbandoned ? reply.error : Status();
   return MakeError(StatusCode::kCommitUnknown,
@@ -72,11 +71,6 @@ RoutingHistory ParseRoutingHistory(const HttpHead& head) {
   return history;
 }
 
-bool Router::HasCurrentBuild(const Member& member) const {
-  return engine_.GetStoreFeatures().records_requests ||
-         membership_.FindBuild(member.node_id).value_or(BuildInfo()).GetFeatures().records_requests;
-}
-
 bool Router::IsResendCheap(const RoutedRequest& request) const {
   return !NeedsOwner(request) && engine_.GetScheduler().AllowsOptionalWork();
 }
@@ -90,7 +84,7 @@ std::optional<Router::Hop> Router::ChooseOwnerHop(const RoutedRequest& request,
                                                   const KnownOwner& owner) const {
   if (owner.node_id.empty() || owner.node_id == membership_.GetLocalMember().node_id) return {};
   if (const std::optional<Member> member = membership_.FindActiveMember(owner.node_id);
-      member && !HasFailed(request, owner.node_id) && HasCurrentBuild(*member)) {
+      member && !HasFailed(request, owner.node_id)) {
     return Hop{*member, owner, GetAcknowledgementTimeout(request)};
   }
   if (!NeedsOwner(request)) return {};
@@ -111,8 +105,7 @@ std::optional<Router::Hop> Router::ChooseHop(const RoutedRequest& request) const
   std::optional<Member> peer =
       membership_.FindRemotePlacement(request.database_name, failed_node_ids);
   if (!peer) return {};
-  if (HasCurrentBuild(*peer)) return Hop{*std::move(peer), {}, GetAcknowledgementTimeout(request)};
-  return request.needs_current_build ? std::nullopt : std::optional(Hop{*std::move(peer)});
+  return Hop{*std::move(peer), {}, GetAcknowledgementTimeout(request)};
 }
 
 bool Router::IsOwnedRemotely(const RoutedRequest& request) const {
@@ -397,10 +390,7 @@ bool Router::IsOutageShared() {
 
 void Router::UpdateIsolation() {
   const TimePoint now = GetSystemRuntime().GetTime();
-  // Without request records, a write that stopped waiting could not be resent.
-  const bool has_lost_store_alone = engine_.IsCutOffFromStore() &&
-                                    engine_.GetStoreFeatures().records_requests &&
-                                    !IsOutageShared();
+  const bool has_lost_store_alone = engine_.IsCutOffFromStore() && !IsOutageShared();
   isolation_time_ =
       has_lost_store_alone ? std::min(isolation_time_, now + kIsolationDelay) : kNoDeadline;
   SetIsolated(engine_, now >= isolation_time_);

@@ -38,7 +38,7 @@ struct RoutedRequest {
   bool can_commit = true;      // If false, it is always resent, and the receiver refuses commits.
   bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
   bool needs_current_build = false;                // Nodes of the previous release do not get it.
-  RequestIdentity* resendable_identity = nullptr;  // Set if every node saves its record.
+  RequestIdentity* resendable_identity = nullptr;  // Null for an admin request.
   RoutingHistory history;
 };
 
@@ -94,7 +94,6 @@ class Router {
   bool IsStoreStable() const;  // See NodeLease.
   // Probes peers. Returns false if one has the store, or if none reports that it lacks the store.
   bool IsOutageShared();
-  bool HasCurrentBuild(const Member& member) const;
   // True for a read, which can run anywhere, while this node is not under load.
   bool IsResendCheap(const RoutedRequest& request) const;
   Duration GetAcknowledgementTimeout(const RoutedRequest& request) const;

@@ -102,8 +102,7 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
       .url = membership->GetLocalMember().url,
       .is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership),
       .locate_owner = std::bind_front(&OwnerLocator::LocateOwner, resources.locator.get()),
-      .list_member_ids = [membership] { return ListActiveMemberIds(*membership); },
-      .check_member_formats = std::bind_front(&Membership::CheckMemberFormats, membership)};
+      .list_member_ids = [membership] { return ListActiveMemberIds(*membership); }};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
   resources.membership->SetStoreFormat(resources.engine->GetWritableFormat());
   ASSIGN_OR_RETURN(resources.store_identity,
@@ -315,7 +314,6 @@ void Node::UpdateServingState() {
   const bool can_own_databases =
       engine_->GetStats().has_valid_lease || GetSystemRuntime().GetTime() < lease_deadline_;
   membership_->SetStoreFormat(engine_->GetWritableFormat());
-  const Status format_status = membership_->CheckMemberFormats();
   const MutexLock lock(state_mutex_);
   // After a pause the lease can have been revoked and acquired again between two calls.
   const TimePoint now = GetSystemRuntime().GetTime();
@@ -323,16 +321,11 @@ void Node::UpdateServingState() {
   if (!std::exchange(could_own_databases_, can_own_databases) && can_own_databases) {
     resume_time_ = now;
   }
-  is_serving_ =
-      can_own_databases && format_status.ok() && !is_draining_ && last_purge_time_ >= resume_time_;
+  is_serving_ = can_own_databases && !is_draining_ && last_purge_time_ >= resume_time_;
   if (!is_serving_) needs_announcement_ = true;
   if (membership_->SetSuspected(options_.node_id, !is_serving_) && !is_draining_) {
-    if (format_status.ok()) {
-      GetLogger().warn(is_serving_ ? "the node serves again"
-                                   : "the lease has expired, or the node was paused");
-    } else {
-      GetLogger().error("the node does not serve: {}", format_status.message());
-    }
+    GetLogger().warn(is_serving_ ? "the node serves again"
+                                 : "the lease has expired, or the node was paused");
   }
 }
 
@@ -349,14 +342,7 @@ Status Node::Shutdown() {
   discovery_.AnnounceLeave();
   // A request adds its stream before it ends, and starts before it takes its stream.
   WaitUntil(start_time + std::max(options_.drain_time, options_.drain_timeout), [&] {
-    // A successor of the previous release would not wait for this node's transactions.
-    const std::vector<Member> members = membership_->GetActiveMembers();
-    const auto is_previous_release = [this](const Member& member) {
-      const std::optional<BuildInfo> build = membership_->FindBuild(member.node_id);
-      return build && !build->GetFeatures().records_requests;
-    };
-    runner_.SetReroutesWaiters(!members.empty() &&
-                               std::ranges::none_of(members, is_previous_release));
+    runner_.SetReroutesWaiters(!membership_->GetActiveMembers().empty());
     delayed_releases = runner_.DelayReleases();
     if (GetSystemRuntime().GetTime() < start_time + options_.drain_time) return false;
     const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };

@@ -182,11 +182,8 @@ class SqliteConnection final : public Connection {
     Engine& engine = session_.GetEngine();
     const bool is_node = engine.GetStats().has_valid_lease;
     if (!repairs.empty()) {
-      // A command can be reading a backup. Until the store is finalized, the previous release can
-      // return, and it would trust an index of this SQLite.
-      const bool can_commit =
-          expects_write || (is_node && engine.GetStoreFeatures().checks_index_versions);
-      return can_commit ? IndexRepair::kCommit : IndexRepair::kOverlay;
+      // A command can be reading a backup.
+      return expects_write || is_node ? IndexRepair::kCommit : IndexRepair::kOverlay;
     }
     // Such a commit only saves later checks, so it must not fence an active writer.
     const bool records_version =

@@ -1,6 +1,5 @@
 """Versions, store formats, and nodes beside those of earlier releases."""
 
-import json
 import re
 import shutil
 import threading
@@ -12,7 +11,7 @@ from typing import Any, Iterator
 import pytest
 
 from support.cluster import Cluster, Node
-from support.hrana import HranaError, send_request
+from support.hrana import send_request
 from support.processes import wait_until
 from support.programs import Programs
 
@@ -100,32 +99,3 @@ def test_previous_release_is_member_until_finalization(cluster: Cluster,
         assert "store format 3" in programs.run_command("upgrade", "--finalize").stdout
         wait_until(lambda: node.get_member_ids() == {node.node_id})
         assert get_health(node)["store_format"] == 3
-
-
-@pytest.mark.usefixtures("old_manifest")
-def test_only_writes_with_a_key_are_refused_beside_the_previous_release(cluster: Cluster) -> None:
-    node = cluster.start_node()
-    with run_old_member(node, 2):
-        wait_until(lambda: get_member_builds(node).get("old") == ("0.1.0", 2))
-        for sql, expected_status in (("CREATE TABLE added(a)", 400), ("SELECT 1", 200)):
-            body = json.dumps({"requests": [{"type": "sequence", "sql": sql}, {"type": "close"}]})
-            assert send_request("POST", f"{node.url}/db/tenant/v3/pipeline", body.encode(),
-                                headers={"Idempotency-Key": "k"}).status == expected_status
-
-
-def test_node_converts_nothing_beside_format_1(cluster: Cluster, old_manifest: Path) -> None:
-    manifest_bytes = old_manifest.read_bytes()
-    node = cluster.start_node()
-    with run_old_member(node, 1):
-        wait_until(lambda: send_request("GET", f"{node.url}/health").status == 503)
-        for reply in (get_health(node), node.call_admin("PUT", "signup", expected_status=503),
-                      node.call_admin("PUT", "tenant/snapshot?label=new", expected_status=503)):
-            assert "docs/upgrades.md" in json.dumps(reply)
-        with pytest.raises(HranaError, match="reads only store format 1"):
-            node.connect("tenant").execute_script("CREATE TABLE added(a)")
-        for _ in range(3):
-            node.connect("tenant").execute_script("SELECT count(*) FROM sqlite_schema")
-        assert old_manifest.read_bytes() == manifest_bytes
-    with run_old_member(node, 2):
-        wait_until(lambda: send_request("GET", f"{node.url}/health").status == 200)
-        node.create_database("signup")

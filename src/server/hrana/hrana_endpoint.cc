@@ -122,12 +122,10 @@ class RoutedQuery {
       AttachIdentity();
       return node_.runner.WaitForCachedReply(query_);
     }
-    if (!identity_ && !exchange_.GetHead().FindField("Expect").empty() &&
-        CanResendWrites(node_.engine)) {
-      return Status(
-          StatusCode::kUnsupported,
-          "the store is finalized, and a node of the previous release has forwarded this write "
-          "without any Idempotency-Key that it had; stop that node");
+    if (!identity_ && !exchange_.GetHead().FindField("Expect").empty()) {
+      return Status(StatusCode::kUnsupported,
+                    "a node of release 0.1.0 has forwarded this write without any "
+                    "Idempotency-Key that it had; stop that node");
     }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     query_.pipeline.client_detects_rollback =
@@ -202,28 +200,10 @@ class RoutedQuery {
            !(identity_ && identity_->key);
   }
 
-  // Returns whether the request has a key that a node of the previous release could ignore.
-  bool MayLoseKey() const {
-    return request_.can_commit && identity_ && identity_->key && !CanResendWrites(node_.engine);
-  }
-
-  Status CheckMembersSaveKeys() const {
-    if (!MayLoseKey()) return {};
-    for (const Member& member : node_.membership.GetActiveMembers()) {
-      const std::optional<BuildInfo> build = node_.membership.FindBuild(member.node_id);
-      if (!build || build->GetFeatures().records_requests) continue;
-      return MakeKeyUnsupportedError(member);
-    }
-    return {};
-  }
-
   void AttachIdentity() {
     if (query_.identity || !identity_) return;
     query_.identity = identity_;
-    // The sender of a resent copy can have seen the finalized format before this node.
-    if (CanResendWrites(node_.engine) || identity_->is_resent) {
-      request_.resendable_identity = &*query_.identity;
-    }
+    request_.resendable_identity = &*query_.identity;
   }
 
   // Returns whether `response` refuses the request's id, which has then been replaced.
@@ -246,7 +226,6 @@ class RoutedQuery {
                              (query_.allows_writes && (query_.stream_state.has_empty_transaction ||
                                                        MayLeaveTransactionOpen(query_.pipeline)));
     for (;;) {
-      RETURN_IF_ERROR(CheckMembersSaveKeys());
       if (request_.can_commit) AttachIdentity();
       ASSIGN_OR_RETURN(HttpResponse response, RouteToOwner());
       // The classification is only a hint, which SQLite on the executing node can contradict.
@@ -268,7 +247,6 @@ class RoutedQuery {
     }
     const bool is_local = *node_id == node_.membership.GetLocalMember().node_id;
     request_.can_commit = query_.allows_writes;
-    RETURN_IF_ERROR(CheckMembersSaveKeys());
     Result<HttpResponse> response = Status(StatusCode::kNotFound, "its node is unreachable");
     if (is_local || !is_forwarded_) {
       do {
@@ -320,9 +298,6 @@ class RoutedQuery {
                                              query_.database_name, query_.stream_state));
     }
     copy.body = exchange_.GetBody();
-    // The peer can have restarted with another build since its last probe, but not with its
-    // streams.
-    copy.needs_key_support = MayLoseKey() && !query_.pipeline.baton;
     if (!query_.allows_writes) copy.fields.Add(kReadOnlyField, "true");
     if (IsNativeCursor()) copy.fields.Add(kClientVersionField, kNativeClientPrefix);
     if (!entry_process_name_.empty()) copy.fields.Add(kEntryProcessField, entry_process_name_);

@@ -15,12 +15,6 @@ Result<std::optional<RequestIdentity>> ReadRequestIdentity(const HttpHead& head,
                                                            FetchScheduler& scheduler);
 void AddIdentityField(const RequestIdentity& identity, HttpFields& fields);
 
-// Returns whether every node saves request records, so that a write that may have run can be
-// resent.
-inline bool CanResendWrites(const Engine& engine) {
-  return engine.GetStoreFeatures().records_requests;
-}
-
 // The reply to the only copy of a request whose id has expired. See RequestLookup::retry_time.
 HttpResponse MakeExpiredIdResponse(uint64_t retry_time);
 // If `response` is that reply and no other copy exists, replaces the id and returns true. Only the

@@ -14,33 +14,9 @@ constexpr Duration kMaxRenewalDelay = std::chrono::seconds(1);
 constexpr Duration kLeaseEndPollInterval = std::chrono::milliseconds(20);
 constexpr size_t kMaxEndedBatonCount = 4096;
 
-// False for earlier releases, which omit `had_url`.
-bool EndsTransactionsOnRevocation(const LeaseRecord& record) { return record.had_url.has_value(); }
-
 bool MayHoldStreams(const ObservedLease& lease) {
   if (!lease.record) return !lease.etag.empty();
-  return !lease.record->url.empty() && (lease.record->state != LeaseState::kEnded ||
-                                        !EndsTransactionsOnRevocation(*lease.record));
-}
-
-// Returns zero without a reply.
-int GetStatusCode(const PeerReply& reply) {
-  return reply.outcome == PeerOutcome::kReplied ? reply.response.status_code : 0;
-}
-
-// Closes the stream as its client would. Returns whether `holder` no longer has it. No character of
-// a held stream's `baton` needs an escape.
-bool SendClosePipeline(PeerTransport& transport, const Member& holder, const std::string& baton) {
-  const size_t name_offset = baton.find(':') + 1;
-  const std::string target =
-      fmt::format("/db/{}/v3/pipeline", baton.substr(name_offset, baton.rfind(':') - name_offset));
-  const std::string body =
-      fmt::format(R"({{"baton":"{}","requests":[{{"type":"close"}}]}})", baton);
-  PeerRequest request = MakeProbeRequest(kProbeTimeout);
-  request.target = target;
-  request.body = body;
-  const int status_code = GetStatusCode(transport.Send(holder, request));
-  return status_code == 200 || status_code == 400;
+  return !lease.record->url.empty() && lease.record->state != LeaseState::kEnded;
 }
 
 }  // namespace
@@ -62,7 +38,6 @@ bool StreamCloser::TryCloseRefusedStream(const std::string& baton, Duration elap
 
 void StreamCloser::CloseStream(const std::string& baton, TimePoint request_time) {
   Runtime& runtime = GetSystemRuntime();
-  // The margin also covers the interval at which earlier releases close expired streams.
   const TimePoint deadline = runtime.GetTime() + transaction_idle_timeout_ + kMaxRenewalDelay;
   if (TryCloseStream(baton) || GetTransactionFingerprint(baton) == 0) return;
   if (!HasTransactionEnded(baton)) {
@@ -93,9 +68,9 @@ void StreamCloser::WaitForTransactionEnd(const std::string& baton, TimePoint dea
     const Result<ObservedLease> lease = ReadLease(context.scheduler, node_id);
     if (lease.ok() && !MayHoldStreams(*lease)) return;
     std::vector<Member> peers = membership_.RankPeers(baton, kMaxProberCount);
-    uint64_t incarnation = 0;  // Zero unless its revocation ends the transaction.
+    uint64_t incarnation = 0;
     if (const auto record = lease.ok() ? lease->record : std::nullopt) {
-      if (EndsTransactionsOnRevocation(*record)) incarnation = record->incarnation;
+      incarnation = record->incarnation;
       peers.push_back({node_id, record->url});
       // As for a write, these revoke the lease of a node that has failed.
       locator_.LocateOwner(context, GetHolder(*record));
@@ -121,11 +96,8 @@ bool StreamCloser::SendCloseRequests(const std::vector<Member>& peers, const std
   std::atomic<bool> is_closed = false;
   std::ignore =
       RunInParallel(GetSystemRuntime(), peers.size(), kBroadcastConcurrency, [&](size_t index) {
-        const int status_code = GetStatusCode(transport_.Send(peers[index], request));
-        // A holder of an earlier build lacks the endpoint.
-        if (status_code == 200 ||
-            (status_code == 404 && peers[index].node_id == GetBatonNodeId(baton) &&
-             SendClosePipeline(transport_, peers[index], baton))) {
+        const PeerReply reply = transport_.Send(peers[index], request);
+        if (reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200) {
           is_closed = true;
         }
         return Status();
