@@ -133,6 +133,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [float-argument-digits.md](float-argument-digits.md): A long float argument was stored as another number
 - [forwarded-disconnect.md](forwarded-disconnect.md): A forwarded write continued for 2 s after its client disconnected
 - [http-request-framing.md](http-request-framing.md): A node relied on Beast for the limits and framing of a request
+- [ignored-request-options.md](ignored-request-options.md): Nodes ignored query parameters and a client's encryption key
 - [migrate-unhandled-rejection.md](migrate-unhandled-rejection.md): An interrupted migrate() terminated the application
 - [moved-stream-loses-stored-sql.md](moved-stream-loses-stored-sql.md): A stream lost its stored SQL when its node lost the store
 - [native-begin-in-cursor.md](native-begin-in-cursor.md): The native libsql package misses a BEGIN in get() or all()

@@ -10,6 +10,7 @@
 #include "server/hrana/single_request.h"
 #include "server/hrana/websocket_session.h"
 #include "server/http/origin_policy.h"
+#include "server/http/request_options.h"
 #include "server/monitoring/structured_log.h"
 #include "server/node.h"
 #include "util/log.h"
@@ -123,11 +124,17 @@ std::optional<HttpResponse> Node::RefuseMisdirectedRequest(const HttpHead& head)
 HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   const HttpHead& head = exchange.GetHead();
   const std::string_view path = exchange.GetPath();
-  if (path == "/health") {
+  const bool is_health_check = path == "/health";
+  if (auto response = is_health_check ? std::nullopt : ApplyOriginPolicy(exchange)) {
+    return *std::move(response);
+  }
+  if (const Status status = CheckRequestOptions(exchange); !status.ok()) {
+    return MakeErrorResponse(status);
+  }
+  if (is_health_check) {
     UpdateServingState();  // After a pause, this request can precede the periodic update.
     return MakeHealthResponse(*membership_, *engine_, is_serving_);
   }
-  if (auto response = ApplyOriginPolicy(exchange)) return *std::move(response);
   if (auto response = HandleTokenlessRequest(exchange)) return *std::move(response);
   Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
                                                       GetSystemRuntime().GetWallTime());
@@ -233,12 +240,6 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
     return admin_endpoint_.HandleRequest(exchange);
   }
   if (is_get && path == "/metrics") return MakeMetricsResponse();
-  if (path.starts_with("/admin/")) {
-    std::vector<std::string_view> parameter_names;
-    if (path == "/admin/caches/drop") parameter_names.emplace_back("keep");
-    const Status status = exchange.CheckQueryParameters(parameter_names);
-    if (!status.ok()) return MakeErrorResponse(status);
-  }
   if (is_get && path == "/admin/members") return MakeMembersResponse(*membership_);
   if (is_post && path == "/admin/caches/drop") return MakeStatusResponse(DropCaches(exchange));
   IndexPreloader* const preloader = engine_->GetPreloader();

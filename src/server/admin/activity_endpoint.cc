@@ -17,10 +17,10 @@ std::optional<HttpResponse> ActivityEndpoint::HandleRequest(const HttpExchange& 
   std::string_view path = exchange.GetPath();
   if (method == "POST") return HandleLocalRequest(path);
   if (method == "DELETE" && path.starts_with(kQueryPrefix)) {
-    return make_response(CancelQuery(exchange, path.substr(kQueryPrefix.size())));
+    return make_response(CancelQuery(path.substr(kQueryPrefix.size())));
   }
   if (method != "GET") return std::nullopt;
-  if (path == "/admin/queries") return make_response(ListQueries(exchange));
+  if (path == "/admin/queries") return make_response(ListQueries());
   if (!path.starts_with(kDatabasePrefix)) return std::nullopt;
   path.remove_prefix(kDatabasePrefix.size());
   const std::string database_name(path.substr(0, path.find('/')));
@@ -42,9 +42,7 @@ ClusterActivity ActivityEndpoint::MakeClusterActivity() {
 
 Result<HttpResponse> ActivityEndpoint::ReportUsage(const HttpExchange& exchange,
                                                    const std::string& database_name) {
-  constexpr std::string_view kParameterNames[] = {"from", "to"};
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-  RETURN_IF_ERROR(exchange.CheckQueryParameters(kParameterNames));
   ASSIGN_OR_RETURN(const UsageRange range, ParseUsageRange(exchange.GetQueryParameter("from"),
                                                            exchange.GetQueryParameter("to"),
                                                            engine_.GetRuntime().GetWallTime()));
@@ -57,8 +55,7 @@ Result<HttpResponse> ActivityEndpoint::ReportUsage(const HttpExchange& exchange,
   return HttpResponse{.body = FormatJson(report)};
 }
 
-Result<HttpResponse> ActivityEndpoint::ListQueries(const HttpExchange& exchange) {
-  RETURN_IF_ERROR(exchange.CheckQueryParameters({}));
+Result<HttpResponse> ActivityEndpoint::ListQueries() {
   ClusterActivity activity = MakeClusterActivity();
   nlohmann::ordered_json report;
   ASSIGN_OR_RETURN(report["queries"], activity.ListQueries());
@@ -66,9 +63,7 @@ Result<HttpResponse> ActivityEndpoint::ListQueries(const HttpExchange& exchange)
   return HttpResponse{.body = FormatJson(report)};
 }
 
-Result<HttpResponse> ActivityEndpoint::CancelQuery(const HttpExchange& exchange,
-                                                   std::string_view query_id) {
-  RETURN_IF_ERROR(exchange.CheckQueryParameters({}));
+Result<HttpResponse> ActivityEndpoint::CancelQuery(std::string_view query_id) {
   RETURN_IF_ERROR(MakeClusterActivity().CancelQuery(query_id));
   return HttpResponse{.body = "{}"};
 }

@@ -22,8 +22,8 @@ class ActivityEndpoint {
  private:
   ClusterActivity MakeClusterActivity();
   Result<HttpResponse> ReportUsage(const HttpExchange& exchange, const std::string& database_name);
-  Result<HttpResponse> ListQueries(const HttpExchange& exchange);
-  Result<HttpResponse> CancelQuery(const HttpExchange& exchange, std::string_view query_id);
+  Result<HttpResponse> ListQueries();
+  Result<HttpResponse> CancelQuery(std::string_view query_id);
   std::optional<HttpResponse> HandleLocalRequest(std::string_view path);
 
   Engine& engine_;

@@ -40,20 +40,6 @@ Result<HttpResponse> MakeResponse(const Result<T>& result) {
   return HttpResponse{.body = FormatJson(ConvertToJson(*result))};
 }
 
-// An ignored parameter, such as dry_run on a deletion, would destroy what its sender meant to keep.
-std::vector<std::string_view> GetParameterNames(std::string_view route) {
-  if (route == "PUT NAME/file") return {"force"};
-  if (route == "DELETE NAME") return {"force", "purge"};
-  if (route == "POST NAME/undelete") return {"version", "force"};
-  if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};
-  if (route == "POST NAME/fork") return {"source", "version", "force"};
-  if (route == "GET NAME/versions") return {"from", "limit"};
-  if (route == "POST NAME/gc") return {"dry_run"};
-  if (route == "POST NAME/settings") return {"max_bytes", "blocks_writes"};
-  if (route.ends_with(" NAME/snapshot")) return {"label"};
-  return {};
-}
-
 // An import runs where its file arrives, and requests a release as a command does.
 bool NeedsOwner(std::string_view route) {
   return route.starts_with("DELETE ") || route == "PUT NAME/snapshot" ||
@@ -61,7 +47,6 @@ bool NeedsOwner(std::string_view route) {
 }
 
 Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
-  RETURN_IF_ERROR(exchange.CheckQueryParameters(std::array<std::string_view, 1>{"prefix"}));
   return exchange.StreamResponse("application/x-ndjson", [&](const BodyConsumer& send) {
     const auto send_name = [&](const std::string& name) {
       return send(nlohmann::json({{"name", name}}).dump() + "\n");
@@ -140,7 +125,6 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
   const std::string name(path.substr(0, path.find('/')));
   RETURN_IF_ERROR(ValidateDatabaseName(name));
   const std::string route = fmt::format("{} NAME{}", method, path.substr(name.size()));
-  RETURN_IF_ERROR(exchange.CheckQueryParameters(GetParameterNames(route)));
   RoutingHistory history = ParseRoutingHistory(exchange.GetHead());
   if (route != "PUT NAME/file") {
     // A file that is sent to PUT NAME by mistake would otherwise create an empty database.

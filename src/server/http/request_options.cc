@@ -1,0 +1,66 @@
+#include "server/http/request_options.h"
+
+#include <algorithm>
+
+#include "db/base/peer_client.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::string_view kAdminDatabasePrefix = "/admin/databases/";
+
+// `route` has the form "POST NAME/fork".
+std::vector<std::string_view> GetDatabaseRouteParameters(std::string_view route) {
+  if (route == "PUT NAME/file") return {"force"};
+  if (route == "DELETE NAME") return {"force", "purge"};
+  if (route == "POST NAME/undelete") return {"version", "force"};
+  if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};
+  if (route == "POST NAME/fork") return {"source", "version", "force"};
+  if (route == "GET NAME/versions") return {"from", "limit"};
+  if (route == "GET NAME/usage") return {"from", "to"};
+  if (route == "POST NAME/gc") return {"dry_run"};
+  if (route == "POST NAME/settings") return {"max_bytes", "blocks_writes"};
+  if (route.ends_with(" NAME/snapshot")) return {"label"};
+  return {};
+}
+
+std::vector<std::string_view> GetParameterNames(std::string_view method, std::string_view path) {
+  if (path.starts_with(kAdminDatabasePrefix)) {
+    path.remove_prefix(std::min(path.find('/', kAdminDatabasePrefix.size()), path.size()));
+    return GetDatabaseRouteParameters(fmt::format("{} NAME{}", method, path));
+  }
+  if (path == "/admin/databases") return {"prefix"};
+  if (path == "/admin/caches/drop") return {"keep"};
+  if (path.starts_with(GetReleasePathPrefix(ReleaseCondition::kForReader))) {
+    return {kForReaderParameter};
+  }
+  return {};
+}
+
+Status CheckClientFields(const HttpHead& head, std::string_view path) {
+  if (!head.FindField("x-turso-encryption-key").empty()) {
+    return {StatusCode::kUnsupported,
+            "nodes do not encrypt with a client's key; remove remoteEncryptionKey, which sets the "
+            "header x-turso-encryption-key, and enable the bucket's encryption"};
+  }
+  // libSQL's server selects the database by these fields. The second one is base64.
+  const std::string_view name = head.FindField("x-namespace");
+  if ((!name.empty() && !path.starts_with(fmt::format("/db/{}/", name))) ||
+      !head.FindField("x-namespace-bin").empty()) {
+    return {StatusCode::kUnsupported,
+            "only the URL selects a database, as in /db/NAME/; remove the client's namespace, "
+            "which sets the header x-namespace or x-namespace-bin"};
+  }
+  return {};
+}
+
+}  // namespace
+
+Status CheckRequestOptions(const HttpExchange& exchange) {
+  const HttpHead& head = exchange.GetHead();
+  RETURN_IF_ERROR(
+      exchange.CheckQueryParameters(GetParameterNames(head.method, exchange.GetPath())));
+  return CheckClientFields(head, exchange.GetPath());
+}
+
+}  // namespace coldpage
