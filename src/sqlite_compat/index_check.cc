@@ -1266,7 +1266,6 @@ Status UpdateStaleRows(sqlite3* connection, std::span<const SchemaEntry> schema,
 Status RecomputeStoredColumns(sqlite3* connection, std::span<const SchemaEntry> schema,
                               const ComputedIndex& index, std::span<const IndexMismatch> indexes,
                               std::span<const IndexMismatch> application_indexes) {
-  const SchemaEntry& table = schema[index.table_entry_index];
   std::set<std::string> column_names;
   for (const IndexMismatch& other : indexes) {
     if (!other.has_stale_column || other.table_entry_index != index.table_entry_index) continue;
