@@ -1,11 +1,10 @@
 #!/usr/bin/env bash
-# Builds the release with storage format 2 from the git history into build-previous/build, for the
+# Builds release 0.3.0 from the git history into build-previous/build, for the
 # tests of upgrades and rollbacks. If PREVIOUS_BUILD_DIRECTORY is set, only checks that build.
-# That release links libjwt, which scripts/packages/test.txt lists for it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-release_commit=a23bdae
+release_commit=82de12c
 
 if [[ -z ${PREVIOUS_BUILD_DIRECTORY:-} ]]; then
   # A clone, because the build reads its version from git.

@@ -2,8 +2,8 @@
 
 COLDPAGE_BUILD_DIRECTORY selects the binaries (default: build/). COLDPAGE_TEST_STORE selects a store
 URL, below which each test uses a unique prefix; without it the tests start their own stores.
-PREVIOUS_BUILD_DIRECTORY selects the binaries of the release with storage format 2 (default: the
-output of scripts/build_previous_release.sh).
+PREVIOUS_BUILD_DIRECTORY selects the binaries of release 0.3.0 (default: the output of
+scripts/build_previous_release.sh).
 """
 
 import os
@@ -178,7 +178,7 @@ def deployment(build_directory: Path, tmp_path: Path) -> Iterator[Deployment]:
 
 @pytest.fixture
 def previous_release(deployment: Deployment) -> Programs:
-    """The programs of the release with storage format 2, on the store of `deployment`."""
+    """The programs of release 0.3.0, on the store of `deployment`."""
     directory = REPOSITORY_DIRECTORY / os.environ.get("PREVIOUS_BUILD_DIRECTORY",
                                                       "build-previous/build")
     released_programs = Programs(directory, {})

@@ -52,7 +52,6 @@ def check_record(arguments: argparse.Namespace, other_violations: Sequence[Viola
     report.print_operations(operations)
     report.print_recoveries(recoveries)
     report.print_exemptions(faults)
-    report.print_upgrade_errors(operations, faults)
     print(f"\n{len(operations)} operations, {commit_count} commits, {len(faults)} faults")
     report.print_violations(violations)
     return 1 if violations else 0
@@ -61,8 +60,6 @@ def check_record(arguments: argparse.Namespace, other_violations: Sequence[Viola
 def run_local_test(arguments: argparse.Namespace) -> int:
     if arguments.directory.exists() and any(arguments.directory.iterdir()):
         sys.exit(f"{arguments.directory} is not empty")
-    if arguments.format_1_build_directory and not arguments.previous_build_directory:
-        sys.exit("--format-1-build-directory requires --previous-build-directory")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # For the proxies.
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
@@ -158,9 +155,6 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
     parser.add_argument("--previous-build-directory", type=Path,
                         help="start on this release; upgrade, roll back, upgrade and finalize")
-    parser.add_argument("--format-1-build-directory", type=Path,
-                        help="start on this release instead; upgrade to the previous one and to "
-                             "this one, and finalize, before the faults")
     add_check_options(parser, 100_000,
                       checker.CheckOptions(0, READER_GRACE_SECONDS, RESTORE_WINDOW_SECONDS))
 

@@ -141,19 +141,6 @@ class Injector:
                            NODE_FAULTS[kind].apply(self.testbed, node), 0,
                            settle_seconds=SETTLE_SECONDS)
 
-    def upgrade_nodes(self, kind: str, executable: Path) -> None:
-        """Follows the documented procedure: SIGTERM, start, and /health, one node at a time."""
-        @contextlib.contextmanager
-        def replace_node(node: Node) -> Iterator[None]:
-            with terminate_node(self.testbed, node):
-                node.executable = executable
-                yield
-            node.wait_until_healthy()
-
-        for node in self.testbed.nodes:
-            self.run_fault(self.make_fault(kind, node, False), replace_node(node), 0,
-                           settle_seconds=SETTLE_SECONDS if node is self.testbed.nodes[-1] else 0)
-
     def restart_behind_proxies(self) -> None:
         self.run_fault(Fault("kill_all_nodes"), kill_all_nodes(self.testbed), 0)
 

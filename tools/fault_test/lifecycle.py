@@ -118,7 +118,7 @@ class LifecycleWorker:
 
     def recreate_tenant(self, tenant: str) -> None:
         self.label_reads = [read for read in self.label_reads if read.tenant != tenant]
-        # Labels need `force`, which a node of the previous release neither needs nor accepts.
+        # Only a tenant with labels needs `force`.
         for path in (tenant, f"{tenant}?force=true"):
             deletion = Operation(tenant, "delete", new_state=schema.ABSENT_STATE)
             self.record_command(deletion, ["delete", tenant, "--force"], "DELETE", path)

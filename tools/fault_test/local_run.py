@@ -8,7 +8,6 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import Iterator
 
 from fault_test import audit
 from fault_test.idle_phase import IdlePhase
@@ -17,15 +16,13 @@ from fault_test.local_clients import CliClient
 from fault_test.migrations import run_migrations
 from fault_test.observations import Violation
 from fault_test.overload import run_burst
-from fault_test.record import Fault, Recorder, RequestError
+from fault_test.record import Recorder, RequestError
 from fault_test.savepoint_workload import run_savepoint_clients
 from fault_test.schema import Tenants
 from fault_test.storage import check_storage
 from fault_test.testbed import BUCKET, RETENTION_ARGUMENTS, Testbed
 
 WARM_UP_SECONDS = 4.0
-FORMAT_1_LOAD_SECONDS = 15.0
-FORMAT_ADOPTION_SECONDS = 6.0
 LOAD_STOP_TIMEOUT_SECONDS = 180.0
 CLIENT_COUNT_PER_PROCESS = 80
 SAVEPOINT_TENANT_COUNT = 4
@@ -75,25 +72,6 @@ class LocalRun:
         self.cli.run_command("upgrade", "--finalize")
         self.print_phase("finalized")
 
-    @contextlib.contextmanager
-    def finalize_upgrade(self) -> Iterator[None]:
-        yield
-        self.cli.run_command("upgrade", "--finalize")
-
-    def start_scripts(self) -> None:
-        self.start_load("--role", "scripts", "--clients", str(self.arguments.script_clients))
-
-    def upgrade_from_format_1(self, injector: Injector) -> None:
-        self.print_phase("upgrade to the previous release")
-        injector.upgrade_nodes("upgrade_to_previous",
-                               CliClient(self.arguments.previous_build_directory).executable)
-        self.start_scripts()  # The release of format 1 has no PARTIALLY_SAVED.
-        time.sleep(WARM_UP_SECONDS)
-        self.print_phase("upgrade to this release")
-        injector.upgrade_nodes("upgrade_to_current", self.cli.executable)
-        injector.run_fault(Fault("upgrade_finalization"), self.finalize_upgrade(), 0,
-                           settle_seconds=FORMAT_ADOPTION_SECONDS)
-
     def start_roles(self, *roles: str) -> None:
         for role in roles:
             self.start_load("--role", role)
@@ -103,16 +81,9 @@ class LocalRun:
         for first in range(0, arguments.clients, CLIENT_COUNT_PER_PROCESS):
             client_count = min(CLIENT_COUNT_PER_PROCESS, arguments.clients - first)
             self.start_load("--clients", str(client_count))
-        if not arguments.format_1_build_directory:
-            self.start_scripts()
+        self.start_load("--role", "scripts", "--clients", str(arguments.script_clients))
         injector = Injector(self.testbed, self.recorder, self.tenants, arguments.seed)
-        runs_previous_release = bool(arguments.previous_build_directory)
-        if arguments.format_1_build_directory:
-            time.sleep(FORMAT_1_LOAD_SECONDS)
-            self.upgrade_from_format_1(injector)
-            runs_previous_release = False
-        if not runs_previous_release:
-            self.start_roles("autocommit", "queued")
+        self.start_roles("autocommit", "queued")
         if arguments.isolated_rounds:
             time.sleep(WARM_UP_SECONDS)
             self.print_phase("isolated faults and rolling restarts")
@@ -125,15 +96,13 @@ class LocalRun:
                       self.start_load("--role", "local", "--lease-node-id", "embedded")]
         with run_migrations(self.testbed, arguments.build_directory, self.recorder,
                             self.tenants.get_migrated()):
-            if runs_previous_release:
-                self.start_roles("autocommit", "queued")
-                self.run_upgrade(injector)
-            # The previous release lacks what these roles use.
             self.start_roles("keyed", "websocket", "deletions", "extension", "extension")
             self.start_load("--role", "backup", "--backup-store", f"s3://{BUCKET}/backup")
             names = [f"{arguments.prefix}-savepoints-{index}"
                      for index in range(SAVEPOINT_TENANT_COUNT)]
             with run_savepoint_clients(self.cli, self.testbed.get_urls(), names) as violations:
+                if arguments.previous_build_directory:
+                    self.run_upgrade(injector)
                 injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
@@ -163,8 +132,7 @@ class LocalRun:
     def run_phases(self) -> list[Violation]:
         """Returns the violations that the record does not show."""
         self.print_phase("setup")
-        setup_cli = CliClient(self.arguments.format_1_build_directory
-                              or self.arguments.previous_build_directory
+        setup_cli = CliClient(self.arguments.previous_build_directory
                               or self.arguments.build_directory)
         for node in self.testbed.nodes:
             node.executable = setup_cli.executable

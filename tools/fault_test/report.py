@@ -46,17 +46,6 @@ def print_exemptions(faults: list[Fault]) -> None:
             if item.is_isolated and item.kind in ("kill", "pause")))
 
 
-def print_upgrade_errors(operations: list[Operation], faults: list[Fault]) -> None:
-    """Lists the errors of each stage of the documented upgrade, which are not violations."""
-    for stage in dict.fromkeys(item.kind for item in faults if item.kind.startswith("upgrade")):
-        steps = [item for item in faults if item.kind == stage]
-        ended = [item for item in operations
-                 if steps[0].start_time < item.end_time < steps[-1].end_time]
-        errors = Counter(f"{item.kind} {item.error_code}" for item in ended if item.outcome != OK)
-        print(f"{stage}: {errors.total()} errors in {len(ended)} operations",
-              *(f"{name} {count}" for name, count in errors.most_common()), sep=", ")
-
-
 def print_violations(violations: list[Violation]) -> None:
     counts: Counter[str] = Counter()
     for violation in violations:
