@@ -37,7 +37,6 @@ struct RoutedRequest {
   std::function<void(PeerRequest&)> prepare_copy;
   bool can_commit = true;      // If false, it is always resent, and the receiver refuses commits.
   bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
-  bool needs_current_build = false;                // Nodes of the previous release do not get it.
   RequestIdentity* resendable_identity = nullptr;  // Null for an admin request.
   RoutingHistory history;
 };

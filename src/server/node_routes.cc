@@ -35,10 +35,8 @@ HttpResponse MakeHealthResponse(const Membership& membership, const Engine& engi
   body["store_format"] = engine.GetWritableFormat();
   HttpResponse response;
   if (!is_serving) {
-    const Status status = membership.CheckMemberFormats();
-    response = MakeErrorResponse(
-        503, {"NOT_SERVING",
-              status.ok() ? "the node is draining, or has lost its lease" : status.message()});
+    response =
+        MakeErrorResponse(503, {"NOT_SERVING", "the node is draining, or has lost its lease"});
     body.update(nlohmann::json::parse(response.body));
   }
   response.body = body.dump();

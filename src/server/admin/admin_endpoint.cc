@@ -165,7 +165,6 @@ Result<HttpResponse> AdminEndpoint::RunOnOwner(HttpExchange& exchange, const std
                         .method = exchange.GetHead().method,
                         .target = exchange.GetHead().target,
                         .prepare_copy = prepare_copy,
-                        .needs_current_build = true,
                         .history = std::move(history)};
   return router_.RouteRequest(request, [&]() -> Result<HttpResponse> {
     RETURN_IF_ERROR(CheckNoRoutableOwner(engine_, name));
