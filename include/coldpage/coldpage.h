@@ -51,6 +51,12 @@ COLDPAGE_API int coldpage_delete_v2(const char* store_url, const char* database_
 COLDPAGE_API int coldpage_undelete(const char* store_url, const char* database_name, int flags);
 COLDPAGE_API int coldpage_import(const char* store_url, const char* file_path,
                                  const char* database_name, int flags);
+/* As coldpage_import, with the full-text tables whose index it rebuilds from the content, and those
+ * whose index it stores unchanged. Each array is null, or ends with a null pointer. */
+COLDPAGE_API int coldpage_import_v2(const char* store_url, const char* file_path,
+                                    const char* database_name, int flags,
+                                    const char* const* rebuild_full_text,
+                                    const char* const* keep_full_text);
 COLDPAGE_API int coldpage_export(const char* store_url, const char* database_name,
                                  const char* file_path, int flags);
 COLDPAGE_API int coldpage_fork(const char* store_url, const char* source_name,

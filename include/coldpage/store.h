@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 namespace coldpage {
 
@@ -27,6 +28,13 @@ using ConnectionHandle = std::unique_ptr<sqlite3, ConnectionCloser>;
 // The databases under one store URL. Thread-safe.
 class Store {
  public:
+  // See coldpage_import_v2.
+  struct ImportOptions {
+    int flags = 0;
+    std::vector<std::string> rebuild_full_text;
+    std::vector<std::string> keep_full_text;
+  };
+
   // An empty `url` selects COLDPAGE_STORE, or else the embedded store. Makes no request.
   explicit Store(std::string url = {}) : url_(std::move(url)) { coldpage_initialize(); }
 
@@ -51,6 +59,13 @@ class Store {
     return MakeOutcome(
         coldpage_import(url_.c_str(), file_path.c_str(), database_name.c_str(), flags));
   }
+  Outcome ImportDatabaseWithOptions(const std::string& file_path, const std::string& database_name,
+                                    const ImportOptions& options) const {
+    return MakeOutcome(coldpage_import_v2(url_.c_str(), file_path.c_str(), database_name.c_str(),
+                                          options.flags,
+                                          MakeTextArray(options.rebuild_full_text).data(),
+                                          MakeTextArray(options.keep_full_text).data()));
+  }
   Outcome ExportDatabase(const std::string& database_name, const std::string& file_path,
                          int flags = 0) const {
     return MakeOutcome(
@@ -63,6 +78,12 @@ class Store {
   }
 
  private:
+  static std::vector<const char*> MakeTextArray(const std::vector<std::string>& texts) {
+    std::vector<const char*> pointers(texts.size() + 1);
+    for (size_t index = 0; index < texts.size(); ++index) pointers[index] = texts[index].c_str();
+    return pointers;
+  }
+
   static Outcome MakeOutcome(int result_code) {
     if (result_code == SQLITE_OK) return {};
     const char* cause = coldpage_get_last_error();

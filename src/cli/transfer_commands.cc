@@ -56,6 +56,7 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
   MemoryPool file_copy_memory(GetSystemRuntime(), kFileCopyMemoryBytes);
   TransferOptions options = arguments.options;
   options.file_copy_memory = &file_copy_memory;
+  options.allows_missing_tables = is_directory;
   if (is_directory) {
     return RunWithEngine(command_line, MakeBulkTransferOptions(arguments.bulk),
                          [&](Engine& engine) {
@@ -125,6 +126,16 @@ void AddImportCommand(CommandLine& command_line) {
   command.add_flag("--force", arguments->options.should_overwrite, "Replace an existing database");
   command.add_flag("--update", arguments->directory.should_update,
                    "Upload only the pages that changed since the last import");
+  command
+      .add_option("--rebuild-full-text", arguments->options.full_text.rebuilt_tables,
+                  "Rebuild a full-text index from its content, also in later updates. Repeatable")
+      ->type_name("TABLE")
+      ->allow_extra_args(false);
+  command
+      .add_option("--keep-full-text", arguments->options.full_text.kept_tables,
+                  "Store a full-text index unchanged, also in later updates. Repeatable")
+      ->type_name("TABLE")
+      ->allow_extra_args(false);
   command
       .add_flag("--subdirectories", arguments->directory.includes_subdirectories,
                 "Also store the SQLite file of each subdirectory, under the subdirectory's name")

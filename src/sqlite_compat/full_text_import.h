@@ -1,45 +1,40 @@
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "btree/tree.h"
 #include "util/runtime.h"
-#include "util/sqlite_api.h"
 
 namespace coldpage {
 
-// Returns whether `entry` is a virtual table with the option `content`, even an empty one.
-bool HasExternalContent(const SchemaEntry& entry);
+// The operator's decisions about the full-text indexes of an imported file, by table name.
+struct FullTextChoices {
+  std::vector<std::string> rebuilt_tables;
+  std::vector<std::string> kept_tables;
+};
 
-// Returns the tables that RebuildFullTextReals would check. Scans their content twice. Blocks.
+// Returns kInvalidArgument if a table is in both lists of `choices`.
+Status ValidateFullTextChoices(const FullTextChoices& choices);
+
+// Returns kInvalidArgument if `choices` names a table that is no full-text table of `pages`.
+Status CheckChosenTablesExist(PageSource& pages, const FullTextChoices& choices);
+
+// Returns the full-text tables whose tokens can depend on the version of SQLite: a function
+// computes their content, or it has a real number with more than 15 digits. Blocks.
 Result<std::vector<SchemaEntry>> ListFullTextTablesWithReals(PageSource& pages,
                                                              Duration max_cpu_time);
 
-// Older versions of SQLite index a real number of a full-text table with 15 digits, so this one
-// would delete other tokens. Replaces `pages` by a copy in TMPDIR in which such indexes are
-// rebuilt, and adds a message to `warnings` for each. An index that is incomplete or cannot be
-// checked stays unchanged, also with a message. `max_cpu_time` applies to the
-// scan of all tables, and to each rebuild. Blocks.
-Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
-                            std::vector<std::string>& warnings);
-
-// Calls `update_rows`, which changes `table` without triggers. Returns kUnsupported if that changes
-// a generated column that a trigger can copy into a contentless full-text index. The caller must
-// then roll back.
-Status PreserveContentlessIndexes(sqlite3* connection, std::span<const SchemaEntry> schema,
-                                  const SchemaEntry& table,
-                                  const std::function<Status()>& update_rows);
-
-// Calls `update_rows`, which changes table `table_name` without triggers, and rebuilds each
-// full-text index whose external content changes with it. It can undo and repeat that call. Returns
-// kUnsupported if an index has a changed row, but is incomplete or cannot be rebuilt. Requires a
-// transaction, which the caller must roll back after an error.
-Status UpdateFullTextContent(sqlite3* connection, std::span<const SchemaEntry> schema,
-                             std::string_view table_name,
-                             const std::function<Status()>& update_rows);
+// A delete removes the tokens that this SQLite computes, so an index must have those. Rebuilds the
+// `rebuilt_tables`, and compares each version-dependent table that `choices` omits with a trial
+// rebuild. If they differ, rebuilds a table that stores its content, and returns kInvalidArgument
+// for external content, of which an application can index only some rows, or other text.
+//
+// A rebuild replaces `pages` by a copy in TMPDIR, and adds a message to `warnings`. So does a
+// comparison that is impossible. `max_cpu_time` applies to the scan of all tables and to each
+// rebuild, and twice that time to all rebuilds. Blocks.
+Status PrepareFullTextIndexes(std::unique_ptr<PageSource>& pages, const FullTextChoices& choices,
+                              Duration max_cpu_time, std::vector<std::string>& warnings);
 
 }  // namespace coldpage

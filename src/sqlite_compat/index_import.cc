@@ -3,8 +3,8 @@
 #include <set>
 
 #include "btree/page_source_connection.h"
+#include "btree/virtual_table_definition.h"
 #include "sql/cpu_limit.h"
-#include "sqlite_compat/full_text_import.h"
 #include "sqlite_compat/index_check.h"
 #include "sqlite_compat/replaced_functions.h"
 #include "sqlite_file/sqlite_file.h"
@@ -95,7 +95,7 @@ std::set<std::string> ListHarmlessCheckMessages(PageSource& pages) {
   if (!schema.ok()) return {};
   std::set<std::string> messages;
   for (const SchemaEntry& entry : *schema) {
-    if (HasExternalContent(entry)) {
+    if (IsVirtualTable(entry) && VirtualTableDefinition(entry).FindOption("content")) {
       messages.insert("malformed inverted index for FTS4 table main." + entry.name);
     }
     // The table is contentless, or needs the application's `uncompress` function.
@@ -160,6 +160,7 @@ std::optional<std::string> FindFileDamage(PageSource& pages) {
 }
 
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
+                                                            const FullTextChoices& full_text,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency) {
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
@@ -173,7 +174,7 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
     RETURN_IF_ERROR(RunWithIndexCpuLimit(
         *pages, [&] { return RepairFileIndexes(pages, mismatched_indexes, warnings); }));
   }
-  RETURN_IF_ERROR(RebuildFullTextReals(pages, GetMaxIndexCpuTime(*pages), warnings));
+  RETURN_IF_ERROR(PrepareFullTextIndexes(pages, full_text, GetMaxIndexCpuTime(*pages), warnings));
   if (indexes.empty()) return pages;
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(*pages));
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection.get()));

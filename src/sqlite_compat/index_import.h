@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "btree/page_source.h"
+#include "sqlite_compat/full_text_import.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -16,8 +17,9 @@ Duration GetMaxIndexCpuTime(const PageSource& pages);
 // Returns the pages to store for the file `pages`: its computed indexes agree with this process's
 // SQLite, and page 1 says so. Indexes are rebuilt in a copy of the file in TMPDIR, and each adds a
 // message to `warnings`. So does one that only the application can rebuild, which stays unverified.
-// Returns kInvalidArgument if the rows prevent a rebuild. Blocks.
+// Returns kInvalidArgument if the rows prevent a rebuild, or `full_text` lacks a choice. Blocks.
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
+                                                            const FullTextChoices& full_text,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency = 1);
 

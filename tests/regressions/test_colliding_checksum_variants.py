@@ -3,6 +3,7 @@
 import pytest
 
 from support.deployment import Deployment
+from support.full_text import import_full_text
 
 
 @pytest.mark.parametrize("tokenizer", ["unicode61 tokenchars '.'", "trigram"],
@@ -10,12 +11,10 @@ from support.deployment import Deployment
 @pytest.mark.parametrize("row_ids", [[2, 4], [1, 3], [2]], ids=["even", "odd", "control"])
 def test_import_ignores_differing_tokens(deployment: Deployment, tokenizer: str,
                                          row_ids: list[int]) -> None:
-    """Import must rebuild the index or warn."""
     rows = ", ".join(f"({row_id}, 2.675)" for row_id in row_ids)
-    path = deployment.create_file("source.db", f"""
+    import_full_text(deployment, f"""
         CREATE TABLE t(id INTEGER PRIMARY KEY, net REAL, total AS (round(net, 2)));
         CREATE VIRTUAL TABLE f USING fts5(total, content=t, tokenize="{tokenizer}");
-        INSERT INTO t VALUES {rows}; INSERT INTO f(f) VALUES ('rebuild')""")
-    warnings = deployment.run_command("import", path, "acme").stderr
+        INSERT INTO t VALUES {rows}; INSERT INTO f(f) VALUES ('rebuild')""", "rebuild")
     match_count = int(deployment.run_sql("acme", """SELECT count(*) FROM f('"2.67"')"""))
-    assert match_count == len(row_ids) or "full-text" in warnings
+    assert match_count == len(row_ids)

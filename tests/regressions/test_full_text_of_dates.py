@@ -1,10 +1,12 @@
 """A date or JSON function whose result depends on the version computes full-text content."""
 
 import sqlite3
+from typing import Literal
 
 import pytest
 
 from support.deployment import Deployment
+from support.full_text import import_full_text
 
 pytestmark = pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 42),
                                 reason="needs the date functions of 3.40.1")
@@ -13,16 +15,15 @@ SEARCH_SQL = "INSERT INTO f(f, rank) VALUES ('integrity-check', 1); SELECT rowid
 
 
 def import_dates(deployment: Deployment, content: str, expression: str, due: str,
-                 condition: str = "1") -> str:
-    """Returns the warnings. The index has the rows for which `condition` is true."""
-    path = deployment.create_file("source.db", f"""
+                 choice: Literal["rebuild", "keep"] | None, condition: str = "1") -> None:
+    """The index has the rows for which `condition` is true."""
+    import_full_text(deployment, f"""
         CREATE TABLE t(id INTEGER PRIMARY KEY, due TEXT
                        {f", day AS ({expression})" if content == "t" else ""});
         CREATE VIEW v AS SELECT id, {expression} AS day FROM t;
         CREATE VIRTUAL TABLE f USING fts5(day, content={content}, content_rowid=id);
         INSERT INTO t VALUES (1, '{due}'), (2, '2020-12-12 12:12');
-        INSERT INTO f(rowid, day) SELECT * FROM v WHERE {condition}""")
-    return deployment.run_command("import", path, "acme").stderr
+        INSERT INTO f(rowid, day) SELECT * FROM v WHERE {condition}""", choice)
 
 
 @pytest.mark.parametrize("content", ["t", "v"])
@@ -31,7 +32,7 @@ def import_dates(deployment: Deployment, content: str, expression: str, due: str
     ("date(due)", "2023-09-31")])
 def test_import_rebuilds_full_text_of_dates(deployment: Deployment, content: str, expression: str,
                                             due: str) -> None:
-    assert "was rebuilt" in import_dates(deployment, content, expression, due)
+    import_dates(deployment, content, expression, due, "rebuild")
     assert deployment.run_sql("acme", SEARCH_SQL) == "2"
 
 
@@ -40,49 +41,49 @@ def test_import_rebuilds_full_text_of_dates(deployment: Deployment, content: str
     ("date(due)", "2023-19-39")])
 def test_import_keeps_current_full_text_of_dates(deployment: Deployment, expression: str,
                                                  due: str) -> None:
-    assert "full-text" not in import_dates(deployment, "v", expression, due)
+    import_dates(deployment, "v", expression, due, None)
     assert deployment.run_sql("acme", SEARCH_SQL) == "2"
 
 
 def test_import_keeps_partial_full_text_of_dates(deployment: Deployment) -> None:
-    assert "differs from" in import_dates(deployment, "t", "date(due)", "2023-04-31", "id = 1")
+    import_dates(deployment, "t", "date(due)", "2023-04-31", "keep", "id = 1")
     assert deployment.run_sql("acme", "SELECT rowid FROM f('12')") == ""
 
 
 def test_valid_dates_cause_no_rebuild_of_custom_index(deployment: Deployment) -> None:
-    deployment.import_database("acme", """
+    import_full_text(deployment, """
         CREATE TABLE t(due, day AS (date(due))); INSERT INTO t VALUES ('2023-05-31');
         CREATE VIRTUAL TABLE f USING fts5(day, content=t);
-        INSERT INTO f(rowid, day) SELECT rowid, date(due, '+1 year') FROM t""")
+        INSERT INTO f(rowid, day) SELECT rowid, date(due, '+1 year') FROM t""", "keep")
     assert deployment.run_sql("acme", "SELECT rowid FROM f('2024')") == "1"
 
 
 @pytest.mark.parametrize("content", ["t", "v"])
 @pytest.mark.parametrize("expression", ["strftime('%F', due)", "date(due, 'floor')"])
-def test_import_warns_of_new_date_format(deployment: Deployment, content: str,
+def test_import_detects_new_date_format(deployment: Deployment, content: str,
                                          expression: str) -> None:
-    assert "was rebuilt" in import_dates(deployment, content, expression, "2023-04-30")
+    import_dates(deployment, content, expression, "2023-04-30", "rebuild")
     assert deployment.run_sql("acme", SEARCH_SQL) == "2"
 
 
 def test_import_keeps_partial_full_text_of_new_date_format(deployment: Deployment) -> None:
     expression = "coalesce(strftime('%F', due), 'none')"
-    assert "differs from" in import_dates(deployment, "v", expression, "2023-04-30", "id = 1")
+    import_dates(deployment, "v", expression, "2023-04-30", "keep", "id = 1")
     assert deployment.run_sql("acme", "SELECT rowid FROM f('none OR 12')") == "1"
 
 
 def test_import_checks_full_text_of_any_function(deployment: Deployment) -> None:
-    assert "differs from" in import_dates(deployment, "v", "hex(due)", "2023-04-30", "id = 1")
+    import_dates(deployment, "v", "hex(due)", "2023-04-30", "keep", "id = 1")
 
 
-def test_import_warns_of_full_text_of_json(deployment: Deployment) -> None:
+def test_import_detects_full_text_of_json(deployment: Deployment) -> None:
     expression = "json_type(json_array((SELECT json_group_array(due) FROM t)), '$[0]')"
-    assert "differs from" in import_dates(deployment, "v", expression, "2023-04-30")
+    import_dates(deployment, "v", expression, "2023-04-30", "rebuild")
 
 
 def test_import_rebuilds_full_text_of_new_date_format(deployment: Deployment) -> None:
     """SQLite 3.40.1 returns NULL for %F."""
-    import_dates(deployment, "v", "strftime('%F', due)", "2023-04-30")
+    import_dates(deployment, "v", "strftime('%F', due)", "2023-04-30", "rebuild")
     assert deployment.run_sql("acme", "SELECT rowid FROM f('12')") == "2"
 
 
@@ -94,12 +95,12 @@ def test_import_rebuilds_full_text_of_new_date_format(deployment: Deployment) ->
 ], ids=["escaped_key", "json_extract", "unixepoch", "date_filter"])
 def test_imported_full_text_misses_row(deployment: Deployment, expression: str, condition: str,
                                        value: str, token: str) -> None:
-    deployment.import_database("acme", f"""
+    import_full_text(deployment, f"""
         CREATE TABLE t(id INTEGER PRIMARY KEY, body TEXT, created);
         CREATE VIEW v AS SELECT id, {expression} AS text FROM t WHERE {condition};
         CREATE VIRTUAL TABLE f USING fts5(text, content=v, content_rowid=id);
         INSERT INTO t VALUES (1, '{value}', '2020-01-01');
-        INSERT INTO f(f) VALUES ('rebuild')""")
+        INSERT INTO f(f) VALUES ('rebuild')""", "rebuild")
     assert deployment.run_sql("acme", f"SELECT rowid FROM f('{token}')") == "1"
 
 

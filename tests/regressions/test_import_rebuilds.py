@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from support.deployment import Deployment
+from support.full_text import import_full_text
 
 
 @pytest.mark.parametrize("gross", ["round(amount * 1.19, 2)", "amount * 2"],
@@ -66,10 +67,10 @@ def test_import_keeps_nested_json(deployment: Deployment, columns: str, value: s
 
 @pytest.mark.parametrize("option", ["cont", "content"], ids=["trigger", "control"])
 def test_import_keeps_partial_full_text_index(deployment: Deployment, option: str) -> None:
-    deployment.import_database("acme", f"""CREATE TABLE t(title, amount REAL);
+    import_full_text(deployment, f"""CREATE TABLE t(title, amount REAL);
         CREATE VIRTUAL TABLE f USING fts5(title, amount, {option}=t);
         INSERT INTO t VALUES ('public', 0.1 + 0.2), ('secret', 2);
-        INSERT INTO f(rowid, title, amount) SELECT rowid, * FROM t WHERE rowid = 1""")
+        INSERT INTO f(rowid, title, amount) SELECT rowid, * FROM t WHERE rowid = 1""", "keep")
     assert deployment.run_sql("acme", "SELECT count(*) FROM f('secret')") == "0"
 
 
@@ -81,8 +82,8 @@ def test_import_keeps_partial_full_text_index(deployment: Deployment, option: st
        INSERT INTO f(rowid, total) SELECT rowid, printf('%.2f', total) FROM t"""],
     ids=["trigger", "application"])
 def test_import_keeps_formatted_rounded_column(deployment: Deployment, script: str) -> None:
-    deployment.import_database("acme", f"""CREATE TABLE t(net, total AS (round(net, 2)));
-        CREATE VIRTUAL TABLE f USING fts5(total, content=t); {script}""")
+    import_full_text(deployment, f"""CREATE TABLE t(net, total AS (round(net, 2)));
+        CREATE VIRTUAL TABLE f USING fts5(total, content=t); {script}""", "keep")
     assert deployment.run_sql("acme", """SELECT rowid FROM f('"12.50"')""") == "1"
 
 
@@ -91,7 +92,7 @@ def test_import_keeps_formatted_rounded_column(deployment: Deployment, script: s
     ids=["repeated_expression", "condition", "control"])
 def test_import_skips_rounded_full_text(deployment: Deployment, condition: str, value: str) -> None:
     """round(2.675, 2) is 2.68 in SQLite 3.40, and 2.67 in the bundled version."""
-    path = deployment.create_file("source.db", f"""
+    import_full_text(deployment, f"""
         CREATE TABLE t(title, net REAL, total AS (round(net, 2)));
         CREATE VIRTUAL TABLE f USING fts5(title, total, content=t);
         CREATE TRIGGER inserts AFTER INSERT ON t {condition.format('new')} BEGIN
@@ -100,8 +101,7 @@ def test_import_skips_rounded_full_text(deployment: Deployment, condition: str, 
         CREATE TRIGGER deletes AFTER DELETE ON t {condition.format('old')} BEGIN
           INSERT INTO f(f, rowid, title, total)
           VALUES ('delete', old.rowid, old.title, {value.format('old')}); END;
-        INSERT INTO t VALUES ('fee', 1.5), ('rent', 2.675)""")
-    print("import warnings:", repr(deployment.run_command("import", path, "acme").stderr))
+        INSERT INTO t VALUES ('fee', 1.5), ('rent', 2.675)""", "rebuild")
     current_match = deployment.run_sql("acme", """SELECT title FROM f('"2.67"')""")
     deployment.run_sql("acme", "DELETE FROM t WHERE rowid = 2; INSERT INTO t VALUES ('other', 9)")
     stale_match = deployment.run_sql("acme", "SELECT title FROM f('68')")
@@ -112,48 +112,46 @@ def test_import_skips_rounded_full_text(deployment: Deployment, condition: str, 
     "SELECT new.rowid, new.number, new.total WHERE round(new.net) > 0",
     "SELECT new.rowid, printf('%d', new.number), new.total"], ids=["condition", "other_column"])
 def test_trigger_call_hides_rounded_full_text(deployment: Deployment, query: str) -> None:
-    deployment.import_database("acme", f"""CREATE TABLE t(number, net, total AS (round(net, 2)));
+    import_full_text(deployment, f"""CREATE TABLE t(number, net, total AS (round(net, 2)));
         CREATE VIRTUAL TABLE f USING fts5(number, total, content=t);
         CREATE TRIGGER copy AFTER INSERT ON t BEGIN
           INSERT INTO f(rowid, number, total) {query}; END;
-        INSERT INTO t VALUES (1, 2.675)""")
+        INSERT INTO t VALUES (1, 2.675)""", "rebuild")
     assert deployment.run_sql("acme", """SELECT rowid FROM f('"2.67"')""") == "1"
 
 
 @pytest.mark.parametrize("content", ["t", "v"], ids=["column", "view"])
 def test_import_rebuilds_custom_index_of_rounded_content(deployment: Deployment,
                                                          content: str) -> None:
-    deployment.import_database("acme", f"""CREATE TABLE t(net, total AS (round(net, 1)));
+    import_full_text(deployment, f"""CREATE TABLE t(net, total AS (round(net, 1)));
         CREATE VIEW v AS SELECT rowid, round(net, 1) AS total FROM t;
         CREATE VIRTUAL TABLE f USING fts5(total, content={content});
-        INSERT INTO t VALUES (12.34); INSERT INTO f(rowid, total) SELECT rowid, net FROM t""")
+        INSERT INTO t VALUES (12.34); INSERT INTO f(rowid, total) SELECT rowid, net FROM t""",
+        "keep")
     assert deployment.run_sql("acme", """SELECT rowid FROM f('"12.34"')""") == "1"
 
 
-@pytest.mark.parametrize("view, expected_warning, expected_token", [
-    ("v(id, net, amount) AS SELECT * FROM t", "was rebuilt", 67),
-    ("v AS WITH w(id, net, amount) AS (SELECT * FROM t) SELECT * FROM w", "differs", 68)],
+@pytest.mark.parametrize("view", [
+    "v(id, net, amount) AS SELECT * FROM t",
+    "v AS WITH w(id, net, amount) AS (SELECT * FROM t) SELECT * FROM w"],
     ids=["column_list", "common_table"])
-def test_import_skips_renamed_rounded_column(deployment: Deployment, view: str,
-                                             expected_warning: str, expected_token: int) -> None:
-    path = deployment.create_file("source.db", f"""
+def test_import_skips_renamed_rounded_column(deployment: Deployment, view: str) -> None:
+    import_full_text(deployment, f"""
         CREATE TABLE t(id INTEGER PRIMARY KEY, net REAL, total AS (round(net, 2)));
         CREATE VIEW {view}; CREATE VIRTUAL TABLE f USING fts5(amount, content=v, content_rowid=id);
-        INSERT INTO t(net) VALUES (2.675); INSERT INTO f(f) VALUES ('rebuild')""")
-    assert expected_warning in deployment.run_command("import", path, "acme").stderr
-    assert deployment.run_sql("acme", f"SELECT count(*) FROM f('{expected_token}')") == "1"
+        INSERT INTO t(net) VALUES (2.675); INSERT INTO f(f) VALUES ('rebuild')""", "rebuild")
+    assert deployment.run_sql("acme", "SELECT count(*) FROM f('67')") == "1"
 
 
 @pytest.mark.parametrize("module", ["fts4", "fts5"])
 @pytest.mark.parametrize("net", [2.675, 2.671], ids=["trigger", "control"])
 def test_import_trusts_colliding_checksum(deployment: Deployment, module: str, net: float) -> None:
-    path = deployment.create_file("source.db", f"""
+    import_full_text(deployment, f"""
         CREATE TABLE t(id INTEGER PRIMARY KEY, net REAL, total AS (round(net, 2)));
         CREATE VIRTUAL TABLE f USING {module}(total, content=t);
-        INSERT INTO t VALUES (2, {net}), (4, {net}); INSERT INTO f(f) VALUES ('rebuild')""")
-    warnings = deployment.run_command("import", path, "acme").stderr
+        INSERT INTO t VALUES (2, {net}), (4, {net}); INSERT INTO f(f) VALUES ('rebuild')""",
+                     "rebuild" if net == 2.675 else None)
     assert deployment.run_sql("acme", "SELECT count(*) FROM f WHERE f MATCH '67'") == "2"
-    assert ("full-text" in warnings) == (net == 2.675)
 
 
 def test_export_of_full_text_reals_needs_rebuild(deployment: Deployment) -> None:

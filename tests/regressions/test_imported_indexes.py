@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from support.deployment import Deployment
+from support.full_text import import_full_text
 from support.programs import Programs
 
 pytestmark = pytest.mark.skipif(
@@ -87,7 +88,10 @@ def test_replaced_function_in_ordinary_index(deployment: Deployment) -> None:
 
 @pytest.mark.parametrize("kind", FULL_TEXT_SCRIPTS)
 def test_full_text_reals_in_own_content(deployment: Deployment, kind: str) -> None:
-    deployment.import_database("acme", FULL_TEXT_SCRIPTS[kind])
+    if kind == "view":
+        import_full_text(deployment, FULL_TEXT_SCRIPTS[kind], "rebuild")
+    else:
+        deployment.import_database("acme", FULL_TEXT_SCRIPTS[kind])
     node = deployment.start_node()
     node.run_sql("acme", "UPDATE f SET body = 'total 7' WHERE rowid = 1")
     assert node.run_sql("acme", "SELECT rowid FROM f WHERE f MATCH '3'") == []
@@ -96,12 +100,12 @@ def test_full_text_reals_in_own_content(deployment: Deployment, kind: str) -> No
 @pytest.mark.parametrize("module", ["fts4", "fts5"])
 def test_complete_full_text_not_rebuilt(deployment: Deployment, module: str) -> None:
     """The two versions round the 15th digit of a few square roots differently."""
-    deployment.import_database("acme", f"""
+    import_full_text(deployment, f"""
         CREATE TABLE t(amount); CREATE VIRTUAL TABLE tokens USING {module}(amount, content=t);
         INSERT INTO t VALUES (0.1 + 0.2);
         WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s LIMIT 20000)
         INSERT INTO t SELECT sqrt(i) FROM s;
-        INSERT INTO tokens(tokens) VALUES ('rebuild')""")
+        INSERT INTO tokens(tokens) VALUES ('rebuild')""", "rebuild", "tokens")
     assert deployment.run_sql("acme", """UPDATE tokens SET amount = 7 WHERE rowid = 1;
         SELECT rowid FROM tokens WHERE tokens MATCH '3' AND rowid = 1""") == ""
 
@@ -110,11 +114,10 @@ def test_complete_full_text_not_rebuilt(deployment: Deployment, module: str) -> 
 @pytest.mark.parametrize("selection", ["amount FROM t LIMIT 1", "printf('%.2f', amount) FROM t"])
 def test_import_keeps_custom_full_text_index(deployment: Deployment, module: str,
                                              selection: str) -> None:
-    path = deployment.create_file("source.db", f"""
+    import_full_text(deployment, f"""
         CREATE TABLE t(amount); CREATE VIRTUAL TABLE f USING {module}(amount, content=t);
         INSERT INTO t VALUES (0.1 + 0.2), (5.5);
-        INSERT INTO f(rowid, amount) SELECT rowid, {selection}""")
-    assert "differs from its content" in deployment.run_command("import", path, "acme").stderr
+        INSERT INTO f(rowid, amount) SELECT rowid, {selection}""", "keep")
     assert deployment.run_sql("acme", "SELECT rowid FROM f WHERE f MATCH '\"5.5\"'") == ""
 
 
@@ -133,17 +136,26 @@ def test_full_text_check_refuses_import(deployment: Deployment, expression: str)
     assert deployment.run_sql("acme", "SELECT rowid FROM f('b')") == "1"
 
 
-def test_full_text_reals_in_contentless_table(deployment: Deployment) -> None:
-    deployment.import_database("acme", """CREATE VIRTUAL TABLE f USING fts5(body, content='');
-        INSERT INTO f(rowid, body) VALUES (1, 0.1 + 0.2), (2, 5)""")
-    deployment.run_sql("acme", "INSERT INTO f(f, rowid, body) VALUES ('delete', 1, 0.1 + 0.2)")
-    assert deployment.run_sql("acme", "SELECT rowid FROM f('3')") == ""
-
-
-def test_full_text_reals_of_older_host(deployment: Deployment) -> None:
-    deployment.run_python(f"connect('acme').executescript({FULL_TEXT_SCRIPTS['fts5']!r})")
-    deployment.run_sql("acme", "UPDATE f SET body = 'total 7' WHERE rowid = 1")
-    assert deployment.run_sql("acme", "SELECT rowid FROM f('3')") == ""
+@pytest.mark.parametrize("content, delete_sql", [
+    (", content=''", "INSERT INTO f(f, rowid, body) VALUES ('delete', 1, 0.1 + 0.2)"),
+    ("", "UPDATE f SET body = 7 WHERE rowid = 1")], ids=["contentless", "older_host"])
+def test_full_text_reals_of_two_versions_equal_local_file(deployment: Deployment, content: str,
+                                                          delete_sql: str) -> None:
+    """The bundled SQLite deletes other tokens than 3.40.1 has indexed, also without Coldpage."""
+    script = f"CREATE VIRTUAL TABLE f USING fts5(body{content}); {REAL_ROWS_SQL}"
+    if content:
+        path = deployment.import_database("acme", script)
+    else:
+        path = deployment.create_file("local.db", script)
+        deployment.run_python(f"connect('acme').executescript({script!r})")
+    query = "SELECT rowid FROM f('3')"
+    stale_match = deployment.run_sql("acme", f"{delete_sql}; {query}")
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    local_match = deployment.run_python(f"""
+        local = sqlite3.connect("{path}")
+        local.execute({delete_sql!r})
+        print(*local.execute({query!r}).fetchone())""").stdout.strip()
+    assert stale_match == local_match == "1"
 
 
 def test_import_reports_damaged_ordinary_index(deployment: Deployment) -> None:

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "db/engine/engine.h"
+#include "sqlite_compat/full_text_import.h"
 #include "util/file_descriptor.h"
 
 namespace coldpage {
@@ -45,6 +46,9 @@ struct TransferOptions {
   bool prefers_fast_compression = false;
   // Import: the result of HashFileMetadata before the call, or zero.
   uint64_t file_metadata_hash = 0;
+  FullTextChoices full_text;  // Import: an update adds those of the earlier imports.
+  // Import: `full_text` can name tables that the file lacks, because it applies to many files.
+  bool allows_missing_tables = false;
   // Optional. An import copies its file into this memory, and then neither locks it nor uses
   // TMPDIR.
   MemoryPool* file_copy_memory = nullptr;

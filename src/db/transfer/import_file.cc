@@ -14,7 +14,8 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
                                     const TransferOptions& options, bool can_block_writers) {
   constexpr uint64_t kMaxCopyMemoryBytes = 256 * kMiB;
   constexpr uint64_t kMaxWalMemoryBytes = 64 * kMiB;
-  ImportFile file;
+  RETURN_IF_ERROR(ValidateFullTextChoices(options.full_text));
+  ImportFile file{.full_text = options.full_text};
   SqliteFileOptions file_options{.can_block_writers = can_block_writers,
                                  .concurrency = engine.options.transfer_concurrency};
   std::error_code error;
@@ -30,6 +31,9 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
                                       file_options.max_memory_bytes + wal_bytes));
   }
   ASSIGN_OR_RETURN(file.pages, OpenSqliteFile(path, file_options));
+  if (!options.allows_missing_tables) {
+    RETURN_IF_ERROR(CheckChosenTablesExist(*file.pages, options.full_text));
+  }
   ASSIGN_OR_RETURN(file.page_checksums,
                    ComputePageChecksums(engine.runtime, *file.pages, file_options.concurrency));
   file.source.set_page_checksum(
@@ -44,7 +48,7 @@ Status ImportFile::PrepareIndexes(EngineContext& engine) {
                    engine.bulk_memory.ReserveWithLowPriority(
                        uint64_t{pages->GetPageCount()} * pages->GetPageSize(), 1));
   // A node limits SQLite's memory for the request's own thread only.
-  ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), warnings,
+  ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), full_text, warnings,
                                                   engine.options.is_short_lived ? concurrency : 1));
   if (warnings.empty()) return {};
   ASSIGN_OR_RETURN(page_checksums, ComputePageChecksums(engine.runtime, *pages, concurrency));

@@ -69,6 +69,13 @@ TransferOptions MakeTransferOptions(int flags) {
   return {.should_overwrite = (flags & COLDPAGE_OVERWRITE) != 0};
 }
 
+// `texts` is null, or ends with a null pointer.
+std::vector<std::string> CopyTextArray(const char* const* texts) {
+  std::vector<std::string> copy;
+  while (texts != nullptr && *texts != nullptr) copy.emplace_back(*texts++);
+  return copy;
+}
+
 Result<int> OpenConnection(const std::string& store_url, const std::string& database_name,
                            int flags, sqlite3** connection) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
@@ -123,9 +130,18 @@ COLDPAGE_API int coldpage_undelete(const char* store_url, const char* database_n
 
 COLDPAGE_API int coldpage_import(const char* store_url, const char* file_path,
                                  const char* database_name, int flags) {
+  return coldpage_import_v2(store_url, file_path, database_name, flags, nullptr, nullptr);
+}
+
+COLDPAGE_API int coldpage_import_v2(const char* store_url, const char* file_path,
+                                    const char* database_name, int flags,
+                                    const char* const* rebuild_full_text,
+                                    const char* const* keep_full_text) {
   return CallWithEngine(store_url, [&](Engine& engine) -> Status {
+    TransferOptions options = MakeTransferOptions(flags);
+    options.full_text = {CopyTextArray(rebuild_full_text), CopyTextArray(keep_full_text)};
     const auto import_file = [&](const std::string& path) {
-      return ImportDatabase(engine, path, ToString(database_name), MakeTransferOptions(flags));
+      return ImportDatabase(engine, path, ToString(database_name), options);
     };
     const std::string path = ToString(file_path);
     ASSIGN_OR_RETURN(const bool is_open, IsFileOpenInProcess(path));
