@@ -59,6 +59,7 @@ describes the present.
 - [commit-encoding.md](commit-encoding.md): Commit encoding
 - [flush-and-compaction.md](flush-and-compaction.md): Flush and compaction
 - [background-work.md](background-work.md): Background work: request depth and isolation
+- [full-text-import.md](full-text-import.md): Who decides about a full-text index that differs from its content
 - [bulk-paths.md](bulk-paths.md): Import, export and the other commands
 
 ## Commits and the cluster

@@ -22,7 +22,7 @@ rounds up. A view's `WHERE date(created) > ...` hid April 31, because the substi
 correct table fail without a usable `TMPDIR`.
 
 **Fix.** Any function call in a view or `VIRTUAL` column starts the check. `integrity-check` runs on the source's pages, and a copy is made only for a rebuild, for
-rounded content or real numbers, or if that check cannot run. The substitutes in `src/sqlite_compat/legacy_functions.cc` call the built-in functions, and reproduce the known
+rounded content or real numbers, or if that check cannot run. The substitutes in `legacy_functions.cc` call the built-in functions, and reproduce the known
 results of 3.40. An index that passes `integrity-check` with them is complete, so it is rebuilt. An inexact substitute can only leave a warning.
 
 **Rejected.** Rebuilding every differing index that has all rows. Its tokens do not distinguish another version from an application that indexes other text, as in
@@ -52,3 +52,7 @@ In one of two runs they also still missed the April 31, because the substitutes 
 **Cost.** Up to two more connections for each checked table, and up to 10 s more CPU time for a file. A view near the limit takes about twice as long as before the substitutes.
 
 **Tests.** `test_full_text_check_limits.py`.
+
+## Since 0.4.0
+
+These rules are deleted, and [the operator decides](../full-text-import.md). The tests that were expected to fail pass with a choice, or compare with a local file.

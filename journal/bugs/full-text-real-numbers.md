@@ -90,3 +90,7 @@ A model testing that change found two more, each with the test `test_NAME`:
 | `import_ignores_differing_tokens` | With colliding checksums, an index that differed in other tokens than numbers counted as current | Import warns, as it does without a collision |
 
 **Cost:** two more scans of a rebuilt table's content.
+
+## Since 0.4.0
+
+These rules are deleted, and [the operator decides](../full-text-import.md). The tests that were expected to fail pass with a choice, or compare with a local file.

@@ -34,7 +34,7 @@ def test_import_rebuilds_rounded_fraction(deployment: Deployment, expression: st
         CREATE TABLE t(created, body AS ({expression}));
         INSERT INTO t VALUES ('2023-03-01T10:11:12.{fraction}{zone}');
         CREATE VIRTUAL TABLE f USING fts5(body, content=t); INSERT INTO f(f) VALUES ('rebuild')""",
-        "rebuild" if fraction == "999712" else None)
+                     "rebuild" if fraction == "999712" else None)
     assert deployment.run_sql("acme", "SELECT rowid FROM f('12')") == "1"
 
 
@@ -44,5 +44,5 @@ def test_import_rebuilds_extraction_of_two_paths(deployment: Deployment, key: st
         CREATE TABLE t(document, body AS (json_extract(document, '$.a', '$.é')));
         INSERT INTO t VALUES ('{{"a":1,"{key}":"word"}}');
         CREATE VIRTUAL TABLE f USING fts5(body, content=t); INSERT INTO f(f) VALUES ('rebuild')""",
-        None if key == "é" else "rebuild")
+                     None if key == "é" else "rebuild")
     assert deployment.run_sql("acme", "SELECT rowid FROM f('word')") == "1"

@@ -61,7 +61,7 @@ def test_valid_dates_cause_no_rebuild_of_custom_index(deployment: Deployment) ->
 @pytest.mark.parametrize("content", ["t", "v"])
 @pytest.mark.parametrize("expression", ["strftime('%F', due)", "date(due, 'floor')"])
 def test_import_detects_new_date_format(deployment: Deployment, content: str,
-                                         expression: str) -> None:
+                                        expression: str) -> None:
     import_dates(deployment, content, expression, "2023-04-30", "rebuild")
     assert deployment.run_sql("acme", SEARCH_SQL) == "2"
 

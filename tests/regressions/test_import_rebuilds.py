@@ -127,7 +127,7 @@ def test_import_rebuilds_custom_index_of_rounded_content(deployment: Deployment,
         CREATE VIEW v AS SELECT rowid, round(net, 1) AS total FROM t;
         CREATE VIRTUAL TABLE f USING fts5(total, content={content});
         INSERT INTO t VALUES (12.34); INSERT INTO f(rowid, total) SELECT rowid, net FROM t""",
-        "keep")
+                     "keep")
     assert deployment.run_sql("acme", """SELECT rowid FROM f('"12.34"')""") == "1"
 
 

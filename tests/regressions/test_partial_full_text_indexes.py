@@ -24,7 +24,7 @@ def test_partial_index_of_language_rebuilt(deployment: Deployment, language_id: 
         INSERT INTO notes(body, amount) VALUES ('public offer', 1.0 / 3), ('private offer', 5);
         CREATE VIRTUAL TABLE search USING fts4(body, amount, content=notes, languageid=language);
         INSERT INTO search(docid, body, amount, language) SELECT * FROM notes WHERE id = 1""",
-        "keep", "search")
+                     "keep", "search")
     assert deployment.run_sql("acme", f"""
         SELECT group_concat(docid) FROM search
         WHERE search MATCH 'offer' AND language = {language_id}""") == "1"
