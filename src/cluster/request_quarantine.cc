@@ -63,7 +63,8 @@ Status RequestQuarantine::LoadRecords() {
     for (const ListedObject& object : page.objects) {
       const std::optional<CrashRecord> record = ParseRecordKey(object.key);
       if (!record) continue;
-      const auto age = std::max<Duration>(runtime_.GetWallTime() - object.last_modified, {});
+      const auto age =
+          std::max<Duration>(scheduler_.GetClock().GetTime() - object.last_modified, {});
       if (age >= CrashTable::kRecordLifetime) {
         RETURN_IF_ERROR(SendStoreRequest(StoreMethod::kDelete, *record));
       } else {
