@@ -54,6 +54,28 @@ checked for a writing owner only if the node had opened the database, so a resta
 databases. The check now uses the manifest that the cleanup reads anyway. Two first regression tests
 passed without the fix: a cleanup takes over only if it must write the manifest.
 
+## A failure is final
+
+A repetition could get a definite error while the first attempt was still on its way, and that attempt
+then committed ([the bug](bugs/repeated-key-skips-running-request.md)). No node can tell a request that waits at a
+paused node from a retry, so the failure must refuse both.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which replies save a record | Every keyed request that commits nothing, as in aa10734, made reads and pragmas fail during drains. | Only a write whose first error is not retryable. The first error decides, because a batch that gets `SQLITE_BUSY` usually fails its `ROLLBACK` too. |
+| The record | A new kind would be ignored by version 0.3.0. | The empty record of a lost stream. Version 0.3.0 refuses the request with `STREAM_EXPIRED`, and keeps the record for at least 2 minutes. The body includes the baton, so the request itself shows which reply applies. |
+| Its lifetime | 2 minutes is short for a paused node. Counting it among the 4,096 keys lets failures displace commits. | That of a key, counted separately. Empty records used to expire only at the front of the list, so failures behind one old commit would have filled its 65,536 entries. |
+| Held streams | A record for each failed statement of a transaction needs the writer lock and the owner. | None: the failure has used the baton. |
+| A client's disconnect | `CANCELLED` would be final, and would refuse the retry that follows a timeout. | With a key, it is `UNAVAILABLE`. |
+| A refused token, a missing database | A revoked token must not write, and a missing database has no manifest. | These errors are not final. |
+
+A failed write now costs one manifest write, and waits for the writer lock as a commit does.
+
+With failures, `request.pml` has 1,720,955 states, and detects four more mutations. The simulator's
+SQL schedules had no keys before. They now send three attempts of a write that fails at every even row
+count: 2,000 schedules passed with 4,441 final errors and 3,907 confirmations. Without the record, seed 6
+saves a failed write.
+
 ## Not done
 
 A write whose node dies between its commit and its reply still gets an error, because the row count

@@ -3,7 +3,7 @@
  *
  * A client sends one request twice with the same key, and each attempt gets its own id. The first
  * attempt has a first and a resent copy. Each copy arrives at either node at any time, and commits
- * up to twice. No reply is cached. commit.pml shows that a manifest write acts as one atomic
+ * up to twice, or fails. No reply is cached. commit.pml shows that a manifest write acts as one atomic
  * compare-and-swap, so it is one step here. Each MUTATE_* macro removes one rule.
  */
 #if defined(MUTATE_NO_MIN_TIME) || defined(MUTATE_IGNORE_RECORD)
@@ -19,7 +19,8 @@ typedef Records {
   byte id_mask;
   byte committed_id_mask;
   byte min_id;
-  bool has_key
+  bool has_key;
+  bool has_failure  /* The empty record of the key and body. */
 }
 
 Records stored;
@@ -43,7 +44,8 @@ inline copy_records(target, source) {
   target.id_mask = source.id_mask;
   target.committed_id_mask = source.committed_id_mask;
   target.min_id = source.min_id;
-  target.has_key = source.has_key
+  target.has_key = source.has_key;
+  target.has_failure = source.has_failure
 }
 
 proctype run_queue(byte node) {
@@ -64,6 +66,11 @@ proctype run_queue(byte node) {
        :: head[node].has_key ->  /* The key expires, after both attempts were sent. */
           head[node].has_key = false;
 #ifndef MUTATE_KEY_EXPIRY_KEEPS_MIN_TIME
+          head[node].min_id = 2
+#endif
+       :: head[node].has_failure ->  /* So does its failure. */
+          head[node].has_failure = false;
+#ifndef MUTATE_FAILURE_EXPIRY_KEEPS_MIN_TIME
           head[node].min_id = 2
 #endif
        fi;
@@ -90,13 +97,18 @@ proctype run_queue(byte node) {
 #else
 #define known head[node]
 #endif
+#ifdef MUTATE_IGNORE_FAILURE
+#define is_key_used known.has_key
+#else
+#define is_key_used (known.has_key || known.has_failure)
+#endif
 #if defined(MUTATE_IGNORE_RECORD)
 #define is_duplicate false
 #elif defined(MUTATE_IGNORE_KEY)
 #define is_duplicate (!has_record && (known.id_mask & get_mask(id)))
 #else
 #define is_duplicate ((!has_record && (known.id_mask & get_mask(id))) || \
-                      (commit_count == 0 && known.has_key))
+                      (commit_count == 0 && is_key_used))
 #endif
 #ifdef MUTATE_ADMIT_DUPLICATE
 #define can_admit true
@@ -164,8 +176,20 @@ proctype run_copy(byte copy; byte id; bool is_resent) {
        publish();
        forbidden_mask = forbidden_mask | 3;
        break }
-  /* The reply names the last commit of the key. */
-  :: atomic { commit_count == 0 && is_open[node] && known.has_key ->
+  /* The reply is an error that is not retryable, and says that no attempt commits. */
+  :: atomic { HAS_KEY && commit_count == 0 && is_open[node] && !is_expired && !is_duplicate ->
+       add_record();
+#ifndef MUTATE_NO_FAILURE_RECORD
+       head[node].has_failure = true;
+#endif
+#ifndef MUTATE_REPORT_UNSAVED_FAILURE
+       publish();
+#endif
+       assert(applied_mask == 0);
+       forbidden_mask = 7;
+       break }
+  /* The reply names the last commit of the key, or its failure. */
+  :: atomic { commit_count == 0 && is_open[node] && (known.has_key || known.has_failure) ->
 #ifndef MUTATE_REPORT_WITHOUT_TAKEOVER
        publish();
 #endif

@@ -121,6 +121,8 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [queued-commit-waits-twice.md](queued-commit-waits-twice.md): A commit behind a stalled write failed after 40 s
 - [read-with-committed-key.md](read-with-committed-key.md): A read on a held stream did not ignore its idempotency key
 - [repeated-key-skips-running-request.md](repeated-key-skips-running-request.md): The repetition of a key got a definite error while the first request still ran
+- [repeated-key-waits-for-idle-transaction.md](repeated-key-waits-for-idle-transaction.md): A repeated key waited for the whole idle timeout of a transaction
+- [held-stream-gets-fenced.md](held-stream-gets-fenced.md): A held stream got `FENCED` instead of `STREAM_EXPIRED`
 - [resumed-admin-request.md](resumed-admin-request.md): A resumed node applied an admin request again
 - [saved-position-omits-errors.md](saved-position-omits-errors.md): A reply omitted that a statement had failed, or that a failed one had saved rows
 
@@ -224,6 +226,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [damaged-replies.md](damaged-replies.md): One damaged reply counted as the stored state
 - [embedded-store-unsynced-commit.md](embedded-store-unsynced-commit.md): The embedded store acknowledged a commit after a failed fsync
 - [key-write-limit.md](key-write-limit.md): A limit of one write a second for each key revoked healthy nodes
+- [quarantine-ages-by-local-clock.md](quarantine-ages-by-local-clock.md): A node with a fast clock deleted the records of quarantined requests
 - [listing-never-confirmed.md](listing-never-confirmed.md): A listing was never confirmed during uploads
 - [paused-process-locks-embedded-store.md](paused-process-locks-embedded-store.md): A paused process blocked the embedded store's other writers
 - [peer-serves-another-store.md](peer-serves-another-store.md): Nodes forwarded to a node of another store

@@ -13,5 +13,5 @@ still prevents the commit of a misclassified write. A read whose stream is gone 
 
 **Tests:** `test_read_ignores_committed_key`, `test_commit_with_committed_key_is_refused`.
 
-**Open:** a model testing the fix found that the peer treats a stream that has moved in a drain as new, so its read is still refused. No fix was tried.
-`test_read_on_moved_stream_ignores_key[committed]` is an expected failure.
+**Second fix:** a model testing the first found that the peer treats a stream that has moved in a drain as new, so its read was still refused.
+The condition on the kind of stream is deleted: every request with a reused key is classified (`test_read_on_moved_stream_ignores_key`).

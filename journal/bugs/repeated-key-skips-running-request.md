@@ -17,9 +17,7 @@ reaches the writer lock, as with a syntax error, it needs one repetition.
 **Undone:** a model testing it found `key_during_owner_change`. After SIGTERM of the owner, keyed reads on moved streams, pragmas and SQL errors got `COMMIT_OUTCOME_UNKNOWN` in
 20 of 20 databases. That needs no fault, and the attempt left the cases below open.
 
-**Open:** the reported case. The first request can also be on its way to the owner, as behind a paused entry node or after a takeover, or the failing node can
-be unaware of the owner. No node can see that request. Recording the failure would forbid the documented retry with the same key, and
-reporting every error as unknown would hide SQL errors. Neither was built.
+**Fix:** the first request can also be on its way to the owner, as behind a paused entry node, where no node can see it. So a write
+saves the record of its failure before it replies, and an identical retry needs a new key. [request-ids.md](../request-ids.md#a-failure-is-final) has the choices.
 
-**Tests:** `test_key_during_owner_change.py`, `test_error_is_definite_after_owner_is_killed`, and the expected failures `test_repetition_waits_for_running_request[trigger]` and
-`test_delayed_request_commits_after_failed_repetition`.
+**Tests:** `test_repeated_key_skips_running_request.py`, `test_failed_key.py`, `test_key_during_owner_change.py`, and the simulator's `keyed_writer.cc`.

@@ -57,12 +57,19 @@ def test_concurrent_repetitions_get_one_reply(nodes: list[Node]) -> None:
     assert count_items(nodes[1]) == 3
 
 
-def test_key_that_saved_nothing_runs_again(nodes: list[Node]) -> None:
+def test_failed_key_is_final(nodes: list[Node]) -> None:
     insert = make_execute_request("INSERT INTO items VALUES (1, 'second')")
     assert b"SQLITE_CONSTRAINT" in send_with_key(nodes[1], "k", insert).body
     nodes[1].connect("tenant").execute("DELETE FROM items")
-    assert b"error" not in send_with_key(nodes[1], "k", insert).body
-    assert count_items(nodes[1]) == 1
+    nodes[0].kill()
+    for node in nodes[1:]:
+        response = send_with_key(node, "k", insert)
+        assert (response.status, response.parse_json()["code"]) == (422, "IDEMPOTENCY_KEY_FAILED")
+        assert "new key" in response.parse_json()["message"]
+    assert count_items(nodes[1]) == 0
+    assert b"error" not in send_with_key(nodes[1], "new", insert).body
+    assert b"error" not in send_with_key(nodes[1], "k", INSERT).body
+    assert count_items(nodes[1]) == 2
 
 
 def test_deletion_removes_cached_replies(nodes: list[Node]) -> None:

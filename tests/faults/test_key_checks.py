@@ -36,6 +36,12 @@ def make_history(*error_codes: str) -> History:
     (["NO_REPLY", PARTIALLY_SAVED_CODE], "0", {"P1"}),
     (["NO_REPLY", "NO_REPLY"], "0aa", {"P1"}),
     (["OVERLOADED", "UNAVAILABLE"], "0a", {"P1"}),
+    (["NO_REPLY", "SQLITE_ERROR", "IDEMPOTENCY_KEY_FAILED"], "0", set()),
+    (["NO_REPLY", "SQLITE_ERROR"], "0a", {"P1"}),
+    (["NO_REPLY", "IDEMPOTENCY_KEY_FAILED"], "0a", {"P1"}),
+    (["PERMISSION_DENIED", ""], "0a", {"P1"}),
+    (["", "SQLITE_ERROR"], "0a", {"P1"}),
+    (["CONNECTION_REFUSED", ""], "0a", set()),
 ])
 def test_attempts_are_one_write(error_codes: list[str], final_chain: str,
                                 expected_promises: set[str]) -> None:

@@ -40,7 +40,8 @@ def test_repetition_waits_for_running_request(deployment: Deployment, case: str)
     error = repetition.result().error or {}
     rows = owner.run_sql(name, "SELECT * FROM payments")
     if error and not rows:  # After a takeover, both attempts run on the node with the store error.
-        assert error["code"] in ("PERMISSION_DENIED", "COMMIT_OUTCOME_UNKNOWN"), error
+        assert error["code"] in ("PERMISSION_DENIED", "IDEMPOTENCY_KEY_FAILED",
+                                 "COMMIT_OUTCOME_UNKNOWN"), error
         return
     assert rows == [(100,)]
     assert error.get("code") in (None, "PARTIALLY_SAVED", "COMMIT_OUTCOME_UNKNOWN"), error
@@ -52,8 +53,8 @@ def test_error_is_definite_after_owner_is_killed(deployment: Deployment) -> None
     owner.create_database(name, "CREATE TABLE payments(amount)")
     owner.kill()
     sql = "INSERT INTO missing VALUES (1)"
-    for codes in (["COMMIT_OUTCOME_UNKNOWN", "SQLITE_ERROR"], ["SQLITE_ERROR"]):
-        assert entry_node.send_sql(name, sql, idempotency_key="payment").error["code"] in codes
+    for code in ("SQLITE_ERROR", "IDEMPOTENCY_KEY_FAILED"):
+        assert entry_node.send_sql(name, sql, idempotency_key="payment").error_code == code
     sql = "INSERT INTO payments VALUES (100)"
     assert entry_node.send_sql(name, sql, idempotency_key="payment").error is None
 
@@ -71,5 +72,5 @@ def test_delayed_request_commits_after_failed_repetition(deployment: Deployment)
             owner.run_sql(name, "CREATE TABLE payments(amount)")
         finally:
             entry_node.resume()
-    is_saved = bool(owner.run_sql(name, "SELECT * FROM payments"))
-    assert not is_saved or error["code"] == "COMMIT_OUTCOME_UNKNOWN"
+    assert error["code"] == "SQLITE_ERROR"
+    assert owner.run_sql(name, "SELECT * FROM payments") == []

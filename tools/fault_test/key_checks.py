@@ -5,9 +5,12 @@ from collections import defaultdict
 from typing import Container, Iterator
 
 from fault_test.observations import Violation, make_violation
-from fault_test.record import OK, PARTIALLY_SAVED_CODE, UNKNOWN, Operation, describe_operation
+from fault_test.record import (FAILED, OK, PARTIALLY_SAVED_CODE, RETRYABLE_CODES, UNKNOWN,
+                               Operation, describe_operation)
 
 KEY_REUSED_CODE = "IDEMPOTENCY_KEY_REUSED"
+# These say nothing about the other attempts with the key.
+NONFINAL_CODES = (*RETRYABLE_CODES, "CONNECTION_REFUSED")
 
 
 def group_attempts(operations: list[Operation]) -> list[dict[str, list[Operation]]]:
@@ -21,6 +24,12 @@ def group_attempts(operations: list[Operation]) -> list[dict[str, list[Operation
 
 def is_confirmation(attempt: Operation) -> bool:
     return attempt.outcome == OK or attempt.error_code == PARTIALLY_SAVED_CODE
+
+
+def is_final_failure(attempt: Operation) -> bool:
+    """Returns whether its error promises that no attempt with its key and body commits."""
+    return (attempt.outcome == FAILED and not is_confirmation(attempt)
+            and attempt.error_code not in NONFINAL_CODES)
 
 
 def merge_body_attempts(attempts: list[Operation]) -> Operation:
@@ -63,6 +72,10 @@ def find_violations(operations: list[Operation],
         if len(saved_bodies) > 1:
             yield make_violation("P1", bodies[saved_bodies[1]][0], f"tokens {saved_bodies} are "
                                  "saved under one key", "key_saved_twice")
+        for token in saved_bodies:
+            for attempt in filter(is_final_failure, bodies[token]):
+                yield make_violation("P1", attempt, "its error is final, but its body is saved",
+                                     "key_saved_despite_failure")
         for token, attempts in bodies.items():
             yield from check_replies(attempts, any(item != token for item in saved_bodies))
 

@@ -8,11 +8,12 @@ from dataclasses import dataclass
 from typing import Sequence
 
 from fault_test import schema
+from fault_test.key_checks import is_confirmation, is_final_failure
 from fault_test.node_client import LoadBalancer, NodeClient
-from fault_test.record import OK, PARTIALLY_SAVED_CODE, Operation, Recorder
+from fault_test.record import Operation, Recorder
 from fault_test.workload import ERROR_BACKOFF_SECONDS, REQUESTS_BY_KIND, make_statement
 
-KIND_WEIGHTS = {"write": 20, "batch_write": 10, "large_write": 1}
+KIND_WEIGHTS = {"write": 20, "batch_write": 10, "large_write": 1, "conditional_write": 6}
 MAX_ATTEMPT_COUNT = 20
 RETAINED_REQUEST_COUNT = 50  # For each worker. A database remembers 4,096 keys.
 MEAN_PAUSE_SECONDS = 0.1
@@ -29,13 +30,13 @@ class KeyedRequest:
         self.statements = [make_statement(self.template, name) for name in names.split()]
 
     def send_attempt(self, recorder: Recorder, client: NodeClient, kind: str) -> bool:
-        """Returns whether the reply says that the request is saved."""
+        """Returns whether the reply says that the request is saved, or never will be."""
         attempt = Operation(self.template.tenant, kind, self.template.tokens,
                             idempotency_key=self.key)
         client.headers["Idempotency-Key"] = self.key
         with recorder.record_operation(attempt):
             client.execute(attempt, self.statements, is_last=True)
-        return attempt.outcome == OK or attempt.error_code == PARTIALLY_SAVED_CODE
+        return is_confirmation(attempt) or is_final_failure(attempt)
 
 
 @dataclass

@@ -52,6 +52,8 @@ SQL_BY_NAME = {
     "append": "UPDATE head SET position = position + 1, recent_tokens = substr(? || recent_tokens, "
               f"1, {TOKEN_LENGTH * RECENT_TOKEN_COUNT}), total = total + ?, payload_size = ? "
               "RETURNING position, recent_tokens, total",
+    # It fails with an integer overflow at every second position.
+    "require_even_position": "SELECT abs(-9223372036854775807 - position % 2) FROM head",
     "claim": "INSERT OR IGNORE INTO claims VALUES (?, ?)",
     "read_claims": "SELECT json_group_object(key, operation_id) FROM claims",
     "read_head": "SELECT position, recent_tokens, total FROM head",

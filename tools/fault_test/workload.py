@@ -23,6 +23,7 @@ REQUESTS_BY_KIND = {
     "write": ["append"],
     "large_write": ["append"],
     "batch_write": ["begin_immediate append read_last_commit append commit"],
+    "conditional_write": ["begin_immediate require_even_position append commit"],
     "interactive_write": ["begin_immediate read_head", "append", "append read_head", "commit"],
     "upgraded_write": ["begin read_head", "append", "commit"],
     "queued_write": ["begin", "read_head", "append", "commit"],

@@ -15,8 +15,9 @@ auto* FindRequestRecord(Records& records, uint64_t identifier) {
   return record == records.end() ? nullptr : &*record;
 }
 
-// Earlier builds read a record under the key's own hash as a commit, and never look this one up.
-uint64_t GetLostStreamIdentifier(const IdempotencyKey& key) {
+// A record under the key's own hash is a commit. Version 0.3.0 reads this one as a lost stream, so
+// it also refuses the request.
+uint64_t GetFailureIdentifier(const IdempotencyKey& key) {
   return ComputeChecksum(std::to_string(key.body_hash), key.key_hash);
 }
 
@@ -35,8 +36,8 @@ RequestLookup RequestRecords::LookUpRequest(const RequestIdentity& identity,
     return {record->body_hash == key->body_hash ? Kind::kCommitted : Kind::kKeyReused,
             record->position};
   }
-  if (key && FindRequestRecord(keys_, GetLostStreamIdentifier(*key)) != nullptr) {
-    return {Kind::kStreamLost};
+  if (key && FindRequestRecord(keys_, GetFailureIdentifier(*key)) != nullptr) {
+    return {Kind::kKeyFailed};
   }
   if (const Record* record = FindRequestRecord(ids_, identity.id.nonce)) {
     return {record->IsEmpty() ? Kind::kAborted : Kind::kCommitted, record->position};
@@ -56,7 +57,7 @@ Status RequestRecords::RecordCommit(const RequestIdentity& identity, SavedPositi
 }
 
 Status RequestRecords::RecordLostStream(const IdempotencyKey& key, uint64_t now) {
-  return InsertKeyRecord({now, GetLostStreamIdentifier(key)});
+  return InsertKeyRecord({now, GetFailureIdentifier(key)});
 }
 
 Status RequestRecords::InsertKeyRecord(const Record& record) {
@@ -66,14 +67,6 @@ Status RequestRecords::InsertKeyRecord(const Record& record) {
   }
   InsertRecord(keys_, record);
   return {};
-}
-
-uint64_t RequestRecords::FindDisplacementTime() const {
-  size_t key_count = 0;
-  for (const Record& record : keys_) {
-    if (!record.IsEmpty() && key_count++ == kRetainedKeyCount) return record.time;
-  }
-  return UINT64_MAX;
 }
 
 void RequestRecords::InsertRecord(RecordList& records, const Record& record) {
@@ -89,14 +82,29 @@ void RequestRecords::RemoveExpiredRecords(uint64_t now) {
     min_request_time_ = std::max(min_request_time_, ids_.front().time + 1);
     ids_.pop_front();
   }
-  for (; !keys_.empty(); keys_.pop_front()) {
-    const uint64_t time = keys_.front().time;
-    const uint64_t displaced_time = keys_.front().IsEmpty() ? 0 : FindDisplacementTime();
+  RemoveExpiredKeys(/*is_empty=*/false, now);
+  RemoveExpiredKeys(/*is_empty=*/true, now);
+}
+
+void RequestRecords::RemoveExpiredKeys(bool is_empty, uint64_t now) {
+  const auto is_selected = [&](const Record& record) { return record.IsEmpty() == is_empty; };
+  std::vector<uint64_t> times;
+  for (const Record& record : keys_) {
+    if (is_selected(record)) times.push_back(record.time);
+  }
+  size_t expired_count = 0;
+  for (; expired_count < times.size(); ++expired_count) {
+    const uint64_t time = times[expired_count];
+    const size_t later_index = expired_count + kRetainedKeyCount;
+    const uint64_t displaced_time = later_index < times.size() ? times[later_index] : UINT64_MAX;
     const uint64_t expiry_time =
         std::min(std::max(displaced_time, time + kMinKeyRetention), time + kMaxKeyRetention);
     // A repetition that was sent before `expiry_time` can arrive at any later time.
     if (expiry_time + kIdRetention >= now) break;
     min_request_time_ = std::max(min_request_time_, expiry_time + kIdRetention / 2);
+  }
+  for (auto key = keys_.begin(); expired_count > 0; --expired_count) {
+    key = keys_.erase(std::find_if(key, keys_.end(), is_selected));
   }
 }
 

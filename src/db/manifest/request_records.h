@@ -9,6 +9,7 @@
 //  3. Removing a record raises `min_request_time` above the id of every request that it refuses. A
 //     request below that time commits only in a commit queue that admitted it before.
 //  4. All commits of a request are in one commit queue, so a saved takeover makes a record final.
+//  5. The empty record of a key and body, which is that of a failure, refuses both together.
 
 #include <deque>
 #include <memory>
@@ -47,11 +48,11 @@ struct SavedPosition {
 struct RequestLookup {
   enum class Kind {
     kAbsent,
-    kExpired,     // The id is below `min_request_time`, so its record may have been removed.
-    kAborted,     // The id has an empty record, so no copy of it commits.
-    kCommitted,   // Another copy, or a request with the same key and body, has committed.
-    kKeyReused,   // A request with the same key and another body has committed.
-    kStreamLost,  // A request with the same key and body was told that its stream has expired.
+    kExpired,    // The id is below `min_request_time`, so its record may have been removed.
+    kAborted,    // The id has an empty record, so no copy of it commits.
+    kCommitted,  // Another copy, or a request with the same key and body, has committed.
+    kKeyReused,  // A request with the same key and another body has committed.
+    kKeyFailed,  // A request with the same key and body has failed, or has lost its stream.
   };
 
   Kind kind = Kind::kAbsent;
@@ -69,7 +70,8 @@ struct TrackedRequest {
   bool may_have_committed = false;  // A commit was saved or has an unknown outcome.
   bool has_saved_commit = false;
   bool is_last_commit_saved = false;  // False if there is none.
-  bool is_stream_lost = false;        // Its baton names no stream.
+  // Its reply will promise that no request with its key and body commits.
+  bool is_stream_lost = false;
 };
 
 // Not thread-safe. Times are in the unit of the manifest.
@@ -78,6 +80,7 @@ class RequestRecords {
   static constexpr uint64_t kIdRetention = 30'000;
   static constexpr size_t kMaxIdCount = 2048;
   // A key is retained for the maximum time, or until this many later keys and the minimum time.
+  // Commits and failures are counted separately.
   static constexpr uint64_t kMinKeyRetention = 120'000;
   static constexpr uint64_t kMaxKeyRetention = 86'400'000;
   static constexpr size_t kRetainedKeyCount = 4096;
@@ -89,7 +92,7 @@ class RequestRecords {
   // Adds or updates the records of the id and the key. Returns kOverloaded at kMaxKeyCount.
   Status RecordCommit(const RequestIdentity& identity, SavedPosition position, uint64_t now);
   void RecordAbort(const RequestId& id) { InsertRecord(ids_, {id.time, id.nonce}); }
-  // Keeps every request with this key and body from committing, for longer than a baton is valid.
+  // Keeps every request with this key and body from committing.
   // Returns kOverloaded at kMaxKeyCount.
   Status RecordLostStream(const IdempotencyKey& key, uint64_t now);
   void RemoveExpiredRecords(uint64_t now);
@@ -112,8 +115,8 @@ class RequestRecords {
   static std::string EncodeRecords(const RecordList& records);
   static void InsertRecord(RecordList& records, const Record& record);
   Status InsertKeyRecord(const Record& record);
-  // Returns the time of the key that follows kRetainedKeyCount others, or the maximum.
-  uint64_t FindDisplacementTime() const;
+  // Considers only the keys whose Record::IsEmpty equals `is_empty`.
+  void RemoveExpiredKeys(bool is_empty, uint64_t now);
 
   RecordList ids_;
   RecordList keys_;

@@ -47,13 +47,13 @@ TEST_F(RequestRecordsTest, EmptyRecordRefusesADelayedCopy) {
   EXPECT_EQ(CommitCopy(request), LookupKind::kAborted);
 }
 
-TEST_F(RequestRecordsTest, LostStreamRefusesOnlyTheSameKeyAndBody) {
+TEST_F(RequestRecordsTest, FailureRefusesOnlyTheSameKeyAndBody) {
   TrackedRequest repetition = CreateRequest(IdempotencyKey{7, 8});
   repetition.is_stream_lost = true;
   EXPECT_EQ(FenceCopies(repetition).kind, LookupKind::kAbsent);
-  runtime_.SleepFor(100s);
+  runtime_.SleepFor(24h - 10s);
   ASSERT_OK(tool_->Increment());
-  EXPECT_EQ(CommitCopy(CreateRequest(IdempotencyKey{7, 8})), LookupKind::kStreamLost);
+  EXPECT_EQ(CommitCopy(CreateRequest(IdempotencyKey{7, 8})), LookupKind::kKeyFailed);
   EXPECT_EQ(CommitCopy(CreateRequest(IdempotencyKey{7, 9})), LookupKind::kAbsent);
 }
 
@@ -117,6 +117,24 @@ TEST(RequestRecordLimitTest, LaterKeysDisplaceAKeyOnlyAfterTwoMinutes) {
   EXPECT_EQ(look_up_key(0, 120'000), LookupKind::kCommitted);
   EXPECT_EQ(look_up_key(0, 151'000), LookupKind::kAbsent);
   EXPECT_EQ(look_up_key(1, 151'000), LookupKind::kCommitted);
+}
+
+TEST(RequestRecordLimitTest, FailuresDisplaceOnlyFailures) {
+  RequestRecords records{Manifest()};
+  ASSERT_OK(records.RecordCommit({{}, IdempotencyKey{0}}, {0, 1}, 0));
+  for (uint64_t index = 1; index <= RequestRecords::kRetainedKeyCount + 1; ++index) {
+    ASSERT_OK(records.RecordLostStream({index}, 1));
+  }
+  const auto look_up_key = [&](uint64_t key_hash, uint64_t now) {
+    records.RemoveExpiredRecords(now);
+    return records.LookUpRequest({{now, UINT64_MAX}, IdempotencyKey{key_hash}}, false).kind;
+  };
+  EXPECT_EQ(look_up_key(1, 120'000), LookupKind::kKeyFailed);
+  EXPECT_EQ(look_up_key(1, 151'000), LookupKind::kAbsent);
+  EXPECT_EQ(records.LookUpRequest({{120'000, 1}, IdempotencyKey{1}}, false).kind,
+            LookupKind::kExpired);
+  EXPECT_EQ(look_up_key(0, 151'000), LookupKind::kCommitted);
+  EXPECT_EQ(look_up_key(2, 151'000), LookupKind::kKeyFailed);
 }
 
 }  // namespace

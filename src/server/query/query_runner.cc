@@ -79,6 +79,10 @@ bool HasError(const PipelineOutcome& outcome, StatusCode code) {
   });
 }
 
+Status MakeDatabaseMovedError() {
+  return {StatusCode::kNotFound, "its database has moved to another node"};
+}
+
 // A stream never takes its database from another node. So one that cannot move starts on the owner,
 // and expires if it later writes on another node.
 Status CheckStreamCanStay(const Query& query, const SqlSession& session,
@@ -93,7 +97,7 @@ Status CheckStreamCanStay(const Query& query, const SqlSession& session,
       HasError(outcome, StatusCode::kFenced) ||
       (session.HasSessionState() && HasError(outcome, StatusCode::kBusy));
   if (!has_refused_write || !query.is_owned_remotely()) return {};
-  return {StatusCode::kNotFound, "its database has moved to another node"};
+  return MakeDatabaseMovedError();
 }
 
 Status MakePreemptionError() {
@@ -137,12 +141,13 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
 
 Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   if (!query.identity) return RunPipeline(query, nullptr);
-  RequestCopy copy(engine_, replies_, query, options_.session.connection.writer_lock_timeout);
+  RequestCopy copy(engine_, replies_, streams_, query,
+                   options_.session.connection.writer_lock_timeout);
   return copy.RunOnce([&] { return RunPipeline(query, &copy); });
 }
 
 Result<HttpResponse> QueryRunner::WaitForCachedReply(const Query& query) {
-  return RequestCopy(engine_, replies_, query, /*lock_timeout=*/{}).WaitForCachedReply();
+  return RequestCopy(engine_, replies_, streams_, query, /*lock_timeout=*/{}).WaitForCachedReply();
 }
 
 Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
@@ -174,11 +179,11 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
        }});
   RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
-  const bool is_read_with_key = copy != nullptr && query.identity->key && !is_new_stream &&
+  const bool is_read_with_key = copy != nullptr && query.identity->key &&
                                 ClassifyPipeline(query.pipeline) == PipelineEffect::kReads &&
                                 !MayCommitChanges(query.pipeline, *stream.session);
   if (copy != nullptr && copy->IsKeyReused() && !is_read_with_key) {
-    return Status(StatusCode::kAlreadyExists, "the request's key has a record");
+    return Status(StatusCode::kUnavailable, "another request with this key was being saved");
   }
   if (stream.session->IsAutocommit() || !query.pipeline.baton) {
     stream.is_dump = static_cast<bool>(query.consume_row);
@@ -198,8 +203,12 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   // After an exception, even the destruction of a statement can commit.
   const bool has_earlier_commit = query.may_have_committed;
   query.may_have_committed |= query.allows_writes && query.allows_commit;
-  ASSIGN_OR_RETURN(PipelineOutcome outcome,
-                   Execute(query, *stream.session, ownership, ticket, trace, copy));
+  Result<PipelineOutcome> result = Execute(query, *stream.session, ownership, ticket, trace, copy);
+  // An error closes the stream, and a query with a baton cannot be routed again.
+  if (query.pipeline.baton && result.status().code() == StatusCode::kFenced) {
+    return MakeDatabaseMovedError();
+  }
+  ASSIGN_OR_RETURN(PipelineOutcome outcome, std::move(result));
   query.may_have_committed = has_earlier_commit || outcome.may_have_committed;
   UpdateLease(stream);
   if (stream.lease && !query.pipeline.statements.empty() &&
@@ -215,7 +224,8 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
       HasError(outcome, StatusCode::kUnavailable) || HasError(outcome, StatusCode::kCommitUnknown);
   // The commit queue returns kOverloaded for a commit whose key has a record.
   if (is_read_with_key && !HasError(outcome, StatusCode::kOverloaded)) copy->IgnoreKey();
-  if (copy != nullptr) RETURN_IF_ERROR(copy->ConfirmOutcome(stream.session->HoldsWriterLock()));
+  if (copy != nullptr)
+    RETURN_IF_ERROR(copy->ConfirmOutcome(outcome, stream.session->HoldsWriterLock()));
   for (const StatementOutcome& statement : outcome.statements) {
     if (!statement.error) continue;
     metrics_.RecordStatementError(statement.error->code);

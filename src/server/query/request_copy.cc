@@ -17,12 +17,26 @@ uint32_t GetBodyHash(const RequestIdentity& identity) {
 
 uint64_t GetIssueTime(const Query& query) { return query.token_issue_time.value_or(UINT64_MAX); }
 
+// After these, the client keeps its key. Without a valid token or a database, no record is saved.
+bool KeepsKeyUsable(StatusCode code) {
+  return IsRetryableByClient(code) || code == StatusCode::kCommitUnknown ||
+         code == StatusCode::kTokenRevoked || code == StatusCode::kNoSuchDatabase;
+}
+
+StatusCode FindFirstErrorCode(const PipelineOutcome& outcome) {
+  for (const StatementOutcome& statement : outcome.statements) {
+    if (statement.error) return statement.error->status_code;
+  }
+  return StatusCode::kOk;
+}
+
 }  // namespace
 
-RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, const Query& query,
-                         Duration lock_timeout)
+RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& streams,
+                         const Query& query, Duration lock_timeout)
     : engine_(engine),
       replies_(replies),
+      streams_(streams),
       query_(query),
       lock_timeout_(lock_timeout),
       request_{*query.identity},
@@ -95,15 +109,19 @@ bool RequestCopy::IsCancelled() {
 }
 
 Status RequestCopy::MakeCancellationError() const {
-  if (!is_abandoned_) return {StatusCode::kCancelled, "the client disconnected"};
   // A later copy can deliver this error to a client that is still connected.
-  return {StatusCode::kUnavailable, "the node that forwarded the request disconnected"};
+  if (is_abandoned_) {
+    return {StatusCode::kUnavailable, "the node that forwarded the request disconnected"};
+  }
+  // A client disconnects before it repeats its key, so that error must not be final.
+  return {query_.identity->key ? StatusCode::kUnavailable : StatusCode::kCancelled,
+          "the client disconnected"};
 }
 
 bool RequestCopy::IsReplyFinal() const {
   // After a store error, an isolated node sends a detached stream to another node.
-  return request_.has_saved_commit || request_.identity.is_resent || query_.pipeline.baton ||
-         (query_.is_detached_stream && !query_.has_store_error);
+  return request_.has_saved_commit || request_.is_stream_lost || request_.identity.is_resent ||
+         query_.pipeline.baton || (query_.is_detached_stream && !query_.has_store_error);
 }
 
 Result<HttpResponse> RequestCopy::RunUnlessRecorded(
@@ -113,8 +131,7 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
       Status(StatusCode::kUnavailable, "an earlier copy of the request saved nothing");
   if (!admission.ok()) {
     settlement_ = admission;
-  } else if (IsAbsent() ||
-             (IsKeyReused() && (query_.pipeline.baton || query_.is_detached_stream))) {
+  } else if (IsAbsent() || IsKeyReused()) {
     response = run_query();
   }
   const StatusCode code = response.status().code();
@@ -126,12 +143,12 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
   if (request_.may_have_committed || is_routed_again) return response;
 
   if (!settlement_ && is_abandoned_) settlement_ = MakeCancellationError();
-  request_.is_stream_lost = code == StatusCode::kNotFound && query_.pipeline.baton;
-  if (!settlement_) settlement_ = SettleRecord(/*holds_writer_lock=*/false);
+  if (!settlement_) settlement_ = SettleRecord(code, /*holds_writer_lock=*/false);
   if (settlement_->ok()) return IsAbsent() ? std::move(response) : MakeLookupResponse();
-  if (!request_.identity.is_resent || settlement_->code() == StatusCode::kFenced) {
-    return *settlement_;
-  }
+  const bool is_true_of_all_copies =
+      !request_.identity.is_resent &&
+      (!request_.identity.key || KeepsKeyUsable(settlement_->code()));
+  if (is_true_of_all_copies || settlement_->code() == StatusCode::kFenced) return *settlement_;
   return MakeError(StatusCode::kCommitUnknown,
                    "an earlier copy of the request may or may not be saved: {}",
                    settlement_->ToString());
@@ -143,16 +160,23 @@ void RequestCopy::IgnoreKey() {
   if (IsKeyReused()) request_.lookup = {};
 }
 
-Status RequestCopy::ConfirmOutcome(bool holds_writer_lock) {
+Status RequestCopy::ConfirmOutcome(const PipelineOutcome& outcome, bool holds_writer_lock) {
   if (request_.may_have_committed || !query_.allows_writes) return {};
   if (is_abandoned_) return MakeCancellationError();
-  settlement_ = SettleRecord(holds_writer_lock);
+  settlement_ = SettleRecord(FindFirstErrorCode(outcome), holds_writer_lock);
   RETURN_IF_ERROR(*settlement_);
   return IsAbsent() ? Status() : Status(StatusCode::kAlreadyExists, "the request has a record");
 }
 
-Status RequestCopy::SettleRecord(bool holds_writer_lock) {
+bool RequestCopy::NeedsFailureRecord(StatusCode code) const {
+  if (!request_.identity.key || code == StatusCode::kOk || KeepsKeyUsable(code)) return false;
+  if (query_.pipeline.baton) return code == StatusCode::kNotFound;
+  return ClassifyPipeline(query_.pipeline) == PipelineEffect::kCanCommit;
+}
+
+Status RequestCopy::SettleRecord(StatusCode first_error_code, bool holds_writer_lock) {
   using Kind = RequestLookup::Kind;
+  request_.is_stream_lost = NeedsFailureRecord(first_error_code);
   if (!request_.identity.is_resent) {
     if (!request_.identity.key) return {};
     if (IsAbsent()) {
@@ -164,6 +188,7 @@ Status RequestCopy::SettleRecord(bool holds_writer_lock) {
     if (!has_record && !request_.is_stream_lost) return {};
   }
   RETURN_IF_ERROR(CheckToken());
+  const StreamRegistry::LockWaiter lock_waiter(streams_, query_.database_name);
   return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
 }
 
@@ -173,8 +198,13 @@ Result<HttpResponse> RequestCopy::MakeLookupResponse() const {
   if (lookup.kind == Kind::kAborted) {
     return Status(StatusCode::kUnavailable, "the request saved nothing, and its reply was lost");
   }
-  if (lookup.kind == Kind::kStreamLost) {
-    return MakeStreamExpiredResponse("a request with the same Idempotency-Key found it closed");
+  if (lookup.kind == Kind::kKeyFailed) {
+    if (query_.pipeline.baton || query_.is_detached_stream) {
+      return MakeStreamExpiredResponse("a request with the same Idempotency-Key found it closed");
+    }
+    return MakeErrorResponse(422, {"IDEMPOTENCY_KEY_FAILED",
+                                   "a request with this Idempotency-Key and body has failed and "
+                                   "saved nothing; to run it again, send it with a new key"});
   }
   if (lookup.kind == Kind::kKeyReused) {
     return MakeErrorResponse(422,

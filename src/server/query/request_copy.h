@@ -9,21 +9,26 @@
 //  3. A reply names the last commit of an idempotency key only once its record is final.
 //  4. A forwarded copy is not cancelled while another copy waits for its reply. If it is cancelled
 //     before a commit, it leaves neither a reply nor a record, so a later copy runs the request.
+//  5. A write with a key whose first error is not retryable replies only once no request with that
+//     key and body can commit. On a held stream, the use of the baton ensures that.
 
 #include <atomic>
 
 #include "db/engine/engine.h"
 #include "server/query/reply_cache.h"
+#include "server/streams/stream_registry.h"
 
 namespace coldpage {
 
+struct PipelineOutcome;
 struct Query;
 
 // Not thread-safe.
 class RequestCopy {
  public:
   // Requires `query.identity`.
-  RequestCopy(Engine& engine, ReplyCache& replies, const Query& query, Duration lock_timeout);
+  RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& streams, const Query& query,
+              Duration lock_timeout);
 
   // Calls `run_query` unless another copy determines the reply.
   Result<HttpResponse> RunOnce(const std::function<Result<HttpResponse>()>& run_query);
@@ -41,7 +46,7 @@ class RequestCopy {
   // Call it after the statements of a read, so that the key still applies to an unexpected commit.
   void IgnoreKey();
   // Call it after the statements. After an error, discard their outcome and close the stream.
-  Status ConfirmOutcome(bool holds_writer_lock);
+  Status ConfirmOutcome(const PipelineOutcome& outcome, bool holds_writer_lock);
 
  private:
   // For an effect that no statement precedes. A resent copy passes, since it must report the
@@ -49,13 +54,16 @@ class RequestCopy {
   Status CheckToken() const;
   std::optional<HttpResponse> FindCachedReply() const;
   Result<HttpResponse> RunUnlessRecorded(const std::function<Result<HttpResponse>()>& run_query);
+  // Returns whether a reply whose first error is `code` needs the record of a failure.
+  bool NeedsFailureRecord(StatusCode code) const;
   // Fences the other copies if the reply depends on them.
-  Status SettleRecord(bool holds_writer_lock);
+  Status SettleRecord(StatusCode first_error_code, bool holds_writer_lock);
   Result<HttpResponse> MakeLookupResponse() const;
   bool IsAbsent() const { return request_.lookup.kind == RequestLookup::Kind::kAbsent; }
 
   Engine& engine_;
   ReplyCache& replies_;
+  StreamRegistry& streams_;
   const Query& query_;
   const Duration lock_timeout_;
   TrackedRequest request_;

@@ -40,12 +40,13 @@ Result<std::unique_ptr<Socket>> ConnectToAnyHost(World& world, size_t excluded_h
   }
 }
 
-Result<HttpResponse> PostPipeline(World& world, size_t excluded_host_index, std::string_view body,
+Result<HttpResponse> PostPipeline(World& world, size_t excluded_host_index,
+                                  const HttpFields& fields, std::string_view body,
                                   Duration timeout) {
   ASSIGN_OR_RETURN(auto socket, ConnectToAnyHost(world, excluded_host_index, timeout));
   const std::string target = fmt::format("/db/{}/v3/pipeline", world.config.database_names[0]);
   HttpConnection connection(std::move(socket));
-  RETURN_IF_ERROR(connection.WriteRequest("POST", target, {}, body));
+  RETURN_IF_ERROR(connection.WriteRequest("POST", target, fields, body));
   ASSIGN_OR_RETURN(const HttpHead* head, connection.ReadResponseHead());
   HttpResponse response{.status_code = head->status_code};
   RETURN_IF_ERROR(connection.ReadBody(kMiB, [&](std::string_view bytes) {
@@ -74,7 +75,15 @@ const StreamRecord& SqlClient::RunStream(std::span<const ClientRequest> requests
   return stream;
 }
 
-std::string SqlClient::SendRequest(ClientRequest& request, const std::string& baton) {
+void SqlClient::SendKeyedRequest(ClientRequest& request, const std::string& idempotency_key) {
+  HttpFields fields;
+  fields.Add("Idempotency-Key", idempotency_key);
+  SendRequest(request, /*baton=*/"", fields);
+  if (request.error_code != "IDEMPOTENCY_KEY_FAILED") CountResults(request);
+}
+
+std::string SqlClient::SendRequest(ClientRequest& request, const std::string& baton,
+                                   const HttpFields& fields) {
   Random& random = environment_.random;
   const bool disconnects_early = environment_.has_faults && random.DrawChance(0.03);
   const std::string body = EncodeRequest(request, baton);
@@ -83,7 +92,7 @@ std::string SqlClient::SendRequest(ClientRequest& request, const std::string& ba
     request.min_row_count = table_.GetAcknowledgedRowCount();
   environment_.recorder.LogEvent("request {} is sent: {}", request.number, body);
   const Result<HttpResponse> response =
-      PostPipeline(environment_, excluded_host_index_, body,
+      PostPipeline(environment_, excluded_host_index_, fields, body,
                    disconnects_early ? random.DrawLogUniform(1ms, 1s) : kReplyTimeout);
   environment_.recorder.LogEvent("request {} returns {}", request.number,
                                  response.ok() ? response->body : response.status().ToString());

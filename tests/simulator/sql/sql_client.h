@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/http_connection.h"
 #include "tests/simulator/sql/table_model.h"
 #include "tests/simulator/world.h"
 
@@ -12,13 +13,16 @@ class SqlClient {
 
   // Sends `requests` on a new stream, until one closes it or has an unknown outcome. Blocks.
   const StreamRecord& RunStream(std::span<const ClientRequest> requests);
+  // Sends `request` as a new stream with `idempotency_key`, and sets its reply. Blocks.
+  void SendKeyedRequest(ClientRequest& request, const std::string& idempotency_key);
   void ExcludeHost(size_t host_index) { excluded_host_index_ = host_index; }
 
   const std::deque<StreamRecord>& GetStreams() const { return streams_; }
 
  private:
   // Returns the next baton, or an empty string.
-  std::string SendRequest(ClientRequest& request, const std::string& baton);
+  std::string SendRequest(ClientRequest& request, const std::string& baton,
+                          const HttpFields& fields = {});
   // Also reports an error code that no injected fault explains.
   void CountResults(const ClientRequest& request);
 

@@ -3,6 +3,7 @@
 #include "tests/simulator/client.h"
 #include "tests/simulator/fault_injector.h"
 #include "tests/simulator/final_checks.h"
+#include "tests/simulator/sql/keyed_writer.h"
 #include "tests/simulator/sql/log_table.h"
 #include "tests/simulator/sql/node_server.h"
 #include "tests/simulator/sql/recovery_check.h"
@@ -43,6 +44,7 @@ class SqlSchedule {
   // Requires that no further commit can be saved.
   void CheckReplies() const {
     CheckStreams(client_.GetStreams(), table_.GetSavedRows(), environment_.recorder);
+    keyed_writer_.CheckReplies(table_.GetSavedRows());
   }
 
  private:
@@ -62,6 +64,7 @@ class SqlSchedule {
       environment_.runtime.SleepFor(random_.DrawUniform(2 * burst_count * mean_interval));
       generator_.AdvanceKey();
       if (random_.DrawChance(0.2)) StartMaintenance();
+      if (random_.DrawChance(0.3)) keyed_writer_.StartWrite();
       for (size_t count = 0; count < burst_count; ++count, ++started_count) {
         environment_.runtime.Spawn([this] { RunStreamWithRetries(); });
         environment_.runtime.SleepFor(random_.DrawUniform(config.store_latency));
@@ -117,6 +120,7 @@ class SqlSchedule {
   TableModel table_{environment_.recorder};
   SqlClient client_{environment_, table_};
   RequestGenerator generator_{random_};
+  KeyedWriter keyed_writer_{environment_, client_, generator_};
 };
 
 }  // namespace

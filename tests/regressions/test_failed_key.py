@@ -1,0 +1,118 @@
+"""Which errors end an idempotency key, and which leave it usable."""
+
+import http.client
+from contextlib import closing, contextmanager
+from typing import Iterator
+
+import pytest
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.processes import wait_until
+from support.programs import Programs
+from support.streams import CLOSE_REQUEST, encode_pipeline
+
+INSERT_SQL = "INSERT INTO payments VALUES (100)"
+KEY_FAILED_CODE = "IDEMPOTENCY_KEY_FAILED"
+# It does not end while `payments` is empty.
+ENDLESS_SQL = """
+    WITH RECURSIVE series(n) AS (
+      VALUES (1) UNION ALL SELECT n + 1 FROM series WHERE NOT EXISTS (SELECT * FROM payments))
+    SELECT count(*) FROM series"""
+
+
+@contextmanager
+def start_endless_request(node: Node, *statements: str,
+                          idempotency_key: str = "other") -> Iterator[http.client.HTTPConnection]:
+    """Waits until ENDLESS_SQL runs. The client disconnects at the end of the block."""
+    with closing(http.client.HTTPConnection(node.address, timeout=30)) as connection:
+        connection.request("POST", "/db/acme/v3/pipeline",
+                           encode_pipeline(*statements, CLOSE_REQUEST),
+                           {"Idempotency-Key": idempotency_key})
+        wait_until(lambda: b"series" in node.send_request("GET", "/admin/queries").body)
+        yield connection
+
+
+@pytest.fixture
+def node(deployment: Deployment) -> Node:
+    started_node = deployment.start_node("--transaction-idle-timeout", "5m", "--drain-time", "0s")
+    started_node.create_database("acme", "CREATE TABLE payments(amount UNIQUE)")
+    return started_node
+
+
+@pytest.mark.parametrize("sql, code", [
+    ("SELECT * FROM missing", "SQLITE_ERROR"), ("DELETE FROM payments WHERE amount = 1", None)])
+def test_read_or_success_saves_no_failure(node: Node, sql: str, code: str | None) -> None:
+    version = node.call_admin("GET", "acme")["version"]
+    for _ in range(2):
+        assert node.send_sql("acme", sql, idempotency_key="key").error_code == code
+    assert node.call_admin("GET", "acme")["version"] == version
+
+
+@pytest.mark.slow
+def test_error_after_retryable_error_is_not_final(node: Node) -> None:
+    statements = "BEGIN", "SELECT * FROM payments", INSERT_SQL, "COMMIT", "SELECT * FROM missing"
+    with start_endless_request(node, "BEGIN IMMEDIATE", ENDLESS_SQL):
+        assert node.send_sql("acme", *statements, idempotency_key="key").error_code == "SQLITE_BUSY"
+    assert node.send_sql("acme", *statements, idempotency_key="key").error_code == "SQLITE_ERROR"
+    assert node.run_sql("acme", "SELECT * FROM payments") == [(100,)]
+
+
+def test_unsaved_failure_is_not_final(deployment: Deployment, node: Node) -> None:
+    with deployment.rig.inject_fault("error", method="PUT", status=403, key="*/manifest"):
+        reply = node.send_sql("acme", INSERT_SQL, idempotency_key="key")
+    assert reply.error_code == "COMMIT_OUTCOME_UNKNOWN"
+    node.run_sql("acme", INSERT_SQL, idempotency_key="key")
+    assert node.run_sql("acme", "SELECT * FROM payments") == [(100,)]
+
+
+def test_missing_database_leaves_key_usable(node: Node) -> None:
+    assert node.send_sql("new", INSERT_SQL, idempotency_key="key").error_code == "NO_SUCH_DATABASE"
+    node.create_database("new", "CREATE TABLE payments(amount)")
+    node.run_sql("new", INSERT_SQL, idempotency_key="key")
+    assert node.run_sql("new", "SELECT * FROM payments") == [(100,)]
+
+
+@pytest.mark.parametrize("is_disconnected, code", [(True, None), (False, KEY_FAILED_CODE)])
+def test_only_operator_cancellation_is_final(node: Node, is_disconnected: bool,
+                                             code: str | None) -> None:
+    statements = ENDLESS_SQL, INSERT_SQL
+    with start_endless_request(node, *statements, idempotency_key="key") as connection:
+        if not is_disconnected:
+            assert node.cancel_queries("series") == 1
+            assert b"CANCELLED" in connection.getresponse().read()
+    node.run_sql("acme", "INSERT INTO payments VALUES (1)")
+    assert node.send_sql("acme", *statements, idempotency_key="key").error_code == code
+
+
+def test_failure_leaves_transaction_open(node: Node) -> None:
+    stream = node.open_stream("acme")
+    reply = stream.send_sql("BEGIN", INSERT_SQL, INSERT_SQL, idempotency_key="first")
+    assert reply.error_code == "SQLITE_CONSTRAINT"
+    assert stream.send_sql(INSERT_SQL, idempotency_key="second").error_code == "SQLITE_CONSTRAINT"
+    assert stream.send_sql("COMMIT", idempotency_key="third").error is None
+    assert node.run_sql("acme", "SELECT * FROM payments") == [(100,)]
+
+
+def test_repetition_ends_idle_transaction(node: Node) -> None:
+    stream = node.open_stream("acme")
+    stream.run_sql("BEGIN IMMEDIATE")
+    used_baton = stream.baton
+    assert stream.send_sql(INSERT_SQL, idempotency_key="key").error is None
+    stream.baton = used_baton
+    assert stream.send_sql(INSERT_SQL, idempotency_key="key").error_code == "STREAM_EXPIRED"
+
+
+def test_previous_release_refuses_failed_key(deployment: Deployment,
+                                             previous_release: Programs) -> None:
+    previous_release.create_database("acme")
+    node = deployment.start_node("--drain-time", "0s")
+    assert node.send_sql("acme", INSERT_SQL, idempotency_key="key").error_code == "SQLITE_ERROR"
+    node.terminate()
+    for executable, code in [(previous_release.executable, "STREAM_EXPIRED"),
+                             (None, KEY_FAILED_CODE)]:
+        node = deployment.start_node("--drain-time", "0s", executable=executable)
+        node.run_sql("acme", "CREATE TABLE IF NOT EXISTS payments(amount)")
+        assert node.send_sql("acme", INSERT_SQL, idempotency_key="key").error_code == code
+        assert node.run_sql("acme", "SELECT * FROM payments") == []
+        node.terminate()
