@@ -16,6 +16,31 @@ A mirror's risk is a wrong source: a scheduled run after the bucket was lost and
 again would replace the only good copy. Versions do not reveal that, since an imported tenant has version 2. The
 stores therefore have random ids.
 
+## Proof instead of timeouts
+
+Three rules lost data silently: a copy was replaced unless a rollback was proven, a list of pending deletions expired after a
+day, and the 65th preserved copy was dropped. Each now refuses, and names the way forward.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What proves that the source continues the copy? | Only the copied version in its history | Every run would need an option with a short restore window or a lost leaf, and a purge would not propagate. |
+| | Also an unbroken record of the epochs since the copy's | Chosen. Barriers take version numbers without an epoch, and so could hide a rollback: each record now counts the unchanged versions before it. |
+| | Also a later delete of the database | Chosen. It would have replaced the lost commits too. |
+| | A record of every epoch | Any takeover can follow a rollback, so no bounded summary is enough, and a manifest would grow with each command. Not built. |
+| When does a key leave its list? | When the process ends, or after a day | The former rule. A paused process and a late `DELETE` both damaged a copy. |
+| | The whole list stays after one unanswered `DELETE` | Each throttled cleanup would leave up to 2,000 keys. Not built. |
+| | The list is rewritten with the unanswered keys | Chosen. The HTTP client resends a request whose idle connection closed, so the S3 store reports such a `DELETE` as unanswered too. |
+| What if the replacement marker is gone? | It never expires | An interrupted run would stop deletions in an idle database for good, and a late `DELETE` of the marker would remain. Not built. |
+| | Read the lists and the objects again after the manifest write | Chosen. That manifest has no listing hash, so the next run repeats an interrupted check. |
+
+Lists of killed processes stay. Only a first copy, a replacement and a copy without a listing hash read them.
+
+Two limits remain. A store that applies one answered `DELETE` twice is not detected. And if a rollback loses only a label, and 32 takeovers
+that change no page follow before the next run, that equals the deletion of the label: its version stays for the restore window.
+
+The simulator runs backups in 30% of its page schedules, with late requests, purges in the destination and lost commits.
+40,000 schedules passed, with 139,767 successful runs, 2,540 refusals without proof and 212 for a pending deletion.
+
 ## Measurements
 
 One run on a busy machine with 32 CPUs, with both prefixes in one store with the reference delays and TLS.

@@ -27,9 +27,10 @@ Those comparisons missed a lost label or delete, and a lost commit whose number 
 
 **Cost:** up to about 400 bytes in a manifest, one GET after a delete, and one manifest write at the first refusal. Earlier releases preserve the new fields.
 
-**Open:** over 32 takeovers, or only those of an earlier release, and the expiry of that version, all before the next run. A bounded manifest then equals that of an ordinary database with a
-monthly backup. Refusing both would stop such backups, and keeping the copy would not follow expiry. A record of each run in the source would break the promise that a backup writes only `store-id` there.
+Over 32 takeovers and the expiry of that version leave no evidence: a bounded manifest then equals that of an ordinary database with a
+monthly backup. A run now [refuses both](../backup.md#proof-instead-of-timeouts), and `--accept-unproven-history` continues the monthly one. A record of each run in the source
+would break the promise that a backup writes only `store-id` there.
 A backup by an earlier release ignores the recorded refusal: in a run, 68d8f78 exited with 0 and replaced the copy. That has no test, since the tests
 build only a23bdae, which has no `backup`.
 
-**Tests:** `test_backup_replaces_rolled_back_change`, whose last case is expected to fail, and `test_backup_follows_writers_of_both_releases`.
+**Tests:** `test_backup_replaces_rolled_back_change`, `test_backup_follows_writers_of_both_releases`, and those of `test_backup_proof.py`.

@@ -38,8 +38,8 @@ over a day, and a DELETE that the store applies after its sender has given up.
 unchanged manifest, and then requires a repeated run to succeed.
 
 The earlier release's case is the expected failure `test_cleanup_of_old_release_damages_forced_backup`. No change of this release can stop that process.
-Keeping the key list after a failed DELETE would miss one whose retry succeeded, so it was not built.
-`test_late_delete_damages_forced_backup` and `test_purge_paused_for_a_day_damages_forced_backup` are the expected failures of the other two cases.
+The other two cases are fixed by [lists that never expire](../backup.md#proof-instead-of-timeouts): `test_late_delete_damages_forced_backup`,
+`test_purge_paused_for_a_day_damages_forced_backup` and `test_forced_backup_checks_key_lists_after_publication`.
 
 A model testing that fix found two more, each with the test `test_NAME`:
 
@@ -49,8 +49,8 @@ A model testing that fix found two more, each with the test `test_NAME`:
 | `cleanup_deletes_new_preserved_copy`: `gc` beside an unforced run lost one past version, or 64 after a merge | The copy has sequence 0, so it is sealed before it is published | Cleanup leaves such copies to the backup while that owns the manifest. A takeover fails the run's conditional write |
 
 Neither costs a request. It also saw that nothing deleted a killed process's key list, which has only object names and no effect after a day.
-`gc --all`, and each scheduled cleanup pass with a due marker, now delete the expired lists, for one more listing
-(`test_key_list_of_killed_process_is_deleted`). A repeated purge cannot delete a list earlier, since its process can be paused.
+`gc --all`, and each scheduled cleanup pass with a due marker, then deleted the expired lists, until the expiry was removed
+(`test_key_list_of_killed_process_never_expires`). A repeated purge cannot delete a list earlier, since its process can be paused.
 
 A model reviewing that change found that it deleted every day-old object under `deleting/`, including a whole store at `PREFIX/deleting`. Only a key of the form
 `deleting/NAME-NONCE` now counts as a key list, also where a forced backup waits. It costs no request (`test_cleanup_keeps_store_in_key_list_directory`).

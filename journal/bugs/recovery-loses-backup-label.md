@@ -40,4 +40,8 @@ remains for about 32 separate losses in both stores within one restore window. T
 
 A model testing the merge saw that 68d8f78, which reads only the listed version of each copy, then reads fewer unlabelled versions. This release reads all.
 `test_old_release_reads_merged_copy` shows the same with a23bdae, and is expected to fail.
-The limit of separate losses has no test: one with a recovery for each loss ran for 147 s, and first reached the limit of imports in a reader grace period.
+At the limit of separate losses a run now fails, instead of dropping the newest copy (`BackupHistoryTest`). A test with a recovery for each loss ran for 147 s,
+and first reached the limit of imports in a reader grace period.
+
+The recovery of a lost manifest also erased the copy's labels, with only a sentence of the manual against it. That now needs `--discard-labels`
+(`test_recovery_discards_labels_only_on_request`).

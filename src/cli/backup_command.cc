@@ -11,7 +11,7 @@ struct BackupArguments {
   std::string destination_url;
   std::string aws_profile;
   std::vector<std::string> database_names;
-  bool is_forced = false;
+  BackupOptions options;
   BulkOptions bulk{.job_count = 128, .max_items_per_second = 1000};
 };
 
@@ -20,7 +20,7 @@ Status RunBackup(Engine& engine, const BackupArguments& arguments) {
   store_options.aws_profile = arguments.aws_profile;
   ASSIGN_OR_RETURN(auto store, OpenObjectStore(arguments.destination_url, store_options));
   FetchScheduler destination(engine.GetRuntime(), std::move(store));
-  Backup backup(engine, destination, arguments.is_forced);
+  Backup backup(engine, destination, arguments.options);
   std::vector<std::string> names = arguments.database_names;
   for (const std::string& name : names) {
     RETURN_IF_ERROR(ValidateDatabaseName(name));
@@ -63,9 +63,15 @@ void AddBackupCommand(CommandLine& command_line) {
       .add_option("--profile", arguments->aws_profile,
                   "The AWS profile with the destination's credentials, region and endpoint")
       ->check(RefuseEmptyValue);
-  command.add_flag(
-      "--force", arguments->is_forced,
+  CLI::Option* force = command.add_flag(
+      "--force", arguments->options.is_forced,
       "Also replace databases that this backup has not written, and check every copied object");
+  command
+      .add_flag("--discard-labels", arguments->options.discards_labels,
+                "With --force, also replace a copy that has labels which the source lacks")
+      ->needs(force);
+  command.add_flag("--accept-unproven-history", arguments->options.accepts_unproven_history,
+                   "Also replace a copy that is older than the source's history");
   command
       .add_option("--database", arguments->database_names, "Copy only this database. Repeatable")
       ->type_name("NAME")

@@ -223,6 +223,10 @@ Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest
   if (status_code == 304 && method == StoreMethod::kGet && !request.if_none_match.empty()) {
     return StoreResponse{.etag = request.if_none_match, .is_not_modified = true};
   }
+  // Its first copy can still delete an object that is written after this reply.
+  if (method == StoreMethod::kDelete && response.was_resent) {
+    return Status(StatusCode::kUnavailable, "a first copy of the request got no reply");
+  }
   if (status_code < 200 || status_code >= 300) {
     Status error = ParseError(config, request, response);
     if (error.code() == StatusCode::kNotFound && method == StoreMethod::kDelete) {

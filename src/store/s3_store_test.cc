@@ -141,6 +141,9 @@ TEST_F(S3StoreTest, ReportsUnknownOutcomeIfWriteWasResent) {
   EXPECT_OK(ExecuteWithReply({.key = "key"}, 200, kEtagLine, ""));
   server_.AddRawReply("", true);
   EXPECT_STATUS(ExecuteWithReply(MakePutRequest("key", "1", "e"), 412, "", ""), kUnavailable);
+  server_.AddRawReply("", true);
+  EXPECT_STATUS(ExecuteWithReply({.method = StoreMethod::kDelete, .key = "key"}, 204, "", ""),
+                kUnavailable);
 }
 
 TEST_F(S3StoreTest, SendsConfiguredHeaders) {

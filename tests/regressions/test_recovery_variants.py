@@ -4,8 +4,10 @@ import os
 import re
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -35,6 +37,29 @@ def pause_command_at(deployment: Deployment, method: str, key: str, *arguments: 
         process.send_signal(signal.SIGSTOP)
         os.waitpid(process.pid, os.WUNTRACED)
     deployment.rig.clear_faults()
+    return process
+
+
+def pause_command_at_delete(deployment: Deployment, *arguments: str) -> subprocess.Popen[str]:
+    """Its DELETEs of objects reach the store after resume_command, and get a definite reply."""
+    has_delete, is_paused = threading.Event(), threading.Event()
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if request.method == "DELETE" and "/objects/" in request.target:
+            has_delete.set()
+            is_paused.wait(60)
+            wait_until(lambda: ") T " not in Path(f"/proc/{process.pid}/stat").read_text(), 60)
+        return forward_request(request, deployment.rig.url)
+
+    environment = deployment.environment
+    deployment.environment = environment | {
+        "AWS_ENDPOINT_URL": deployment.start_mock(run_gateway).url}
+    process = deployment.start_command(*arguments)
+    deployment.environment = environment
+    assert has_delete.wait(60)
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    is_paused.set()
     return process
 
 
@@ -417,7 +442,9 @@ def test_earlier_cleanup_damages_forced_backup(deployment: Deployment, command: 
     deployment.run_command("backup", BACKUP_URL)
     deployment.run_command("import", path, "acme", "--force", "--store", BACKUP_URL)
     time.sleep(1.2)
-    cleanup = pause_command_at(deployment, method, key, *command.split(), "--store", BACKUP_URL)
+    arguments = [*command.split(), "--store", BACKUP_URL]
+    cleanup = (pause_command_at_delete(deployment, *arguments) if method == "DELETE"
+               else pause_command_at(deployment, method, key, *arguments))
     check_forced_backup_survives(deployment, cleanup, can_be_busy=method == "DELETE")
 
 
@@ -443,7 +470,7 @@ def test_earlier_backup_damages_forced_backup(deployment: Deployment) -> None:
     deployment.run_command("backup", BACKUP_URL)
     earlier_objects = deployment.rig.read_objects("-acme/")
     deployment.run_command("delete", "acme", "--purge")
-    backup = pause_command_at(deployment, "DELETE", "*/objects/*", "backup", BACKUP_URL)
+    backup = pause_command_at_delete(deployment, "backup", BACKUP_URL)
     for path, body in earlier_objects.items():
         deployment.rig.send_request("PUT", path, body)
     check_forced_backup_survives(deployment, backup, can_be_busy=True)
@@ -478,22 +505,13 @@ def backdate_listed_objects(deployment: Deployment, key_fragment: str) -> None:
     deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
 
 
-@pytest.mark.parametrize("uses_node", [False, True], ids=["command", "node"])
-def test_key_list_of_killed_process_is_deleted(deployment: Deployment, uses_node: bool) -> None:
-    for name in ("expired", "recent"):
-        deployment.import_database(name, CREATE_TABLE)
-        pause_command_at(deployment, "DELETE", "*/objects/*", "delete", name, "--purge").kill()
-    backdate_listed_objects(deployment, "deleting/expired-")
-    deployment.run_command("gc", "--all", "--dry-run")
-    assert deployment.rig.list_objects("deleting/expired-")
-    if uses_node:
-        node = deployment.start_node("--cleanup-interval", "100ms", "--reader-grace-period", "1s")
-        node.create_database("acme", CREATE_TABLE)
-        node.call_admin("DELETE", "acme")
-    else:
-        deployment.run_command("gc", "--all")
-    wait_until(lambda: not deployment.rig.list_objects("deleting/expired-"))
-    assert deployment.rig.list_objects("deleting/recent-")
+def test_key_list_of_killed_process_never_expires(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    pause_command_at(deployment, "DELETE", "*/objects/*", "delete", "acme", "--purge").kill()
+    key_lists = deployment.rig.list_objects("deleting/")
+    backdate_listed_objects(deployment, "deleting/")
+    deployment.run_command("gc", "--all")
+    assert key_lists and deployment.rig.list_objects("deleting/") == key_lists
 
 
 def test_cleanup_keeps_store_in_key_list_directory(deployment: Deployment) -> None:
@@ -505,15 +523,31 @@ def test_cleanup_keeps_store_in_key_list_directory(deployment: Deployment) -> No
     assert objects and deployment.rig.list_objects("deleting/") == objects
 
 
+@pytest.mark.slow
 def test_purge_paused_for_a_day_damages_forced_backup(deployment: Deployment) -> None:
     deployment.import_database("acme", CREATE_TABLE)
     deployment.run_command("backup", BACKUP_URL)
-    purge = pause_command_at(deployment, "DELETE", "*/objects/*",
-                             "delete", "acme", "--purge", "--store", BACKUP_URL)
+    purge = pause_command_at_delete(deployment, "delete", "acme", "--purge", "--store", BACKUP_URL)
     backdate_listed_objects(deployment, "deleting/")
     check_forced_backup_survives(deployment, purge, can_be_busy=True)
 
 
+@pytest.mark.slow
+def test_forced_backup_checks_key_lists_after_publication(deployment: Deployment) -> None:
+    """The run's marker has expired, so a cleanup starts to delete the objects that it copied."""
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("import", path, "acme", "--store", BACKUP_URL)
+    deployment.run_command("sql", "acme", "UPDATE t SET x = 2", "--store", BACKUP_URL)
+    backup = pause_command_at(deployment, "PUT", "*-acme/manifest", "backup", BACKUP_URL, "--force")
+    deployment.rig.delete_objects("/replacement", BACKUP_URL)
+    cleanup = pause_command_at_delete(deployment, "gc", "acme", "--store", BACKUP_URL)
+    assert resume_command(backup) == 4
+    assert resume_command(cleanup) == 0
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
+@pytest.mark.slow
 def test_late_delete_damages_forced_backup(deployment: Deployment) -> None:
     """A DELETE gets a gateway's timeout, and reaches the store after its retry and a backup."""
     deployment.import_database("acme", CREATE_TABLE)
@@ -528,10 +562,10 @@ def test_late_delete_damages_forced_backup(deployment: Deployment) -> None:
 
     deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
     deployment.run_command("delete", "acme", "--purge", "--store", BACKUP_URL)
-    if deployment.try_command("backup", BACKUP_URL, "--force").returncode == 0:
-        for request in delayed_requests.values():
-            forward_request(request, deployment.rig.url)
-        deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+    manifests = deployment.rig.read_objects("/manifest", BACKUP_URL)
+    backup = deployment.run_command("backup", BACKUP_URL, "--force", exit_code=4)
+    assert delayed_requests and "use a new destination" in backup.stderr
+    assert deployment.rig.read_objects("/manifest", BACKUP_URL) == manifests
 
 
 def test_recovery_loses_older_unlabelled_versions(deployment: Deployment) -> None:
@@ -760,14 +794,16 @@ def test_backup_replaces_rolled_back_change(deployment: Deployment, change: str,
     for step in later_steps.split("+"):
         for arguments in step_commands[step]:
             deployment.run_command(*arguments, exit_code=int(step == "backup"))
-    assert "rolled back" in deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr
+    assert ("rollback" if later_steps == "take_over+expire" else "rolled back") in (
+        deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr)
     if change == "commit":
         assert query_backup(deployment) == "3"
     elif change == "label":
         assert query_backup(deployment, "--at", "audit") == "2"
     else:
         assert deployment.run_command("list", "--store", BACKUP_URL).stdout == ""
-    deployment.run_command("backup", BACKUP_URL, "--force", "--database", "acme")
+    deployment.run_command("backup", BACKUP_URL, "--force", "--database", "acme",
+                           *(["--discard-labels"] if change == "label" else []))
     if "delete" in later_steps:
         deployment.run_command("undelete", "acme")
     deployment.run_sql("acme", "UPDATE t SET x = 4")
@@ -787,7 +823,7 @@ def test_backup_follows_writers_of_both_releases(deployment: Deployment,
     for _ in range(34):
         deployment.run_sql("acme", "UPDATE t SET x = x + 1")
     deployment.run_command("compact", "acme", "--restore-window", "0s")
-    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("backup", BACKUP_URL, "--accept-unproven-history")
     assert query_backup(deployment) == "71"
 
 

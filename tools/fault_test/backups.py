@@ -41,13 +41,17 @@ class BackupWorker:
         timeout_seconds = (random.uniform(0, MAX_KILL_DELAY_SECONDS)
                            if random.random() < KILL_PROBABILITY else COMMAND_TIMEOUT_SECONDS)
         try:
+            # The restore window of a local run is shorter than the time between complete runs.
             completed = subprocess.run(
-                [CliClient(self.build_directory).executable, "backup", self.backup_url],
+                [CliClient(self.build_directory).executable, "backup", self.backup_url,
+                 "--accept-unproven-history"],
                 capture_output=True, text=True, timeout=timeout_seconds)
         except subprocess.TimeoutExpired:
             return
         if completed.returncode < 0:
             raise RuntimeError(f"backup got signal {-completed.returncode}: {completed.stderr}")
+        if "ALREADY_EXISTS" in completed.stderr:
+            raise RuntimeError(f"backup refuses a source without a rollback: {completed.stderr}")
         if " done, " in completed.stderr:  # The summary follows the last database.
             self.copy_times.update({tenant: start_time for tenant in self.tenants
                                     if f"{tenant}: " not in completed.stderr})

@@ -4,7 +4,6 @@
 #include <charconv>
 #include <map>
 
-#include "db/manifest/backup_exclusion.h"
 #include "format/keys.h"
 #include "util/log.h"
 
@@ -101,7 +100,6 @@ Status ProcessCleanupMarkers(
   };
   FetchOptions list_options = GetMarkerFetchOptions();
   if (selection.is_brief) list_options.timeout = kBriefRequestTimeout;
-  bool has_selected_marker = false;
   const Status status = engine.scheduler.ListAll(
       {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, list_options,
       [&](const StoreResponse& page) -> Status {
@@ -119,7 +117,6 @@ Status ProcessCleanupMarkers(
             std::vector<uint64_t>& due_times = due_times_by_name[marker->database_name];
             if (due_times.empty()) names.push_back(marker->database_name);
             due_times.push_back(marker->due_time);
-            has_selected_marker = true;
           }
         }
         RETURN_IF_ERROR(
@@ -139,9 +136,6 @@ Status ProcessCleanupMarkers(
                    ? Status(StatusCode::kCancelled, "no more due markers")
                    : Status();
       });
-  if (has_selected_marker && !selection.is_brief && !engine.shutdown.IsSet()) {
-    std::ignore = DeleteExpiredKeyLists(engine.scheduler);  // The next call repeats a failure.
-  }
   return status.code() == StatusCode::kCancelled ? Status() : status;
 }
 

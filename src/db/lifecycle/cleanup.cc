@@ -106,8 +106,6 @@ Status CleanupRun::ReadState() {
       if (++object_count_ == kMaxBufferedObjectCount) RETURN_IF_ERROR(RefreshManifest());
       const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
       if (object_count_ > kMaxBufferedObjectCount && name && IsSealed(*name, manifest_)) continue;
-      is_replaced_by_backup_ |= object.key == GetReplacementMarkerKey(database_.GetName()) &&
-                                !HasExclusionExpired(engine_.scheduler, object.last_modified);
       objects_.push_back(object);
     }
     return {};
@@ -128,11 +126,6 @@ Result<CleanupResult> CleanupRun::Run() {
   RETURN_IF_ERROR(is_dry_run_ ? engine_.store_format.RefreshRestoreWindow()
                               : engine_.probe.WaitForResult());
   RETURN_IF_ERROR(ReadState());
-  if (is_replaced_by_backup_) {
-    GetLogger().warn("the cleanup of database {} waits for a forced backup, for at most a day",
-                     database_.GetName());
-    return CleanupResult{report_, GetGarbageDueTime(engine_)};
-  }
   // The last writer ended before it could compact the garbage inside the current version.
   const bool is_compaction_due = IsIdleCompactionDue(manifest_.content());
   const bool is_compaction_deferred =
@@ -327,7 +320,7 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
       hints.push_back(object);
     }
     if (object.key == GetReplacementMarkerKey(name) &&
-        HasExclusionExpired(engine_.scheduler, object.last_modified)) {
+        HasReplacementMarkerExpired(engine_.scheduler, object.last_modified)) {
       hints.push_back(object);
     }
   }
@@ -412,10 +405,7 @@ Status CollectAllGarbage(
     Engine& engine, bool is_dry_run,
     const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit) {
   // A store without nodes has no other process that does this. The next run repeats a failure.
-  if (!is_dry_run) {
-    std::ignore = engine.GetContext().deletion_log.AppendPendingNames();
-    std::ignore = DeleteExpiredKeyLists(engine.GetScheduler());
-  }
+  if (!is_dry_run) std::ignore = engine.GetContext().deletion_log.AppendPendingNames();
   FifoSemaphore visit_lock(engine.GetRuntime(), 1);
   return ListDatabasePrefixes(engine.GetScheduler(), [&](const std::vector<std::string>& names) {
     RETURN_IF_ERROR(

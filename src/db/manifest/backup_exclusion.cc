@@ -3,6 +3,7 @@
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/retention.h"
+#include "fetch/retry_policy.h"
 #include "format/keys.h"
 #include "util/checksummed_payload.h"
 
@@ -11,22 +12,11 @@ namespace {
 
 // A key list is a checksummed payload of length-prefixed keys.
 constexpr uint64_t kKeyListFormatVersion = 1;
-constexpr std::string_view kKeyListDirectory = "deleting/";
-constexpr Duration kExclusionLifetime = std::chrono::hours(24);
-constexpr Duration kDeletionWaitTimeout = std::chrono::seconds(10);
-constexpr Duration kKeyListPollInterval = std::chrono::milliseconds(250);
+constexpr size_t kNonceLength = 16;
+constexpr Duration kReplacementMarkerLifetime = std::chrono::hours(24);
 
 std::string GetKeyListPrefix(const std::string& database_name) {
-  return fmt::format("{}{}-", kKeyListDirectory, database_name);
-}
-
-// The directory can have other objects, such as those of a store with that prefix.
-bool IsKeyListKey(std::string_view key) {
-  constexpr size_t kNonceLength = 16;
-  const size_t dash_index = key.find_last_not_of("0123456789abcdef");
-  return key.starts_with(kKeyListDirectory) && key[dash_index] == '-' &&
-         key.size() == dash_index + 1 + kNonceLength &&
-         ValidateDatabaseName(key.substr(0, dash_index).substr(kKeyListDirectory.size())).ok();
+  return fmt::format("deleting/{}-", database_name);
 }
 
 FetchOptions MakeExclusionFetchOptions(const std::string& database_name, Priority priority) {
@@ -49,7 +39,7 @@ Result<bool> IsReplacedByBackup(FetchScheduler& scheduler, const Manifest& manif
                    ReadManifest(scheduler, name, options.context.priority));
   const Manifest& latest = stored->manifest;
   if (marker.ok() && marker->body.view() == FormatReplacementMarker(latest) &&
-      !(marker->last_modified && HasExclusionExpired(scheduler, *marker->last_modified))) {
+      !(marker->last_modified && HasReplacementMarkerExpired(scheduler, *marker->last_modified))) {
     return true;
   }
   return HasDiverged(manifest, latest) ||
@@ -72,13 +62,12 @@ Result<bool> HasNeededKey(FetchScheduler& scheduler, const std::string& list_key
 
 }  // namespace
 
-// It sorts after the objects, so a listing that has a copied object reaches it later.
 std::string GetReplacementMarkerKey(std::string_view database_name) {
   return GetDatabasePrefix(database_name) + "replacement";
 }
 
-bool HasExclusionExpired(FetchScheduler& scheduler, WallTime write_time) {
-  return write_time + kExclusionLifetime <= ToWallTime(ReadClocks(scheduler).GetEarliest());
+bool HasReplacementMarkerExpired(FetchScheduler& scheduler, WallTime write_time) {
+  return write_time + kReplacementMarkerLifetime <= ToWallTime(ReadClocks(scheduler).GetEarliest());
 }
 
 Status WriteReplacementMarker(FetchScheduler& scheduler, const Manifest& replaced) {
@@ -91,45 +80,26 @@ Status WriteReplacementMarker(FetchScheduler& scheduler, const Manifest& replace
       .status();
 }
 
-Status WaitForDeletions(FetchScheduler& scheduler, const std::string& database_name,
-                        const std::function<bool(std::string_view)>& is_needed) {
+Status CheckNoPendingDeletion(FetchScheduler& scheduler, const std::string& database_name,
+                              const std::function<bool(std::string_view)>& is_needed) {
   const FetchOptions options = MakeExclusionFetchOptions(database_name, Priority::kLarge);
-  Runtime& runtime = scheduler.GetRuntime();
-  const TimePoint deadline = runtime.GetTime() + kDeletionWaitTimeout;
-  const auto wait_for_lists = [&](const StoreResponse& page) -> Status {
+  const std::string prefix = GetKeyListPrefix(database_name);
+  const auto check_lists = [&](const StoreResponse& page) -> Status {
     for (const ListedObject& list : page.objects) {
-      while (IsKeyListKey(list.key) && !HasExclusionExpired(scheduler, list.last_modified)) {
-        ASSIGN_OR_RETURN(const bool has_needed_key,
-                         HasNeededKey(scheduler, list.key, options, is_needed));
-        if (!has_needed_key) break;
-        if (runtime.GetTime() >= deadline) {
-          return MakeError(
-              StatusCode::kBusy,
-              "a cleanup, purge or backup in the destination is deleting objects that the copy "
-              "needs; "
-              "repeat the backup when it has finished. If its process was killed, first delete the "
-              "destination's object {}, which expires after a day",
-              list.key);
-        }
-        runtime.SleepFor(kKeyListPollInterval);
-      }
+      // Another database, or a store with the prefix `deleting`, can have keys with this prefix.
+      if (list.key.size() != prefix.size() + kNonceLength) continue;
+      ASSIGN_OR_RETURN(const bool has_needed_key,
+                       HasNeededKey(scheduler, list.key, options, is_needed));
+      if (!has_needed_key) continue;
+      return MakeError(StatusCode::kBusy,
+                       "a DELETE in the destination can still reach objects that the copy needs, "
+                       "as its object {} records; repeat the backup when the cleanup, purge or "
+                       "backup there has ended, and if the error remains, use a new destination",
+                       list.key);
     }
     return {};
   };
-  return scheduler.ListAll({.key = GetKeyListPrefix(database_name)}, options, wait_for_lists);
-}
-
-Status DeleteExpiredKeyLists(FetchScheduler& scheduler) {
-  const FetchOptions options = MakeExclusionFetchOptions("", Priority::kBackground);
-  const auto delete_lists = [&](const StoreResponse& page) -> Status {
-    for (const ListedObject& list : page.objects) {
-      if (!IsKeyListKey(list.key) || !HasExclusionExpired(scheduler, list.last_modified)) continue;
-      RETURN_IF_ERROR(
-          scheduler.Execute({.method = StoreMethod::kDelete, .key = list.key}, options));
-    }
-    return {};
-  };
-  return scheduler.ListAll({.key = std::string(kKeyListDirectory)}, options, delete_lists);
+  return scheduler.ListAll({.key = prefix, .delimiter = "/"}, options, check_lists);
 }
 
 Result<bool> DeleteDatabaseObjects(FetchScheduler& scheduler, const Manifest& manifest,
@@ -137,34 +107,49 @@ Result<bool> DeleteDatabaseObjects(FetchScheduler& scheduler, const Manifest& ma
   constexpr size_t kDeleteConcurrency = 16;
   const std::string& name = manifest.database_name();
   const FetchOptions options = MakeExclusionFetchOptions(name, priority);
-  std::string key_list;
-  for (const ListedObject& object : objects) {
-    if (ParseObjectKey(name, object.key)) AppendLengthPrefixed(key_list, object.key);
-  }
-  const auto delete_key = [&](const std::string& key) {
-    return scheduler.Execute({.method = StoreMethod::kDelete, .key = key}, options).status();
+  // Returns the object keys that have their flag set. A deleted hint costs only time.
+  std::vector<char> is_pending(objects.size(), true);
+  const auto encode_pending_keys = [&] {
+    std::string keys;
+    for (size_t index = 0; index < objects.size(); ++index) {
+      const std::string& key = objects[index].key;
+      if (is_pending[index] && ParseObjectKey(name, key)) AppendLengthPrefixed(keys, key);
+    }
+    return keys;
+  };
+  const auto delete_object = [&](size_t index) {
+    const StoreRequest request{.method = StoreMethod::kDelete, .key = objects[index].key};
+    FetchOptions single_attempt = options;
+    single_attempt.should_retry = false;
+    const Status status = scheduler.Execute(request, single_attempt).status();
+    is_pending[index] = IsTransientError(status.code()) || status.code() == StatusCode::kCancelled;
+    return IsTransientError(status.code()) ? scheduler.Execute(request, options).status() : status;
   };
   const auto delete_objects = [&]() -> Result<bool> {
-    RETURN_IF_ERROR(RunInParallel(scheduler.GetRuntime(), objects.size(), kDeleteConcurrency,
-                                  [&](size_t index) { return delete_key(objects[index].key); }));
+    RETURN_IF_ERROR(
+        RunInParallel(scheduler.GetRuntime(), objects.size(), kDeleteConcurrency, delete_object));
     return true;
   };
-  if (key_list.empty()) return delete_objects();
+  const std::string selected_keys = encode_pending_keys();
+  if (selected_keys.empty()) return delete_objects();
 
   const std::string list_key =
       fmt::format("{}{:016x}", GetKeyListPrefix(name), scheduler.GetRuntime().GenerateRandom());
+  const auto store_list = [&](const std::string& keys) {
+    StoreRequest request{.method = keys.empty() ? StoreMethod::kDelete : StoreMethod::kPut,
+                         .key = list_key};
+    if (!keys.empty()) request.body = Bytes(PrependChecksum(keys, kKeyListFormatVersion));
+    return scheduler.Execute(std::move(request), options).status();
+  };
+  std::ranges::fill(is_pending, false);
   Result<bool> result = [&]() -> Result<bool> {
-    RETURN_IF_ERROR(
-        scheduler.Execute({.method = StoreMethod::kPut,
-                           .key = list_key,
-                           .body = Bytes(PrependChecksum(key_list, kKeyListFormatVersion))},
-                          options));
+    RETURN_IF_ERROR(store_list(selected_keys));
     ASSIGN_OR_RETURN(const bool is_replaced, IsReplacedByBackup(scheduler, manifest, options));
     if (is_replaced) return false;
     return delete_objects();
   }();
-  // A list that remains only delays a forced backup.
-  std::ignore = delete_key(list_key);
+  // After a failure the list has too many keys, which is safe.
+  std::ignore = store_list(encode_pending_keys());
   return result;
 }
 

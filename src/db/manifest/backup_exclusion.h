@@ -1,32 +1,30 @@
 #pragma once
 
-// Mutual exclusion of deletions and a forced backup, which can copy an object that is dead in the
-// manifest that it replaces. A DELETE cannot be withdrawn, so each side writes before it reads.
+// Mutual exclusion of deletions and a backup that replaces a manifest without proof of descent,
+// and so can copy an object that is dead in it. A DELETE cannot be withdrawn, so each side writes
+// before it reads.
 //
 // Invariants:
 //  1. A deleting process stores its keys under `deleting/`, and then reads the replacement marker
 //     and the manifest. It deletes nothing if a backup is replacing the manifest, or has.
-//  2. The backup writes that marker, and then reads those keys. It copies nothing while it needs
-//  one.
-//  3. A process can end without deleting its marker or its keys, so both expire after a day.
+//  2. A key leaves its list only if each of its DELETEs had a definite reply. No list expires.
+//  3. The backup reads the lists after it writes the marker, and again after it writes the
+//     manifest. It fails while it needs a listed key. So the marker of a killed run can expire.
 
 #include "db/manifest/manifest_store.h"
 
 namespace coldpage {
 
 std::string GetReplacementMarkerKey(std::string_view database_name);
-bool HasExclusionExpired(FetchScheduler& scheduler, WallTime write_time);
+bool HasReplacementMarkerExpired(FetchScheduler& scheduler, WallTime write_time);
 
 // The functions below block.
 
 Status WriteReplacementMarker(FetchScheduler& scheduler, const Manifest& replaced);
 
-// Returns kBusy if, after 10 s, another process can still delete a key for which `is_needed` holds.
-Status WaitForDeletions(FetchScheduler& scheduler, const std::string& database_name,
-                        const std::function<bool(std::string_view)>& is_needed);
-
-// Deletes the expired key lists of all databases.
-Status DeleteExpiredKeyLists(FetchScheduler& scheduler);
+// Returns kBusy if a DELETE can still reach a key for which `is_needed` holds.
+Status CheckNoPendingDeletion(FetchScheduler& scheduler, const std::string& database_name,
+                              const std::function<bool(std::string_view)>& is_needed);
 
 // Requires that each of `objects` is a hint, or dead in `manifest`. Returns false if invariant 1
 // prevented the deletion.

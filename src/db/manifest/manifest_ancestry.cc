@@ -21,9 +21,11 @@ std::optional<uint64_t> FindLastCommitId(const Manifest& manifest, uint64_t epoc
 }
 
 // The first write after a rollback starts an epoch, with the number of the first lost version.
+// Barriers can have raised that number, but they change no page.
 bool HasOtherEpochStart(const Manifest& earlier, const Manifest& later) {
   return std::ranges::any_of(later.epoch_starts(), [&](const EpochStart& start) {
-    return start.version() <= earlier.version() &&
+    return (start.version() <= earlier.version() ||
+            start.version() - start.unchanged_version_count() <= earlier.state_version()) &&
            std::ranges::count(earlier.epoch_starts(), start.id(), &EpochStart::id) == 0;
   });
 }
@@ -42,6 +44,7 @@ void RecordEpochStart(const Manifest& base, int history_epoch_count, Manifest& n
 
   EpochStart& start = *next.add_epoch_starts();
   start.set_version(base.version() + 1);
+  start.set_unchanged_version_count(base.version() - base.state_version());
   start.set_id(static_cast<uint32_t>(next.commit_id() >> 32));
   const int excess_count = std::max(next.epoch_starts_size() - history_epoch_count, 0);
   next.mutable_epoch_starts()->DeleteSubrange(0, excess_count);
@@ -65,6 +68,14 @@ bool HasDiverged(const Manifest& earlier, const Manifest& later) {
   // A lineage that has ended never continues.
   return later.state() == Manifest::LIVE && later.lineage_id() < earlier.epoch() &&
          (earlier.state() != Manifest::LIVE || earlier.lineage_id() != later.lineage_id());
+}
+
+bool RecordsEpochsSince(const Manifest& earlier, const Manifest& later) {
+  const uint64_t epoch_count = later.epoch() - earlier.epoch();
+  return epoch_count < static_cast<uint64_t>(later.epoch_starts_size()) &&
+         !earlier.epoch_starts().empty() &&
+         later.epoch_starts().rbegin()[static_cast<int>(epoch_count)].id() ==
+             earlier.epoch_starts().rbegin()->id();
 }
 
 }  // namespace coldpage

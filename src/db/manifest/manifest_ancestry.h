@@ -14,4 +14,8 @@ void RecordEpochStart(const Manifest& base, int history_epoch_count, Manifest& n
 // its descendants. The records are bounded, so false proves nothing.
 bool HasDiverged(const Manifest& earlier, const Manifest& later);
 
+// Returns whether `later` records every epoch from that of `earlier` on. If so, a false result of
+// HasDiverged proves descent.
+bool RecordsEpochsSince(const Manifest& earlier, const Manifest& later);
+
 }  // namespace coldpage

@@ -7,6 +7,7 @@
 #include "db/manifest/backup_exclusion.h"
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/version_history.h"
+#include "db/manifest/version_selector.h"
 #include "db/transfer/backup_history.h"
 #include "fetch/racing_write_probe.h"
 #include "format/keys.h"
@@ -16,6 +17,10 @@ namespace {
 
 constexpr const char* kSourceIdKey = "backup-source-id";
 constexpr int kMaxBackupAttemptCount = 6;
+constexpr Duration kPendingDeletionRetryDelay = std::chrono::seconds(2);
+
+// Whether the source has replaced the state that the copy holds.
+enum class Succession { kProven, kUnproven, kRefuted };
 
 // A backup writes kSourceIdKey before any database, so the listing comes first.
 Status CheckIsUnusedOrBackup(FetchScheduler& destination) {
@@ -69,43 +74,74 @@ Result<FoundVersion> FindSourceVersion(FetchScheduler& source, const Manifest& o
   return FindVersion(archive, original, std::to_string(version));
 }
 
-Result<bool> CanBeDescendant(FetchScheduler& source, const Manifest& copy,
-                             const Manifest& original) {
-  if (ResolveOutcome(copy, original).ok()) return true;
-  if (copy.has_source_diverged() || HasDiverged(copy, original)) return false;
+Result<Succession> FindSuccession(FetchScheduler& source, const Manifest& copy,
+                                  const Manifest& original) {
+  const auto decide = [](bool is_descendant) {
+    return is_descendant ? Succession::kProven : Succession::kRefuted;
+  };
+  if (copy.state() == Manifest::ABSENT || IsPlaceholder(copy)) return Succession::kProven;
+  if (copy.owner().id() != kBackupOwnerId) return Succession::kRefuted;
+  if (ResolveOutcome(copy, original).ok()) return Succession::kProven;
+  if (copy.has_source_diverged() || HasDiverged(copy, original)) return Succession::kRefuted;
   if (copy.version() >= original.state_version()) {
-    return copy.state_version() == original.state_version() &&
-           copy.state_id() == original.state_id();
+    return decide(copy.state_version() == original.state_version() &&
+                  copy.state_id() == original.state_id());
   }
-  if (copy.state() != Manifest::LIVE) return true;
+  // A delete, before or after the copy, replaces every version of its database.
+  if (copy.state() != Manifest::LIVE) return Succession::kProven;
   const Result<FoundVersion> found = FindSourceVersion(source, original, copy.state_version());
   // A correction only lowers a time.
   if (found.ok()) {
     const uint64_t last_version = found->retained.last_version();
-    return found->retained.version() == copy.state_version() &&
-           found->retained.time() <= copy.state_time() &&
-           (last_version == 0 || last_version >= copy.version());
+    return decide(found->retained.version() == copy.state_version() &&
+                  found->retained.time() <= copy.state_time() &&
+                  (last_version == 0 || last_version >= copy.version()));
   }
   const StatusCode code = found.status().code();
   if (code != StatusCode::kNotFound && code != StatusCode::kNoSuchDatabase &&
       code != StatusCode::kSnapshotExpired && code != StatusCode::kCorrupt) {
     return found.status();
   }
-  return true;
+  return RecordsEpochsSince(copy, original) || original.deletion_time() > copy.deletion_time()
+             ? Succession::kProven
+             : Succession::kUnproven;
 }
 
-Status CheckIsReplaceable(FetchScheduler& source, const Manifest& copy, const Manifest& original) {
-  if (copy.state() == Manifest::ABSENT || IsPlaceholder(copy)) return {};
-  std::string_view reason = "a node or command has taken its copy over";
-  if (copy.owner().id() == kBackupOwnerId) {
-    ASSIGN_OR_RETURN(const bool is_descendant, CanBeDescendant(source, copy, original));
-    if (is_descendant) return {};
-    reason =
-        "the source has lost the database that the backup holds, and has since been rolled back, "
-        "purged the name or created another one; export the backup's if you need it";
+// Returns an error that names the option which lets `original` replace `copy`, unless it is set.
+Status CheckIsReplaceable(const BackupOptions& options, Succession succession, const Manifest& copy,
+                          const Manifest& original) {
+  const bool is_unproven = succession == Succession::kUnproven;
+  if (succession == Succession::kProven || (is_unproven && options.accepts_unproven_history)) {
+    return {};
   }
-  return MakeError(StatusCode::kAlreadyExists, "{}; `--force --database {}` replaces it", reason,
-                   copy.database_name());
+  if (!options.is_forced && is_unproven) {
+    return MakeError(StatusCode::kAlreadyExists,
+                     "the source's history no longer reaches the copied version {}, so a rollback "
+                     "of the source cannot be excluded; if there was none, add "
+                     "--accept-unproven-history, and run backups within the restore window",
+                     copy.version());
+  }
+  if (!options.is_forced) {
+    return MakeError(StatusCode::kAlreadyExists, "{}; `--force --database {}` replaces it",
+                     copy.owner().id() != kBackupOwnerId
+                         ? "a node or command has taken its copy over"
+                         : "the source has lost the database that the backup holds, and has since "
+                           "been rolled back, purged the name or created another one; export the "
+                           "backup's if you need it",
+                     copy.database_name());
+  }
+  for (const RetainedVersion& labelled : copy.retained()) {
+    if (labelled.label().empty() || options.discards_labels) continue;
+    const Result<RetainedVersion> kept = FindLabel(original, labelled.label());
+    if (kept.ok() && kept->version() == labelled.version() && kept->time() <= labelled.time()) {
+      continue;
+    }
+    return MakeError(StatusCode::kAlreadyExists,
+                     "its copy has labels that the source lacks, such as {:?}; export those that "
+                     "you need from the destination, and add --discard-labels",
+                     labelled.label());
+  }
+  return {};
 }
 
 // Omits the fields that a takeover or a release changes.
@@ -139,8 +175,8 @@ Status CheckSourceIsUnchanged(FetchScheduler& source, const Manifest& original) 
 
 }  // namespace
 
-Backup::Backup(Engine& source, FetchScheduler& destination, bool is_forced)
-    : stores_{source.GetContext(), destination, is_forced} {}
+Backup::Backup(Engine& source, FetchScheduler& destination, const BackupOptions& options)
+    : stores_{source.GetContext(), destination, options} {}
 
 Status Backup::CheckSourceIdentity() {
   ASSIGN_OR_RETURN(const std::string id, ReadOrCreateStoreId(stores_.source.scheduler));
@@ -149,7 +185,7 @@ Status Backup::CheckSourceIdentity() {
     return {StatusCode::kInvalidArgument,
             "the destination is the source store, or a copy of its object \"store-id\""};
   }
-  if (stores_.is_forced) {
+  if (stores_.options.is_forced) {
     return stores_.destination
         .Execute({.method = StoreMethod::kPut, .key = kSourceIdKey, .body = Bytes(id)},
                  MakeBackupFetchOptions())
@@ -164,7 +200,7 @@ Status Backup::CheckSourceIdentity() {
 }
 
 Status Backup::Prepare() {
-  if (!stores_.is_forced) RETURN_IF_ERROR(CheckIsUnusedOrBackup(stores_.destination));
+  if (!stores_.options.is_forced) RETURN_IF_ERROR(CheckIsUnusedOrBackup(stores_.destination));
   RETURN_IF_ERROR(ProbeConditionalWrites(stores_.destination));
   RETURN_IF_ERROR(ProbeRacingWrites(stores_.destination));
   RETURN_IF_ERROR(CheckSourceIdentity());
@@ -192,9 +228,11 @@ Result<bool> Backup::CopyDatabase(const std::string& database_name) {
     // An object can expire during the copy, a transfer can damage it, and another backup can run.
     const StatusCode code = result.status().code();
     if (attempt_count == kMaxBackupAttemptCount ||
-        (code != StatusCode::kCorrupt && code != StatusCode::kPreconditionFailed)) {
+        (code != StatusCode::kCorrupt && code != StatusCode::kPreconditionFailed &&
+         code != StatusCode::kBusy)) {
       return result;
     }
+    if (code == StatusCode::kBusy) stores_.source.runtime.SleepFor(kPendingDeletionRetryDelay);
   }
 }
 
@@ -204,7 +242,7 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   ASSIGN_OR_RETURN(const ManifestPointer current,
                    ReadManifest(stores_.source.scheduler, database_name, Priority::kLarge));
   const Manifest& copy = previous->manifest;
-  if (copy.state() == Manifest::ABSENT && !previous->etag.empty() && !stores_.is_forced) {
+  if (copy.state() == Manifest::ABSENT && !previous->etag.empty() && !stores_.options.is_forced) {
     return MakeError(StatusCode::kCorrupt,
                      "the manifest of its copy is damaged; `--force --database {}` replaces it",
                      database_name);
@@ -225,18 +263,20 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   manifest.clear_reserved_until();
   manifest.clear_has_source_diverged();
 
-  const Status replaceable = CheckIsReplaceable(stores_.source.scheduler, copy, manifest);
-  if (replaceable.code() != StatusCode::kAlreadyExists) RETURN_IF_ERROR(replaceable);
-  const bool is_descendant = replaceable.ok();
-  const bool keeps_history = is_descendant && ContinuesDatabase(copy, manifest);
-  if (keeps_history) InheritPreservedVersions(copy, manifest);
+  ASSIGN_OR_RETURN(const Succession succession,
+                   FindSuccession(stores_.source.scheduler, copy, manifest));
+  const Status replaceable = CheckIsReplaceable(stores_.options, succession, copy, manifest);
+  const bool is_descendant = succession == Succession::kProven;
+  const bool keeps_history =
+      succession != Succession::kRefuted && ContinuesDatabase(copy, manifest);
+  if (keeps_history) RETURN_IF_ERROR(InheritPreservedVersions(copy, manifest));
 
   const bool is_taken_over = copy.owner().id() != kBackupOwnerId;
   const bool is_current = SerializeStoredState(manifest) == SerializeStoredState(copy) &&
-                          (is_descendant || !stores_.is_forced);
+                          (is_descendant || !stores_.options.is_forced);
   // An attempt that lost to another backup can have copied what that one had deleted.
   const bool checks_objects =
-      stores_.is_forced || (!is_taken_over && (is_repeated || copy.is_backup_unfinished()));
+      stores_.options.is_forced || (!is_taken_over && (is_repeated || copy.is_backup_unfinished()));
   const bool is_purged =
       manifest.state() == Manifest::DELETED && manifest.deleted_databases().empty();
   if (is_current && !checks_objects && !is_purged) {
@@ -245,12 +285,13 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
     RETURN_IF_ERROR(replaceable);
   }
   if (!is_current && !is_descendant) {
-    if (!stores_.is_forced && !is_taken_over && !copy.has_source_diverged()) {
+    if (succession == Succession::kRefuted && !stores_.options.is_forced && !is_taken_over &&
+        !copy.has_source_diverged()) {
       Manifest flagged_copy = copy;
       flagged_copy.set_has_source_diverged(true);
       RETURN_IF_ERROR(WriteManifestCopy(*previous, flagged_copy, copy.is_backup_unfinished()));
     }
-    if (!stores_.is_forced) return replaceable;
+    RETURN_IF_ERROR(replaceable);
     RETURN_IF_ERROR(WriteReplacementMarker(stores_.destination, copy));
   }
 
@@ -260,8 +301,9 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
                      WriteManifestCopy(*saved, MakePlaceholder(manifest), /*is_unfinished=*/true));
   }
   BackupObjects objects(stores_, copy, manifest);
-  RETURN_IF_ERROR(
-      objects.CopyObjects(checks_objects || copy.lineage_id() != manifest.lineage_id()));
+  RETURN_IF_ERROR(objects.CopyObjects(
+      checks_objects || copy.lineage_id() != manifest.lineage_id(),
+      /*can_need_dead_objects=*/!is_descendant || copy.backup_listing_hash() == 0));
   ASSIGN_OR_RETURN(const bool preserves_versions,
                    keeps_history && !is_current ? objects.CanLoseLoggedVersions() : false);
   if (preserves_versions) {
@@ -271,7 +313,8 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   if (is_current && objects.HasUnneededObjects()) {
     RETURN_IF_ERROR(CheckSourceIsUnchanged(stores_.source.scheduler, current->manifest));
   }
-  manifest.set_backup_listing_hash(objects.ComputeListingHash());
+  const bool is_replacement = !is_current && !is_descendant;
+  manifest.set_backup_listing_hash(is_replacement ? 0 : objects.ComputeListingHash());
   // The write also proves that no later manifest references the unneeded objects.
   if (!is_current ||
       (!is_taken_over && (objects.HasUnneededObjects() ||
@@ -281,17 +324,19 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
                                                   objects.HasDeferredDeletions() ||
                                                   !objects.CheckIsComplete().ok()));
   }
-  if (!is_descendant && objects.HasCopiedObjects()) {
-    // The marker can have expired, and the cleanup of an earlier release ignores it.
-    RETURN_IF_ERROR(
-        BackupObjects(stores_, copy, manifest).CopyObjects(/*replaces_all_hints=*/false));
+  if (is_replacement) {
+    // The marker can have expired. A deletion that is not listed now will read the new manifest.
+    manifest.set_backup_listing_hash(objects.ComputeListingHash());
+    RETURN_IF_ERROR(BackupObjects(stores_, copy, manifest)
+                        .CopyObjects(/*replaces_all_hints=*/false, /*can_need_dead_objects=*/true));
   }
   RETURN_IF_ERROR(objects.DeleteUnneededObjects());
   RETURN_IF_ERROR(objects.CheckIsComplete());
   if (saved->manifest.is_backup_unfinished() && !objects.HasDeferredDeletions() &&
       saved->manifest.owner().id() == kBackupOwnerId) {
-    const Status status =
-        WriteManifestCopy(*saved, saved->manifest, /*is_unfinished=*/false).status();
+    const Status status = WriteManifestCopy(*saved, is_replacement ? manifest : saved->manifest,
+                                            /*is_unfinished=*/false)
+                              .status();
     // After a concurrent write, the flag is that backup's.
     if (status.code() != StatusCode::kPreconditionFailed) RETURN_IF_ERROR(status);
   }

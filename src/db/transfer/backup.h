@@ -7,13 +7,14 @@
 //     against its checksum. The write is conditional on a manifest that was read before the
 //     source's, so concurrent backups never go back in time.
 //  2. An object is deleted only if it is dead in that manifest, and so in every later one.
-//  3. Unless forced, a backup replaces only what a backup of the same source has written, and only
-//     by a descendant. Evidence against that expires in the source, so `has_source_diverged`
-//     keeps the result.
+//  3. Unless an option says otherwise, a backup replaces only what a backup of the same source has
+//     written, and only with proof that the source has replaced it. Evidence against that expires
+//     in the source, so `has_source_diverged` keeps the result.
 //  4. `is_backup_unfinished` is set until the deletions have succeeded, so the next run repeats
 //     them although the source is unchanged. It stays set while both stores lack an object of a
 //     past version, the exception to 1.
-//  5. A run reads every copied object, unless their listing matches `backup_listing_hash`.
+//  5. A run reads every copied object, unless their listing matches `backup_listing_hash`. That is
+//     zero until a run has found that no DELETE can reach them: see db/manifest/backup_exclusion.h.
 
 #include "db/engine/engine.h"
 #include "db/transfer/backup_objects.h"
@@ -23,7 +24,7 @@ namespace coldpage {
 // Thread-safe after Prepare. Every function blocks.
 class Backup {
  public:
-  Backup(Engine& source, FetchScheduler& destination, bool is_forced);
+  Backup(Engine& source, FetchScheduler& destination, const BackupOptions& options);
 
   // Checks both stores, and copies the objects that belong to no database.
   Status Prepare();

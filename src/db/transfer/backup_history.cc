@@ -141,11 +141,10 @@ Status PreserveLoggedVersions(BackupStores& stores, const BackupObjects& objects
   for (RetainedVersion& retained : *previous.mutable_retained()) {
     if (!retained.has_manifest_copy()) *retained.mutable_manifest_copy() = name;
   }
-  InheritPreservedVersions(previous, manifest);
-  return {};
+  return InheritPreservedVersions(previous, manifest);
 }
 
-void InheritPreservedVersions(const Manifest& previous, Manifest& manifest) {
+Status InheritPreservedVersions(const Manifest& previous, Manifest& manifest) {
   // The unlabelled entry of a version follows its labels.
   std::map<uint64_t, RetainedVersion> preserved;
   for (const RetainedVersion& retained : previous.retained()) {
@@ -161,24 +160,24 @@ void InheritPreservedVersions(const Manifest& previous, Manifest& manifest) {
       retained.set_commit_number(match->second.commit_number());
     }
   }
-  auto unlabelled_count = std::ranges::count_if(manifest.retained(), IsRestorePoint);
-  std::set<ObjectId> listed_copies;
-  std::vector<RetainedVersion> newest_versions;  // Of each copy, in descending order.
+  std::set<ObjectId> listed_copies;  // Each is listed with its newest version.
   for (auto entry = preserved.rbegin(); entry != preserved.rend(); ++entry) {
     const RetainedVersion& retained = entry->second;
     if (retained.label().empty() && retained.replaced_time() > manifest.expired_through_time() &&
         listed_copies.insert(GetObjectId(retained.manifest_copy())).second) {
-      newest_versions.push_back(retained);
+      *manifest.add_retained() = retained;
     }
   }
-  // At the limit, a new copy does not displace one that is already preserved.
-  for (; !newest_versions.empty() && ++unlabelled_count <= kMaxUnlabelledVersionCount;
-       newest_versions.pop_back()) {
-    *manifest.add_retained() = newest_versions.back();
+  if (std::ranges::count_if(manifest.retained(), IsRestorePoint) > kMaxUnlabelledVersionCount) {
+    return MakeError(StatusCode::kLimitExceeded,
+                     "its copy holds the limit of {} ranges of past versions that the source has "
+                     "lost; use a new destination, or wait until they leave the restore window",
+                     kMaxUnlabelledVersionCount);
   }
   std::stable_sort(
       manifest.mutable_retained()->begin(), manifest.mutable_retained()->end(),
       [](const auto& left, const auto& right) { return left.version() < right.version(); });
+  return {};
 }
 
 }  // namespace coldpage

@@ -24,6 +24,7 @@ Status PreserveLoggedVersions(BackupStores& stores, const BackupObjects& objects
                               Manifest& manifest);
 
 // Adds the unexpired versions that PreserveLoggedVersions has added to `previous` or its ancestors.
-void InheritPreservedVersions(const Manifest& previous, Manifest& manifest);
+// Returns kLimitExceeded if `manifest` cannot list them all.
+Status InheritPreservedVersions(const Manifest& previous, Manifest& manifest);
 
 }  // namespace coldpage

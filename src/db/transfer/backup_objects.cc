@@ -75,7 +75,7 @@ Result<bool> BackupStores::IsListingUnchanged(const Manifest& copy) const {
   return HashListing(copy.database_name(), objects) == copy.backup_listing_hash();
 }
 
-Status BackupObjects::CopyObjects(bool replaces_all_hints) {
+Status BackupObjects::CopyObjects(bool replaces_all_hints, bool can_need_dead_objects) {
   const std::string& name = manifest_.database_name();
   std::map<std::string, ObjectRef> referenced;
   const auto add_object = [&](const ObjectName& object_name, const ObjectRef* object) {
@@ -89,8 +89,8 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
   const auto is_referenced = [&](std::string_view key) {
     return key == GetManifestKey(name) || referenced.contains(std::string(key));
   };
-  if (stores_.is_forced)
-    RETURN_IF_ERROR(WaitForDeletions(stores_.destination, name, is_referenced));
+  if (can_need_dead_objects)
+    RETURN_IF_ERROR(CheckNoPendingDeletion(stores_.destination, name, is_referenced));
   ASSIGN_OR_RETURN(const ObjectListing copies,
                    ListObjectsByKey(stores_.destination, name, is_referenced));
   ASSIGN_OR_RETURN(const ObjectListing originals,
@@ -104,7 +104,7 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
   }
 
   const bool reads_copies =
-      stores_.is_forced || HashListing(name, copies) != previous_.backup_listing_hash();
+      stores_.options.is_forced || HashListing(name, copies) != previous_.backup_listing_hash();
   std::vector<std::function<Status()>> tasks;
   for (auto& [key, object] : referenced) {
     if (object.identity() == 0 && originals.contains(key)) object.set_size(originals.at(key).size);
@@ -140,10 +140,10 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
     if (is_previous_retained && object_name &&
         previous_objects.contains(GetObjectId(*object_name))) {
       has_deferred_deletions_ = true;
-    } else if (!object_name ||
-               (is_complete && (IsSealed(*object_name, manifest_) ||
-                                ((stores_.is_forced || previous_.owner().id() == kBackupOwnerId) &&
-                                 !originals.contains(key))))) {
+    } else if (!object_name || (is_complete && (IsSealed(*object_name, manifest_) ||
+                                                ((stores_.options.is_forced ||
+                                                  previous_.owner().id() == kBackupOwnerId) &&
+                                                 !originals.contains(key))))) {
       unneeded_objects_.push_back(copy);
     }
   }
@@ -268,7 +268,7 @@ Status BackupObjects::RecordLostObject(const ObjectName& name, const Status& sta
     return status.AddContext("the source's current version");
   }
   // The destination's manifest can be the only copy of a version that the object took over.
-  if (!stores_.is_forced &&
+  if (!stores_.options.is_forced &&
       (previous_.state() == Manifest::CREATING || !IsSealed(name, previous_))) {
     return MakeError(StatusCode::kCorrupt,
                      "the source's history: {}; `--force --database {}` copies the other versions",

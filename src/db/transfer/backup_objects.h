@@ -13,6 +13,12 @@ using ObjectListing = std::map<std::string, ListedObject>;
 
 FetchOptions MakeBackupFetchOptions(uint64_t expected_bytes = 0);
 
+struct BackupOptions {
+  bool is_forced = false;
+  bool accepts_unproven_history = false;
+  bool discards_labels = false;
+};
+
 // The two stores of a backup. Thread-safe. Every function blocks.
 struct BackupStores {
   // Copies an object that has no known checksum, or deletes the copy if the source has none.
@@ -24,7 +30,7 @@ struct BackupStores {
 
   EngineContext& source;
   FetchScheduler& destination;
-  const bool is_forced;
+  const BackupOptions options;
   std::atomic<uint64_t> copied_bytes = 0;
 };
 
@@ -38,7 +44,8 @@ class BackupObjects {
       : stores_(stores), previous_(previous), manifest_(manifest) {}
 
   // Gives the destination every object that the manifest references, and the changed hints.
-  Status CopyObjects(bool replaces_all_hints);
+  // `can_need_dead_objects` holds unless it is known to descend from a checked `previous`.
+  Status CopyObjects(bool replaces_all_hints, bool can_need_dead_objects = false);
 
   // These require CopyObjects.
   bool HasCopiedObjects() const { return has_copied_objects_; }

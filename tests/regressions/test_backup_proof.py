@@ -1,0 +1,174 @@
+"""A backup discards only what the source has provably replaced."""
+
+from datetime import datetime, timezone
+
+import pytest
+
+from support.deployment import Deployment
+from support.http_mock import MockRequest, MockResponse, forward_request
+from support.rig import BACKUP_URL, STORE_URL
+from support.tokens import TOKEN_ENVIRONMENT, create_token
+
+CREATE_TABLE = "CREATE TABLE t AS SELECT 1 AS x"
+# A manifest records the last 32 epochs, and each writing command starts one.
+UNRECORDED_TAKEOVER_COUNT = 33
+
+
+@pytest.fixture
+def embedded(deployment: Deployment) -> Deployment:
+    """Its source is an embedded store, in which a writing command waits for no calibration."""
+    deployment.environment["COLDPAGE_STORE"] = f"file://{deployment.work_directory}/source"
+    deployment.create_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    return deployment
+
+
+def take_over(deployment: Deployment, takeover_count: int) -> None:
+    for _ in range(takeover_count):
+        deployment.run_sql("acme", "UPDATE t SET x = x + 1")
+
+
+def expire_history(deployment: Deployment) -> None:
+    deployment.run_command("compact", "acme", "--restore-window", "0s")
+
+
+def query_backup(deployment: Deployment, *options: str) -> str:
+    return deployment.run_command("sql", "acme", "SELECT x FROM t", "--store", BACKUP_URL,
+                                  *options).stdout.strip()
+
+
+@pytest.mark.parametrize("commands", [
+    [], ["compact acme", "gc acme"], ["restore acme 3"], ["import FILE acme --force"],
+    ["delete acme", "undelete acme"], ["delete acme", "import FILE acme"],
+    ["delete acme", "import FILE acme", "undelete acme --force"],
+    ["delete acme --purge", "import FILE acme"],
+    ["delete acme --purge", "import FILE acme", "delete acme", "import FILE acme"],
+], ids=lambda commands: "+".join(command.split()[0] for command in commands) or "write")
+def test_ordinary_schedule_needs_no_option(embedded: Deployment, commands: list[str]) -> None:
+    path = embedded.create_file("new.db", CREATE_TABLE)
+    take_over(embedded, UNRECORDED_TAKEOVER_COUNT)
+    for command in commands:
+        embedded.run_command(*(path if word == "FILE" else word for word in command.split()))
+    take_over(embedded, 1)
+    embedded.run_command("backup", BACKUP_URL)
+    assert query_backup(embedded) == embedded.run_sql("acme", "SELECT x FROM t")
+
+
+def test_purge_reaches_backup_after_many_takeovers(embedded: Deployment) -> None:
+    take_over(embedded, UNRECORDED_TAKEOVER_COUNT)
+    embedded.run_command("delete", "acme", "--purge")
+    embedded.run_command("backup", BACKUP_URL)
+    assert len(embedded.rig.list_objects("-acme/", BACKUP_URL)) == 1
+
+
+def test_recorded_takeovers_prove_expired_history(deployment: Deployment) -> None:
+    """The copy is of the middle of an epoch, whose last write identifies no ancestor."""
+    node = deployment.start_node("--drain-time", "0s")
+    node.create_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    node.run_sql("acme", "UPDATE t SET x = 2")
+    node.terminate()
+    expire_history(deployment)
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "2"
+
+
+def test_unproven_history_needs_option(embedded: Deployment) -> None:
+    take_over(embedded, UNRECORDED_TAKEOVER_COUNT)
+    expire_history(embedded)
+    for _ in range(2):
+        refusal = embedded.run_command("backup", BACKUP_URL, exit_code=1)
+        assert "--accept-unproven-history" in refusal.stderr
+    assert query_backup(embedded) == "1"
+    embedded.run_command("backup", BACKUP_URL, "--accept-unproven-history")
+    assert query_backup(embedded) == "34"
+    embedded.run_command("verify", "acme", "--store", BACKUP_URL)
+    assert "0 done, 1 skipped" in embedded.run_command("backup", BACKUP_URL).stderr
+    take_over(embedded, 1)
+    embedded.run_command("backup", BACKUP_URL)
+
+
+@pytest.mark.slow
+def test_barriers_hide_no_rollback(deployment: Deployment) -> None:
+    """Each `--at` a recent time takes a version number, until the lost ones are all taken."""
+    node = deployment.start_node("--drain-time", "0s")
+    node.create_database("acme", CREATE_TABLE)
+    earlier_objects = deployment.rig.read_objects("-acme/")
+    node.run_sql("acme", "UPDATE t SET x = 2")
+    deployment.run_command("backup", BACKUP_URL)
+    node.terminate()
+    for path, body in earlier_objects.items():
+        deployment.rig.send_request("PUT", path, body)
+    for _ in range(3):
+        now = datetime.now(timezone.utc).isoformat(timespec="milliseconds")
+        deployment.run_command("sql", "acme", "SELECT 1", "--at", now)
+    deployment.run_sql("acme", "UPDATE t SET x = 3")
+    expire_history(deployment)
+    refusal = deployment.run_command("backup", BACKUP_URL, "--accept-unproven-history", exit_code=1)
+    assert "rolled back" in refusal.stderr
+    assert query_backup(deployment) == "2"
+
+
+def test_recovery_discards_labels_only_on_request(deployment: Deployment) -> None:
+    """The new database has a label with the name and version number of the lost one's."""
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("snapshot", "acme", "audit")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.rig.delete_objects("-acme/")
+    deployment.create_file("acme.db", "UPDATE t SET x = 2")
+    deployment.run_command("import", path, "acme")
+    deployment.run_command("snapshot", "acme", "audit")
+    refusal = deployment.run_command("backup", BACKUP_URL, "--force", exit_code=1)
+    assert '"audit"' in refusal.stderr and "--discard-labels" in refusal.stderr
+    assert query_backup(deployment, "--at", "audit") == "1"
+    deployment.run_command("backup", BACKUP_URL, "--discard-labels", exit_code=2)
+    deployment.run_command("backup", BACKUP_URL, "--force", "--discard-labels")
+    assert query_backup(deployment, "--at", "audit") == "2"
+
+
+def test_failback_keeps_labels_without_option(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("snapshot", "acme", "audit")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("sql", "acme", "UPDATE t SET x = 2", "--store", BACKUP_URL)
+    deployment.run_command("backup", STORE_URL, "--store", BACKUP_URL, "--force")
+    assert deployment.run_sql("acme", "SELECT x FROM t") == "2"
+    assert deployment.run_command("sql", "acme", "SELECT x FROM t", "--at", "audit").stdout == "1\n"
+
+
+def test_key_list_keeps_only_unanswered_deletes(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("compact", "acme")
+    keys = [path.split("/", 2)[2] for path in deployment.rig.list_objects("/objects/")]
+    statuses = [504]
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if request.method == "DELETE" and request.target.endswith(keys[0]) and statuses:
+            return MockResponse(statuses.pop())
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    deployment.run_command("delete", "acme", "--purge")
+    deployment.run_command("gc", "--all")
+    assert not deployment.rig.list_objects("/objects/")
+    [key_list] = deployment.rig.read_objects("deleting/").values()
+    assert len(keys) > 1 and [key for key in keys if key.encode() in key_list] == keys[:1]
+
+
+def test_store_recovery_revives_no_token_or_database(deployment: Deployment) -> None:
+    """Follows docs/backup.md."""
+    deployment.environment |= TOKEN_ENVIRONMENT
+    for name in ("acme", "deleted"):
+        deployment.import_database(name, CREATE_TABLE)
+    revoked_token = create_token(deployment, "acme")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("revoke", "acme")
+    deployment.run_command("delete", "deleted")
+
+    deployment.environment |= {"COLDPAGE_STORE": BACKUP_URL, "COLDPAGE_JWT_KEY": "n" * 40}
+    deployment.run_command("delete", "deleted")
+    node = deployment.start_node()
+    for token, error_code in ((revoked_token, "UNAUTHORIZED"),
+                              (create_token(deployment, "acme"), None)):
+        assert node.send_sql("acme", "SELECT x FROM t", token=token).error_code == error_code
+    assert deployment.run_command("list").stdout == "acme\n"
