@@ -3,6 +3,7 @@
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
 
+#include "tests/simulator/backups.h"
 #include "tests/simulator/fault_injector.h"
 #include "tests/simulator/final_checks.h"
 #include "tests/simulator/sql/log_table.h"
@@ -35,9 +36,11 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 void RunPageSchedule(World& world) {
   Cluster cluster(world);
   FaultInjector faults(world, cluster);
+  Backups backups(world, cluster);
   world.runtime.Spawn([&] {
     faults.StartFaults();
     cluster.StartAllHosts();
+    if (world.random.DrawChance(0.3)) backups.StartOperations();
     RunWorkload(world, cluster);
     faults.StopFaults();
     CheckProgress(world, cluster);

@@ -32,6 +32,8 @@ class StoreChecker {
   const Manifest& GetManifest(const std::string& name) const {
     return databases_.at(name).manifest;
   }
+  // Requires that the bucket has, or has had, the copies that `manifest` names.
+  std::set<std::string> ListReferencedKeys(const Manifest& manifest);
   // Returns the immutable objects of the database that its manifest does not reference.
   std::vector<std::string> ListUnreferencedKeys(const std::string& name) const;
 
@@ -56,7 +58,6 @@ class StoreChecker {
                              std::set<std::string>& keys);
   void AddArchiveKeys(const Manifest& manifest, const Manifest& parent,
                       std::set<std::string>& keys);
-  std::set<std::string> ListReferencedKeys(const Manifest& manifest);
   void CheckReferences(const StoredDatabase& database, const Manifest& next,
                        const std::set<std::string>& keys) const;
   StateId ReadState(StoredDatabase& database, const Content& content);
