@@ -6,7 +6,6 @@
 
 #include "btree/error_recording_source.h"
 #include "sql/tokenizer.h"
-#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -120,16 +119,12 @@ class ExpressionClassifier {
       reads_dependent_column |= uses.reads_dependent_column;
     }
     index.is_partial = !expressions.condition.empty();
-    index.sql_hash = ComputeChecksum(index_sql);
     index.uses_stored_column = reads_dependent_column && has_dependent_stored_column_;
     return is_dependent;
   }
 
   ExpressionTraits ClassifyExpression(std::string_view expression) const {
-    const Uses uses = FindUses(expression);
-    ExpressionTraits traits = uses.GetTraits();
-    traits.depends_on_version = uses.IsDependent();
-    return traits;
+    return FindUses(expression).GetTraits();
   }
 
  private:

@@ -22,7 +22,6 @@ struct ComputedIndex {
   bool is_partial = false;
   // Each UPDATE recomputes a STORED column, but updates its index only if its inputs were assigned.
   bool uses_stored_column = false;
-  uint64_t sql_hash = 0;  // Of its CREATE INDEX statement.
 };
 
 // The analysis is lexical, and can list an index that is stable. It takes linear time.
@@ -38,8 +37,6 @@ struct ExpressionTraits {
   bool has_unstable_operation = false;
   // It has CASE or iif, so an unstable operation can select any other text.
   bool has_conditional = false;
-  // An index on it is a computed index.
-  bool depends_on_version = false;
 };
 std::vector<ExpressionTraits> ClassifyExpressions(std::string_view table_sql,
                                                   std::span<const std::string> expressions);

@@ -28,7 +28,7 @@ inline constexpr size_t kReservedFieldsSize = 20;
 inline constexpr size_t kMigrationFieldOffset = 72;
 inline constexpr size_t kMigrationFieldSize = 8;
 inline constexpr std::string_view kMigrationFieldTag = "CPmg";
-// See sqlite_compat/index_check.h.
+// See sqlite_compat/index_version.h.
 inline constexpr size_t kIndexVersionFieldOffset = 80;
 inline constexpr size_t kIndexVersionFieldSize = 8;
 // 4 bytes. See vfs/checks/fts5_guard.h.

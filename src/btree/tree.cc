@@ -1,6 +1,8 @@
 #include "btree/tree.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <unordered_map>
 
 #include "btree/record.h"
@@ -47,11 +49,15 @@ Status AppendChildren(const PageSource& pages, const BtreePage& page, const Tree
   return {};
 }
 
-bool HasDuplicatePages(const TreePages& tree) {
-  std::vector<PageNumber> page_numbers = tree.interior_pages;
-  for (const TreeLeaf& leaf : tree.leaves) page_numbers.push_back(leaf.page_number);
-  std::sort(page_numbers.begin(), page_numbers.end());
-  return std::adjacent_find(page_numbers.begin(), page_numbers.end()) != page_numbers.end();
+// Returns the number of interior levels.
+Result<size_t> ReadTreeHeight(PageSource& pages, uint32_t usable_size, PageNumber page_number) {
+  Bytes image;
+  for (size_t height = 0; height < kMaxTreeDepth; ++height) {
+    ASSIGN_OR_RETURN(const BtreePage page, ReadBtreePage(pages, usable_size, page_number, image));
+    if (page.IsLeaf()) return height;
+    page_number = page.GetChild(0);
+  }
+  return MakePageError(page_number);
 }
 
 SchemaEntry ParseSchemaRow(std::string_view record, TextEncoding encoding) {
@@ -139,6 +145,7 @@ class OverflowChainWalker {
 Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNumber root_page) {
   TreePages tree;
   tree.leaves.push_back({.page_number = root_page});
+  std::vector<bool> is_child;
   Bytes image;
   for (size_t depth = 0; depth < kMaxTreeDepth; ++depth) {
     // All leaves have one depth, so the first page of a level gives the type of the level.
@@ -163,13 +170,55 @@ Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNum
     RETURN_IF_ERROR(
         pages.ReadPages(std::span(tree.interior_pages).subspan(level_start), add_children));
     tree.leaves = std::move(children);
-    if (HasDuplicatePages(tree)) {
-      return MakeError(StatusCode::kCorrupt, "B-tree with root_page={} references a page twice",
-                       root_page);
+    is_child.resize(size_t{pages.GetPageCount()} + 1);
+    for (const TreeLeaf& child : tree.leaves) {
+      if (is_child[child.page_number] || child.page_number == root_page) {
+        return MakeError(StatusCode::kCorrupt, "B-tree with root_page={} references a page twice",
+                         root_page);
+      }
+      is_child[child.page_number] = true;
     }
   }
   return MakeError(StatusCode::kCorrupt, "B-tree with root_page={} is deeper than {} levels",
                    root_page, kMaxTreeDepth);
+}
+
+Result<std::vector<PageNumber>> ListRecordPages(PageSource& pages, uint32_t usable_size,
+                                                PageNumber root_page) {
+  ASSIGN_OR_RETURN(TreePages tree, ListTreePages(pages, usable_size, root_page));
+  std::vector<PageNumber> page_numbers;
+  if (!tree.is_table) page_numbers = std::move(tree.interior_pages);
+  for (const TreeLeaf& leaf : tree.leaves) page_numbers.push_back(leaf.page_number);
+  return page_numbers;
+}
+
+Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t usable_size,
+                                                   PageNumber root_page,
+                                                   std::span<const int64_t> rowids,
+                                                   const std::vector<bool>& is_marked) {
+  Bytes image;
+  ASSIGN_OR_RETURN(const BtreePage root, ReadBtreePage(pages, usable_size, root_page, image));
+  if (!root.IsTable() || is_marked[root_page]) return std::vector{root_page};
+  ASSIGN_OR_RETURN(size_t height, ReadTreeHeight(pages, usable_size, root_page));
+  std::set<PageNumber> subtrees;
+  std::map<PageNumber, std::vector<int64_t>> rowids_by_page;
+  rowids_by_page[root_page].assign(rowids.begin(), rowids.end());
+  for (; height > 0; --height) {
+    for (const auto& [page_number, page_rowids] : std::exchange(rowids_by_page, {})) {
+      ASSIGN_OR_RETURN(const BtreePage page, ReadBtreePage(pages, usable_size, page_number, image));
+      if (page.GetType() != PageType::kTableInterior) return MakePageError(page_number);
+      for (const int64_t rowid : page_rowids) {
+        const PageNumber child = page.GetChild(page.FindRowidLowerBound(rowid));
+        RETURN_IF_ERROR(CheckPageNumber(pages, child));
+        if (is_marked[child]) {
+          subtrees.insert(child);
+        } else {
+          rowids_by_page[child].push_back(rowid);
+        }
+      }
+    }
+  }
+  return std::vector(subtrees.begin(), subtrees.end());
 }
 
 Result<std::vector<PageNumber>> ListOverflowPages(PageSource& pages, const Cell& cell) {

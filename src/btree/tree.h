@@ -31,6 +31,18 @@ struct TreePages {
 // Reads the interior pages and the first leaf only, so the other leaves can still be malformed.
 Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNumber root_page);
 
+// Returns the pages of a tree that have rows or index entries. It reads the same pages.
+Result<std::vector<PageNumber>> ListRecordPages(PageSource& pages, uint32_t usable_size,
+                                                PageNumber root_page);
+
+// Returns each page of a table B-tree that has `is_marked`, has no marked ancestor, and is on the
+// path to one of `rowids`. Returns only `root_page` for an index B-tree. Reads the first
+// leaf, and the interior pages above those.
+Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t usable_size,
+                                                   PageNumber root_page,
+                                                   std::span<const int64_t> rowids,
+                                                   const std::vector<bool>& is_marked);
+
 // Returns the overflow pages of `cell` in chain order. Reads all but the last one.
 Result<std::vector<PageNumber>> ListOverflowPages(PageSource& pages, const Cell& cell);
 // The same for many cells, whose chains share their rounds of reads.

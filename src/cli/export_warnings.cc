@@ -4,6 +4,7 @@
 #include "cli/terminal.h"
 #include "sqlite_compat/full_text_import.h"
 #include "sqlite_compat/index_import.h"
+#include "sqlite_compat/stored_columns.h"
 #include "sqlite_file/sqlite_file.h"
 #include "vfs/checks/fts5_guard.h"
 
@@ -24,11 +25,8 @@ Result<std::vector<std::string>> ListExportWarnings(const std::string& path) {
     if (!index.uses_stored_column) continue;
     warnings.push_back(fmt::format(
         "index {:?} reads a STORED column, which REINDEX does not recompute; if the application "
-        "finds rows WHERE column IS NOT (expression), make it an ordinary column. Only if its "
-        "table has no trigger, full-text index, second STORED column, STORED column with a JSON "
-        "function, or foreign key from or to a generated column, it can instead run: UPDATE OR "
-        "ABORT table SET input = input WHERE column IS NOT (expression); REINDEX",
-        index.name));
+        "finds rows WHERE column IS NOT (expression), it must not update them as usual: {}",
+        index.name, kStoredColumnAdvice));
   }
   ASSIGN_OR_RETURN(const auto tables,
                    ListFullTextTablesWithReals(*pages, GetMaxIndexCpuTime(*pages)));

@@ -5,6 +5,7 @@
 #include "execution/virtual_table_rename.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
+#include "sqlite_compat/stored_columns.h"
 #include "vfs/migration_log.h"
 
 namespace coldpage {
@@ -146,7 +147,7 @@ Status GetConnectionError(Connection& connection) {
     case SQLITE_CANTOPEN:
       return cause.ok() ? Status(StatusCode::kIoError, sqlite3_errmsg(handle)) : cause;
     case SQLITE_CORRUPT:
-      return {StatusCode::kCorrupt, sqlite3_errmsg(handle)};
+      return {StatusCode::kCorrupt, DescribeSqliteError(handle)};
     case SQLITE_TOOBIG:
       return {StatusCode::kLimitExceeded, sqlite3_errmsg(handle)};
     default:

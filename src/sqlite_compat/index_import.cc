@@ -5,8 +5,10 @@
 #include "btree/page_source_connection.h"
 #include "btree/virtual_table_definition.h"
 #include "sql/cpu_limit.h"
-#include "sqlite_compat/index_check.h"
+#include "sqlite_compat/index_rebuild.h"
+#include "sqlite_compat/index_version.h"
 #include "sqlite_compat/replaced_functions.h"
+#include "sqlite_compat/stored_columns.h"
 #include "sqlite_file/sqlite_file.h"
 #include "util/text.h"
 
@@ -70,7 +72,7 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
   const auto rebuild_indexes = [&](sqlite3* connection) -> Status {
     RETURN_IF_ERROR(CheckReferencedKeys(connection, *pages, mismatched_indexes));
     ASSIGN_OR_RETURN(const IndexRebuildResult result,
-                     RebuildIndexes(connection, *pages, mismatched_indexes));
+                     RebuildIndexes(connection, mismatched_indexes));
     return result.error;
   };
   Result<std::unique_ptr<PageSource>> copy = CreateModifiedCopy(*pages, rebuild_indexes);
@@ -80,9 +82,9 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
   pages = *std::move(copy);
   for (const IndexMismatch& index : mismatched_indexes) {
     warnings.push_back(fmt::format(
-        "rebuilt index {:?}{}, because SQLite {} computes other values than the file has",
-        index.name, index.has_stale_column ? " and its table's STORED columns" : "",
-        sqlite3_libversion()));
+        "rebuilt index {:?}, because SQLite {} computes other values than the file has; if the "
+        "application replaces one of its functions, import it with --keep-indexes",
+        index.name, sqlite3_libversion()));
   }
   return {};
 }
@@ -162,10 +164,17 @@ std::optional<std::string> FindFileDamage(PageSource& pages) {
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             const FullTextChoices& full_text,
                                                             std::vector<std::string>& warnings,
-                                                            size_t concurrency) {
+                                                            size_t concurrency,
+                                                            bool keeps_indexes) {
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
   ASSIGN_OR_RETURN(auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));
-  for (const IndexMismatch& index : mismatched_indexes) {
+  RETURN_IF_ERROR(RunWithIndexCpuLimit(*pages, [&]() -> Status {
+    ASSIGN_OR_RETURN(auto messages, ListStoredColumnWarnings(*pages, indexes));
+    std::ranges::move(messages, std::back_inserter(warnings));
+    return {};
+  }));
+  for (IndexMismatch& index : mismatched_indexes) {
+    index.needs_application |= keeps_indexes;
     if (index.needs_application) warnings.push_back("on nodes, " + DescribeApplicationIndex(index));
   }
   const size_t kept_count =
@@ -179,8 +188,9 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(*pages));
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection.get()));
   connection.reset();
+  const uint32_t unknown_version = keeps_indexes ? kReplacedFunctionMask : 0;
   return std::make_unique<IndexVersionSource>(std::move(pages),
-                                              kept_count == 0 ? version_number : 0);
+                                              kept_count == 0 ? version_number : unknown_version);
 }
 
 }  // namespace coldpage

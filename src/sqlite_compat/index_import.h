@@ -17,11 +17,13 @@ Duration GetMaxIndexCpuTime(const PageSource& pages);
 // Returns the pages to store for the file `pages`: its computed indexes agree with this process's
 // SQLite, and page 1 says so. Indexes are rebuilt in a copy of the file in TMPDIR, and each adds a
 // message to `warnings`. So does one that only the application can rebuild, which stays unverified.
+// With `keeps_indexes`, that is each one that differs, and nodes do not rebuild it either.
 // Returns kInvalidArgument if the rows prevent a rebuild, or `full_text` lacks a choice. Blocks.
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             const FullTextChoices& full_text,
                                                             std::vector<std::string>& warnings,
-                                                            size_t concurrency = 1);
+                                                            size_t concurrency = 1,
+                                                            bool keeps_indexes = false);
 
 // Returns a warning if PRAGMA quick_check can run and finds damage, or if an ordinary index differs
 // from its table. Reads the whole file, and each table again for each of its indexes.

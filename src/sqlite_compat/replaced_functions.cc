@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sql/tokenizer.h"
+#include "sqlite_compat/index_version.h"
 #include "util/checksum.h"
 #include "util/host_statement.h"
 
@@ -69,7 +70,6 @@ void AddCalledFunctions(std::string_view sql, std::set<std::string>& names) {
 }  // namespace
 
 Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection) {
-  constexpr int kVersionBitCount = 22;
   const uint32_t version_number = sqlite3_libversion_number();
   const auto replaced_functions = ListReplacedFunctions(connection);
   if (replaced_functions.empty()) return version_number;
@@ -88,7 +88,7 @@ Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection) {
   for (const std::string& name : names) {
     if (replaced_functions.contains(name)) hash = ComputeChecksum(name, hash) | 1;
   }
-  return version_number | static_cast<uint32_t>(hash << kVersionBitCount);
+  return version_number | static_cast<uint32_t>(hash << kSqliteVersionBitCount);
 }
 
 HostFunctionProxy::HostFunctionProxy(sqlite3* connection, sqlite3* host) {

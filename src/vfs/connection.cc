@@ -5,6 +5,7 @@
 #include "btree/database_header.h"
 #include "util/log.h"
 #include "vfs/files/last_error.h"
+#include "vfs/index_use.h"
 #include "vfs/sql_functions.h"
 #include "vfs/vfs.h"
 
@@ -128,20 +129,14 @@ class SqliteConnection final : public Connection {
     if (!options_.version_selector.empty()) return {};
     IndexGuard& guard = file_.GetIndexGuard();
     if (!session_.GetRequestVersion()) {
-      // The repair makes this transaction stale, so that its write succeeds in the next attempt.
-      if (sqlite3_txn_state(handle_.get(), "main") == SQLITE_TXN_WRITE || guard.IsVerified() ||
-          !ExpectsWrite(request)) {
+      // This transaction cannot write over its overlay. After the repair, its next attempt can.
+      if (guard.GetOverlay() == nullptr || guard.HasReplacedFunction() || !ExpectsWrite(request)) {
         return {};
       }
-      const auto repairs =
-          guard.ListRepairs(session_, /*updates_rows=*/true, request.check_index_progress);
-      if (!repairs.ok() || repairs->empty()) return {};
-      if (guard.GetOverlay() == nullptr && guard.HasPermanentRepairError()) return {};
       session_.EndWrite();
-      guard.SetRepairError(RepairIndexes(request), /*updates_rows=*/true);
+      guard.SetRepairError(RepairIndexes(request));
       return {};
     }
-    guard.SetAllowsStaleColumns(false);
     RETURN_IF_ERROR(session_.BeginRead());
     const Result<IndexRepair> repair = ChooseIndexRepair(request);
     if (repair.ok() && *repair == IndexRepair::kOverlay) {
@@ -151,7 +146,7 @@ class SqliteConnection final : public Connection {
     }
     session_.EndTransaction();
     if (!repair.ok() || *repair != IndexRepair::kCommit) return {};
-    guard.SetRepairError(RepairIndexes(request), ExpectsWrite(request));
+    guard.SetRepairError(RepairIndexes(request));
     RETURN_IF_ERROR(session_.BeginRequest(request));
     if (!guard.HasRepairError() || ExpectsWrite(request)) return {};
     // A read also works if commits are refused. If the overlay fails too, the first error stays.
@@ -177,13 +172,20 @@ class SqliteConnection final : public Connection {
       return IndexRepair::kNone;
     }
     const bool expects_write = ExpectsWrite(request);
-    ASSIGN_OR_RETURN(const auto repairs,
-                     guard.ListRepairs(session_, expects_write, request.check_index_progress));
+    // No commit repairs such an index, so a transaction that can write must not read an overlay.
+    if (guard.HasReplacedFunction() &&
+        (expects_write ||
+         CanWriteInLaterRequest(request, sqlite3_get_autocommit(handle_.get()) == 0))) {
+      guard.DiscardOverlay();
+      return IndexRepair::kNone;
+    }
+    ASSIGN_OR_RETURN(const auto repairs, guard.ListRepairs(session_, request.check_index_progress));
     Engine& engine = session_.GetEngine();
     const bool is_node = engine.GetStats().has_valid_lease;
     if (!repairs.empty()) {
       // A command can be reading a backup.
-      return expects_write || is_node ? IndexRepair::kCommit : IndexRepair::kOverlay;
+      const bool can_commit = expects_write || (is_node && !guard.HasReplacedFunction());
+      return can_commit ? IndexRepair::kCommit : IndexRepair::kOverlay;
     }
     // Such a commit only saves later checks, so it must not fence an active writer.
     const bool records_version =
@@ -201,19 +203,13 @@ class SqliteConnection final : public Connection {
     sqlite3* handle = connection->GetHandle();
     DatabaseFile& file = *FindDatabaseFile(handle, "main");
     file.GetIndexGuard() = file_.GetIndexGuard();
-    file.GetIndexGuard().SetAllowsStaleColumns(true);
     file.SetTakesWriterLock(true);
-    Status status =
-        sqlite3_exec(handle, "BEGIN IMMEDIATE", nullptr, nullptr, nullptr) == SQLITE_OK
-            ? file.GetIndexGuard().RepairIndexes(file.GetSession(), handle, ExpectsWrite(request),
-                                                 request.check_index_progress)
-            : MakeError(StatusCode::kUnavailable, "{} ({})", sqlite3_errmsg(handle),
-                        GetLastError().ToString());
+    Status status = sqlite3_exec(handle, "BEGIN IMMEDIATE", nullptr, nullptr, nullptr) == SQLITE_OK
+                        ? file.GetIndexGuard().RepairIndexes(file.GetSession(), handle,
+                                                             request.check_index_progress)
+                        : MakeError(StatusCode::kUnavailable, "{} ({})", sqlite3_errmsg(handle),
+                                    GetLastError().ToString());
     GetLastError() = {};
-    // Beside a mismatched index of the application, the next check scans the rows again. A value
-    // that still counts as stale after its recomputation must not block every write.
-    file_.GetIndexGuard().SetAllowsStaleColumns(status.ok() && ExpectsWrite(request) &&
-                                                !file.GetIndexGuard().IsVerified());
     if (!status.ok()) {
       GetLogger().warn("repair the indexes of {}: {}", GetDatabase().GetName(), status.ToString());
     }

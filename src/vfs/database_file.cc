@@ -222,7 +222,7 @@ Status DatabaseFile::BeginTransaction() {
 }
 
 Status DatabaseFile::EnsureWriterLock() {
-  RETURN_IF_ERROR(index_guard_.CheckWrite(session_.GetVersion()));
+  RETURN_IF_ERROR(index_guard_.CheckWrite());
   if (session_.HoldsWriterLock()) return {};
   // As in SQLite, a reader does not wait for a writer: that writer's commit would make it stale.
   Status status = UpgradeToWrite();

@@ -1,18 +1,16 @@
 #include "vfs/index_guard.h"
 
-#include <set>
+#include <ranges>
 
-#include "btree/page_source_connection.h"
 #include "btree/sqlite_coding.h"
-#include "sql/analysis.h"
 #include "sql/statement_target.h"
 #include "sql/tokenizer.h"
-#include "sqlite_compat/index_check.h"
+#include "sqlite_compat/index_rebuild.h"
 #include "sqlite_compat/replaced_functions.h"
+#include "sqlite_compat/stored_columns.h"
 #include "vfs/files/last_error.h"
 #include "vfs/index_overlay.h"
 #include "vfs/running_statement.h"
-#include "vfs/sql_functions.h"
 
 namespace coldpage {
 namespace {
@@ -70,20 +68,6 @@ class CommitPageSource final : public PageSource {
   const std::vector<PageNumber> changed_pages_;
 };
 
-// Returns the definitions of the tables that have a STORED column.
-Result<std::vector<std::string>> ListStoredColumnTables(PageSource& pages) {
-  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
-  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
-  std::vector<std::string> definitions;
-  for (const SchemaEntry& entry : schema) {
-    if (entry.type == "table" &&
-        std::ranges::any_of(ParseDeclaredColumns(entry.sql), &DeclaredColumn::is_stored)) {
-      definitions.push_back(entry.sql);
-    }
-  }
-  return definitions;
-}
-
 // Returns an empty token during a backup.
 SqlToken GetRunningKeyword(sqlite3* connection) {
   sqlite3_stmt* statement = FindRunningStatement(connection);
@@ -128,120 +112,22 @@ bool HasLockedOtherDatabase(sqlite3* connection, bool trusts_temporary_tables) {
   return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
 }
 
-Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session& session,
+Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection,
                                                     std::span<const IndexMismatch> indexes,
                                                     IndexGuard::ProgressCheck check_progress) {
   constexpr int kProgressInstructionCount = 10'000;
-  SessionPageSource pages(session, check_progress);
   const auto should_stop = [](void* check) {
     return (*static_cast<IndexGuard::ProgressCheck*>(check))().ok() ? 0 : 1;
   };
   if (check_progress) {
     sqlite3_progress_handler(connection, kProgressInstructionCount, should_stop, &check_progress);
   }
-  Result<IndexRebuildResult> result = RebuildIndexes(connection, pages, indexes);
+  Result<IndexRebuildResult> result = RebuildIndexes(connection, indexes);
   if (check_progress) sqlite3_progress_handler(connection, 0, nullptr, nullptr);
   return result;
 }
 
-bool CanProgramUseIndexes(sqlite3_stmt* explain, const IndexGuard::IndexesByRootPage& indexes) {
-  constexpr int kOpcodeColumn = 1;
-  constexpr int kP2Column = 3;
-  while (sqlite3_step(explain) == SQLITE_ROW) {
-    const auto* name = reinterpret_cast<const char*>(sqlite3_column_text(explain, kOpcodeColumn));
-    if (name == nullptr) return true;
-    const std::string_view opcode = name;
-    const int p2 = sqlite3_column_int(explain, kP2Column);
-    if (opcode == "AutoCommit" || opcode == "Savepoint" || opcode == "SqlExec" ||
-        ((opcode == "OpenRead" || opcode == "ReopenIdx") && indexes.contains(p2))) {
-      return true;
-    }
-  }
-  return sqlite3_reset(explain) != SQLITE_OK;
-}
-
-bool IsWritingPragma(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  if (!tokenizer.SkipToken("PRAGMA")) return false;
-  SqlToken name = tokenizer.ReadToken();
-  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
-  return name.MatchesAny({"optimize", "incremental_vacuum"}) ||
-         (name.MatchesAny({"user_version", "application_id", "auto_vacuum"}) &&
-          tokenizer.ReadToken());
-}
-
-// Follows the temporary tables that the statements of one request create.
-class TemporaryTableTracker {
- public:
-  // Returns true only if the statement `sql` changes nothing but temporary objects.
-  bool AddStatement(std::string_view sql) {
-    const SqlTokenizer start(sql);
-    SqlTokenizer tokenizer = start;
-    const SqlToken keyword = tokenizer.ReadToken();
-    if (keyword.MatchesAny({"ROLLBACK", "ALTER"})) table_names_.clear();
-    const SchemaTarget target = keyword.MatchesAny({"CREATE", "DROP"}) ? ReadSchemaTarget(tokenizer)
-                                                                       : ReadRowChangeTarget(start);
-    const bool is_temporary_table = (target.schema_name.empty() || target.schema_name == "temp") &&
-                                    table_names_.contains(target.table_name);
-    if (tokenizer.PeekToken().MatchesAny({"TEMP", "TEMPORARY"})) tokenizer.ReadToken();
-    const SqlToken type = tokenizer.ReadToken();
-    if (keyword.Matches("DROP")) {
-      return is_temporary_table && type.Matches("TABLE") && table_names_.erase(target.name) != 0;
-    }
-    // A trigger can write any table.
-    if (!keyword.Matches("CREATE")) return is_temporary_table && !has_trigger_;
-    has_trigger_ |= type.Matches("TRIGGER");
-    if (target.schema_name != "temp") {
-      return is_temporary_table && type.MatchesAny({"UNIQUE", "INDEX", "TRIGGER"});
-    }
-    if (type.MatchesAny({"TABLE", "VIRTUAL"})) table_names_.insert(target.name);
-    return true;
-  }
-
- private:
-  std::set<std::string> table_names_;
-  bool has_trigger_ = false;
-};
-
 }  // namespace
-
-bool ExpectsWrite(const RequestOptions& request) {
-  if (!request.allows_writes) return false;
-  TemporaryTableTracker temporary_tables;
-  for (const BoundStatement& statement : request.statements) {
-    for (std::string_view sql = statement.sql;;) {
-      const auto [text, kind] = ConsumeStatement(sql);
-      if (kind == StatementKind::kNone) break;
-      if (temporary_tables.AddStatement(text)) continue;
-      if (kind == StatementKind::kWrite || kind == StatementKind::kBeginWithLock ||
-          IsWritingPragma(text) || HasWritingOptimize(text)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-bool CanUseIndexes(PageSource& pages, std::span<const BoundStatement> statements,
-                   const IndexGuard::IndexesByRootPage& indexes) {
-  const Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
-  if (statements.empty() || !connection.ok()) return true;
-  RegisterVersionFunction(connection->get());
-  const bool has_partial_index =
-      std::ranges::any_of(indexes, [](const auto& entry) { return entry.second.is_partial; });
-  return std::ranges::any_of(statements, [&](const BoundStatement& statement) {
-    const std::string sql = "EXPLAIN " + statement.sql;
-    sqlite3_stmt* explain = nullptr;
-    const char* tail = nullptr;
-    sqlite3_prepare_v2(connection->get(), sql.c_str(), -1, &explain, &tail);
-    const StatementHandle handle(explain);
-    // Bound values can make a partial index usable.
-    return explain == nullptr || SqlTokenizer(tail).ReadToken() ||
-           sqlite3_stmt_readonly(explain) == 0 || HasWritingOptimize(statement.sql) ||
-           (has_partial_index && sqlite3_bind_parameter_count(explain) > 0) ||
-           CanProgramUseIndexes(explain, indexes);
-  });
-}
 
 Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
   if (state_id_ == version.state_id && lineage_id_ == version.lineage_id) return {};
@@ -287,6 +173,11 @@ void IndexGuard::DiscardCachedState() {
   repair_error_ = {};
 }
 
+std::vector<ComputedIndex> IndexGuard::ListIndexes() const {
+  const auto indexes = std::views::values(indexes_);
+  return {indexes.begin(), indexes.end()};
+}
+
 bool IndexGuard::IsVerified() const {
   return indexes_.empty() || index_version_ == own_version_ ||
          (mismatches_ && mismatches_->empty());
@@ -302,34 +193,31 @@ Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, 
   RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
   if (IsVerified()) return std::vector<IndexMismatch>();
   if (!mismatches_) {
-    std::vector<ComputedIndex> indexes;
-    for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
     SessionPageSource pages(session, check_progress);
-    ASSIGN_OR_RETURN(mismatches_, ListMismatchedIndexes(pages, indexes, GetHost(connection)));
+    ASSIGN_OR_RETURN(mismatches_, ListMismatchedIndexes(pages, ListIndexes(), GetHost(connection)));
   }
   return *mismatches_;
 }
 
-Result<std::vector<IndexMismatch>> IndexGuard::ListRepairs(Session& session, bool updates_rows,
+Result<std::vector<IndexMismatch>> IndexGuard::ListRepairs(Session& session,
                                                            const ProgressCheck& check_progress) {
   ASSIGN_OR_RETURN(auto repairs, ListMismatches(session, nullptr, check_progress));
-  for (IndexMismatch& index : repairs) index.has_stale_column &= updates_rows;
-  std::erase_if(repairs, [](const IndexMismatch& index) {
-    return index.needs_application || (!index.has_other_keys && !index.has_stale_column);
-  });
+  std::erase_if(repairs, std::mem_fn(&IndexMismatch::needs_application));
   return repairs;
 }
 
 Status IndexGuard::MakeMismatchError(const IndexMismatch& index) const {
-  if (index.needs_application) return {StatusCode::kUnsupported, DescribeApplicationIndex(index)};
+  if (index.needs_application || HasReplacedFunction()) {
+    return {StatusCode::kUnsupported, DescribeApplicationIndex(index)};
+  }
   const std::string cause =
       fmt::format("index {:?} has other entries than SQLite {} computes from its table", index.name,
                   sqlite3_libversion());
   if (repair_error_.ok()) {
-    return MakeError(
-        StatusCode::kUnsupported,
-        "{}; use the SQLite version that wrote it, or read the table with NOT INDEXED{}", cause,
-        index.uses_stored_column ? "" : ", or run REINDEX outside a transaction");
+    return MakeError(StatusCode::kUnsupported,
+                     "{}; use the SQLite version that wrote it, or read the table with NOT "
+                     "INDEXED, or run REINDEX outside a transaction",
+                     cause);
   }
   if (repair_error_.code() == StatusCode::kInvalidArgument) {
     return MakeError(StatusCode::kUnsupported, "{}, and {}; drop it outside a transaction", cause,
@@ -344,6 +232,7 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
   if (indexes_.empty()) return {};
   const auto page_number = static_cast<PageNumber>(offset / session.GetPageSize() + 1);
+  recent_pages_.AddPage(page_number);
   if (!indexes_.contains(page_number)) return {};
   if (!verified_root_pages_.contains(page_number)) {
     RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
@@ -363,16 +252,43 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
   ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection));
   const auto index = std::ranges::find(mismatches, page_number, &ComputedIndex::root_page);
   if (index == mismatches.end()) return {};
-  const bool has_correct_keys =
-      !index->has_other_keys || (active_overlay_ && !index->needs_application);
-  return has_repairs_ && has_correct_keys ? Status() : MakeMismatchError(*index);
+  const bool is_rebuilt = has_repairs_ && active_overlay_ && !index->needs_application;
+  return is_rebuilt ? Status() : MakeMismatchError(*index);
+}
+
+Result<std::vector<ComputedIndex>> IndexGuard::ListUnprovenIndexes(
+    Session& session, sqlite3* connection, PageChanges& changes,
+    std::span<const ComputedIndex> indexes) {
+  if (indexes_.empty()) return std::vector(indexes.begin(), indexes.end());
+  const std::unique_ptr<PageSource> base = CreatePageSource(session.GetVersion().snapshot, {});
+  CommitPageSource pages(*base, changes);
+  const bool has_replaced_function = (own_version_ & kReplacedFunctionMask) != 0;
+  return coldpage::ListUnprovenIndexes({*base, ListIndexes()}, {pages, indexes},
+                                       changes.ListChangedPages(), recent_pages_,
+                                       has_replaced_function ? connection : nullptr);
+}
+
+Status IndexGuard::CheckStoredColumnIndexes(Session& session, sqlite3* connection,
+                                            PageChanges& changes,
+                                            std::vector<ComputedIndex> indexes) {
+  std::erase_if(indexes, std::not_fn(&ComputedIndex::uses_stored_column));
+  if (indexes.empty()) return {};
+  ASSIGN_OR_RETURN(indexes, ListUnprovenIndexes(session, connection, changes, indexes));
+  if (indexes.empty()) return {};
+  // SQLite then reads its cached pages again, which adds them to `recent_pages_`.
+  has_unchecked_page_ = true;
+  SessionPageSource base(session, {});
+  CommitPageSource pages(base, changes);
+  ASSIGN_OR_RETURN(const auto mismatches,
+                   ListMismatchedIndexes(pages, indexes, GetHost(connection)));
+  return mismatches.empty() ? Status() : MakeStoredColumnError(mismatches.front().name);
 }
 
 // INSERT ... SELECT * copies the index entries of another database without computing them. A VFS
 // cannot tell whether a locked database was read, and BEGIN IMMEDIATE locks all of them.
 Result<bool> IndexGuard::MayHaveCopiedEntries(Session& session, sqlite3* connection,
                                               PageChanges& changes,
-                                              std::vector<ComputedIndex> indexes) const {
+                                              std::vector<ComputedIndex> indexes) {
   // If the source's partial index is empty, the copy adds rows without opening the destination's.
   std::erase_if(indexes, [this](const ComputedIndex& index) {
     return !index.is_partial && !opened_root_pages_.contains(index.root_page);
@@ -381,108 +297,17 @@ Result<bool> IndexGuard::MayHaveCopiedEntries(Session& session, sqlite3* connect
       !HasLockedOtherDatabase(connection, /*trusts_temporary_tables=*/has_repairs_)) {
     return false;
   }
-  if (indexes_.empty()) return true;
-  const std::unique_ptr<PageSource> base = CreatePageSource(session.GetVersion().snapshot, {});
-  const bool has_replaced_function = std::cmp_not_equal(own_version_, sqlite3_libversion_number());
-  ASSIGN_OR_RETURN(const bool is_consistent,
-                   HasConsistentIndexChanges(*base, changes, indexes,
-                                             has_replaced_function ? connection : nullptr));
-  return !is_consistent;
+  ASSIGN_OR_RETURN(indexes, ListUnprovenIndexes(session, connection, changes, indexes));
+  return !indexes.empty();
 }
 
-bool IndexGuard::HasPermanentRepairError() const {
-  if (!HasRecomputationError()) return false;
-  const StatusCode code = repair_error_.code();
-  return code == StatusCode::kInvalidArgument || code == StatusCode::kLimitExceeded ||
-         code == StatusCode::kUnsupported || code == StatusCode::kCorrupt;
-}
-
-Status IndexGuard::CheckStoredColumns() const {
-  if (!has_repairs_ || !mismatches_ || allows_stale_columns_ || HasPermanentRepairError()) {
-    return {};
-  }
-  for (const IndexMismatch& index : *mismatches_) {
-    if (!index.has_stale_column || index.needs_application) continue;
-    if (HasRecomputationError()) return MakeMismatchError(index);
-    return MakeError(StatusCode::kStaleSnapshot,
-                     "the STORED columns of index {:?} must be recomputed before a write; run the "
-                     "transaction again, and start its request with BEGIN IMMEDIATE",
-                     index.name);
-  }
-  return {};
-}
-
-// CREATE INDEX copies the values of a STORED column, which nothing checks while it has no index.
-Status IndexGuard::CheckNewStoredColumnIndexes(Session& session, PageChanges& changes,
-                                               sqlite3* connection,
-                                               std::vector<ComputedIndex> indexes) const {
-  std::set<std::pair<std::string_view, uint64_t>> old_indexes;
-  for (const auto& [root_page, index] : indexes_) old_indexes.emplace(index.name, index.sql_hash);
-  const auto has_old_definition = [&](const ComputedIndex& index) {
-    return old_indexes.contains({index.name, index.sql_hash});
-  };
-  // An index that is dropped and created again can keep its definition and its root page number.
-  const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
-  std::erase_if(indexes, [&](const ComputedIndex& index) {
-    return !index.uses_stored_column ||
-           (has_old_definition(index) &&
-            !std::ranges::binary_search(changed_pages, index.root_page));
-  });
-  if (indexes.empty()) return {};
-  SessionPageSource base(session, {});
-  if (std::ranges::any_of(indexes, has_old_definition)) {
-    // Its unchecked values can only come from another table or column.
-    ASSIGN_OR_RETURN(const auto old_tables, ListStoredColumnTables(base));
-    ASSIGN_OR_RETURN(const auto tables, ListStoredColumnTables(changes));
-    if ((tables.size() == 1 && tables == old_tables) ||
-        GetRunningKeyword(connection).Matches("VACUUM")) {
-      std::erase_if(indexes, has_old_definition);
-    }
-  }
-  if (indexes.empty()) return {};
-  CommitPageSource pages(base, changes);
-  ASSIGN_OR_RETURN(const auto mismatches,
-                   ListMismatchedIndexes(pages, indexes, GetHost(connection)));
-  for (const IndexMismatch& index : mismatches) {
-    if (index.needs_application || index.stored_column_names.empty()) continue;
-    return MakeError(
-        StatusCode::kUnsupported,
-        "index {:?} reads STORED columns ({:?}) with a value that SQLite {} does not compute, "
-        "so an UPDATE would corrupt it; make them ordinary columns, or first recompute them as in "
-        "docs/sqlite.md#exported-files",
-        index.name, fmt::join(index.stored_column_names, ", "), sqlite3_libversion());
-  }
-  return {};
-}
-
-Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, sqlite3* connection,
-                                                bool has_schema_changed) {
+uint32_t IndexGuard::ChooseIndexVersion(bool has_schema_changed) const {
   if (IsVerified()) return own_version_;
-  const auto has_index = [&](bool ComputedIndex::*property) {
-    return std::ranges::any_of(indexes_, [&](const auto& entry) { return entry.second.*property; });
-  };
-  // A write can recompute a STORED column, or omit a row from a partial index, without opening the
-  // index.
-  if (has_index(&ComputedIndex::uses_stored_column) && !has_unchecked_page_) {
-    ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection));
-    if (mismatches.empty()) return own_version_;
-    RETURN_IF_ERROR(CheckStoredColumns());
-    const bool can_repair = has_repairs_ && repair_error_.ok();
-    for (const IndexMismatch& index : mismatches) {
-      // An index of the application's functions stays unverified, so it blocks no other table.
-      if (index.uses_stored_column && !index.needs_application && HasIndexVersion() &&
-          !can_repair) {
-        return MakeMismatchError(index);
-      }
-    }
-    if (std::ranges::any_of(mismatches, &ComputedIndex::uses_stored_column)) {
-      has_unchecked_page_ = true;
-      return 0;
-    }
-  }
-  const bool is_unaffected =
-      !has_schema_changed && !has_opened_index_ && !has_index(&ComputedIndex::is_partial);
-  return is_unaffected ? index_version_ : 0;
+  // A write can omit a row from a partial index without opening that index.
+  const bool has_partial_index =
+      std::ranges::any_of(indexes_, [](const auto& entry) { return entry.second.is_partial; });
+  const bool is_unaffected = !has_schema_changed && !has_opened_index_ && !has_partial_index;
+  return is_unaffected ? index_version_ : GetUnknownVersion();
 }
 
 Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes) {
@@ -501,7 +326,7 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
     needs_version = !is_copy && !indexes.empty();
     has_unchecked_page_ |= is_copy && !indexes.empty();
   } else {
-    for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
+    indexes = ListIndexes();
   }
   uint32_t version_number = 0;
   if (needs_version) {
@@ -509,17 +334,18 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
     for (const ComputedIndex& index : indexes) {
       if (!indexes_.contains(index.root_page)) opened_root_pages_.insert(index.root_page);
     }
-    ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, connection, has_schema_changed));
+    RETURN_IF_ERROR(CheckStoredColumnIndexes(session, connection, changes, indexes));
+    version_number = ChooseIndexVersion(has_schema_changed);
     if (has_schema_changed && version_number == own_version_) {
-      RETURN_IF_ERROR(CheckNewStoredColumnIndexes(session, changes, connection, indexes));
       ASSIGN_OR_RETURN(version_number, ComputeIndexVersion(changes, GetHost(connection)));
     }
     ASSIGN_OR_RETURN(const bool may_have_copied_entries,
                      MayHaveCopiedEntries(session, connection, changes, std::move(indexes)));
     if (may_have_copied_entries) {
-      version_number = 0;
+      version_number = GetUnknownVersion() | (version_number & kReplacedFunctionMask);
       has_unchecked_page_ = true;
     }
+    for (const PageNumber page : changes.ListChangedPages()) recent_pages_.AddPage(page);
   }
   const std::string field = FormatIndexVersionField(header, version_number);
   if (header.compare(kIndexVersionFieldOffset, field.size(), field) == 0) return {};
@@ -529,14 +355,13 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
 Status IndexGuard::CreateOverlay(Session& session, const std::shared_ptr<TemporarySpace>& space,
                                  const ProgressCheck& check_progress) {
   if (overlay_ && overlay_state_id_ == session.GetVersion().state_id) return {};
-  ASSIGN_OR_RETURN(const auto repairs,
-                   ListRepairs(session, /*updates_rows=*/false, check_progress));
+  ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, check_progress));
   if (repairs.empty()) return {};
   auto overlay = std::make_shared<WriteBuffer>(session.GetPageSize(), session.GetFileSize(),
                                                std::bind_front(&Session::Read, &session), space);
   RETURN_IF_ERROR(WriteIndexOverlay(*overlay, space, [&](sqlite3* connection) -> Status {
     ASSIGN_OR_RETURN(const IndexRebuildResult result,
-                     RebuildWithProgressCheck(connection, session, repairs, check_progress));
+                     RebuildWithProgressCheck(connection, repairs, check_progress));
     return result.error;
   }));
   overlay_ = std::move(overlay);
@@ -550,33 +375,26 @@ bool IndexGuard::SelectOverlay(const DatabaseVersion& version) {
   return std::exchange(active_overlay_, overlay_) != overlay_;
 }
 
-Status IndexGuard::CheckWrite(const DatabaseVersion& version) {
-  if (!active_overlay_) {
-    // After a failed repair, the caller needs the error of the writer lock, such as kFenced.
-    return state_id_ == version.state_id && !HasRecomputationError() ? CheckStoredColumns()
-                                                                     : Status();
-  }
+Status IndexGuard::CheckWrite() {
+  if (!active_overlay_) return {};
   DiscardOverlay();
   return {StatusCode::kStaleSnapshot,
           "the transaction has read an index that was rebuilt only for reads; run it again"};
 }
 
-Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection, bool updates_rows,
+Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection,
                                  const ProgressCheck& check_progress) {
   constexpr size_t kUserVersionOffset = 60;
   ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection, check_progress));
   if (indexes_.empty() || index_version_ == own_version_) return {};
-  ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, updates_rows));
-  if (repairs.empty() && !mismatches.empty()) return {};
+  ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session));
+  if (!mismatches.empty() && (repairs.empty() || HasReplacedFunction())) return {};
   mismatches_.emplace();
   const Result<IndexRebuildResult> result =
-      RebuildWithProgressCheck(connection, session, repairs, check_progress);
+      RebuildWithProgressCheck(connection, repairs, check_progress);
   RETURN_IF_ERROR(result);
   if (result->rebuilt_count == 0) RETURN_IF_ERROR(result->error);
-  const auto is_unrepaired = [&](const IndexMismatch& index) {
-    return index.needs_application || (index.has_stale_column && !updates_rows);
-  };
-  if (!result->error.ok() || std::ranges::any_of(mismatches, is_unrepaired)) {
+  if (result->rebuilt_count < mismatches.size()) {
     mismatches_ = mismatches;
     index_version_ = 0;
   }

@@ -4,7 +4,9 @@
 #include <optional>
 #include <set>
 
+#include "sqlite_compat/index_changes.h"
 #include "sqlite_compat/index_check.h"
+#include "sqlite_compat/index_version.h"
 #include "util/sqlite_api.h"
 #include "vfs/files/write_buffer.h"
 #include "vfs/session.h"
@@ -19,6 +21,8 @@ namespace coldpage {
 //
 // A read-only request can use an overlay instead: the pages of its version with a rebuild that only
 // this connection sees.
+//
+// It also refuses a commit in which an UPDATE has changed a STORED column, but not its index.
 //
 // Every function requires a transaction in `session`. Not thread-safe.
 class IndexGuard {
@@ -47,19 +51,20 @@ class IndexGuard {
   Result<std::vector<IndexMismatch>> ListMismatches(Session& session, sqlite3* connection,
                                                     const ProgressCheck& check_progress = {});
   // Returns the mismatches that RepairIndexes would remove.
-  Result<std::vector<IndexMismatch>> ListRepairs(Session& session, bool updates_rows,
+  Result<std::vector<IndexMismatch>> ListRepairs(Session& session,
                                                  const ProgressCheck& check_progress = {});
   // Returns whether the header of the last transaction names a SQLite version.
-  bool HasIndexVersion() const { return index_version_ != 0; }
+  bool HasIndexVersion() const { return (index_version_ & ~kReplacedFunctionMask) != 0; }
+  // Returns whether that header states that the application has replaced a function. Its entries
+  // then look like those of another version, so only an explicit REINDEX may overwrite them.
+  bool HasReplacedFunction() const { return (index_version_ & kReplacedFunctionMask) != 0; }
 
   // Returns whether all indexes of the last transaction are known to be correct.
   bool IsVerified() const;
 
   // Rebuilds the mismatched indexes in the write transaction of `connection`, and commits it. With
-  // no mismatch, it commits only the index version. It recomputes STORED columns only if
-  // `updates_rows`. After an error, close `connection`.
-  Status RepairIndexes(Session& session, sqlite3* connection, bool updates_rows,
-                       const ProgressCheck& check_progress);
+  // no mismatch, it commits only the index version. After an error, close `connection`.
+  Status RepairIndexes(Session& session, sqlite3* connection, const ProgressCheck& check_progress);
   // Rebuilds them in an overlay, unless this version has one. `session` must outlive it.
   Status CreateOverlay(Session& session, const std::shared_ptr<TemporarySpace>& space,
                        const ProgressCheck& check_progress);
@@ -69,47 +74,41 @@ class IndexGuard {
   const WriteBuffer* GetOverlay() const { return active_overlay_.get(); }
   // Makes later transactions read without the overlay. It needs no transaction.
   void DiscardOverlay() { overlay_.reset(); }
-  // Returns kStaleSnapshot if the transaction has read the overlay, which it discards, or if the
-  // commit is already known to get that error for a stale STORED column.
-  Status CheckWrite(const DatabaseVersion& version);
+  // Returns kStaleSnapshot if the transaction has read the overlay, which it discards.
+  Status CheckWrite();
   // Adds the cause of a failed repair to later errors. It needs no transaction.
-  void SetRepairError(Status error, bool updates_rows = false) {
-    repair_error_ = std::move(error);
-    repair_updates_rows_ = updates_rows;
-  }
+  void SetRepairError(Status error) { repair_error_ = std::move(error); }
   bool HasRepairError() const { return !repair_error_.ok(); }
-  // Returns whether the database's contents or size failed a repair with `updates_rows`.
-  bool HasPermanentRepairError() const;
-  // Exempts later writes from CheckStoredColumns. It needs no transaction.
-  void SetAllowsStaleColumns(bool is_allowed) { allows_stale_columns_ = is_allowed; }
 
  private:
-  bool HasRecomputationError() const { return repair_updates_rows_ && HasRepairError(); }
   Status SelectVersion(const DatabaseVersion& version);
+  std::vector<ComputedIndex> ListIndexes() const;
+  // Returns an index version that names no SQLite, but still records a replaced function.
+  uint32_t GetUnknownVersion() const {
+    return (index_version_ | own_version_) & kReplacedFunctionMask;
+  }
   Status UpdateOwnVersion(Session& session, sqlite3* connection);
   // Nodes and the CLI have the same functions on every connection.
   sqlite3* GetHost(sqlite3* connection) const { return has_repairs_ ? nullptr : connection; }
   Status MakeMismatchError(const IndexMismatch& index) const;
-  // Refuses a write of a node or the CLI if `mismatches_` has a stale STORED column that
-  // RepairIndexes can recompute. It scans nothing.
-  Status CheckStoredColumns() const;
-  // `indexes` are the computed indexes of `changes`.
-  Status CheckNewStoredColumnIndexes(Session& session, PageChanges& changes, sqlite3* connection,
-                                     std::vector<ComputedIndex> indexes) const;
-  Result<uint32_t> ChooseIndexVersion(Session& session, sqlite3* connection,
-                                      bool has_schema_changed);
-  // Returns whether `changes` can have entries in its computed `indexes` that this connection does
-  // not compute.
+  // Returns the index version for a commit that has copied no index entries.
+  uint32_t ChooseIndexVersion(bool has_schema_changed) const;
+  // These take the computed indexes of `changes`.
+  Result<std::vector<ComputedIndex>> ListUnprovenIndexes(Session& session, sqlite3* connection,
+                                                         PageChanges& changes,
+                                                         std::span<const ComputedIndex> indexes);
+  // Fails if `changes` makes an index differ from the STORED columns that it reads.
+  Status CheckStoredColumnIndexes(Session& session, sqlite3* connection, PageChanges& changes,
+                                  std::vector<ComputedIndex> indexes);
+  // Returns whether `changes` can have index entries that this connection does not compute.
   Result<bool> MayHaveCopiedEntries(Session& session, sqlite3* connection, PageChanges& changes,
-                                    std::vector<ComputedIndex> indexes) const;
+                                    std::vector<ComputedIndex> indexes);
 
   std::optional<uint64_t> state_id_;
   uint32_t index_version_ = 0;
   uint32_t own_version_ = sqlite3_libversion_number();  // The result of ComputeIndexVersion.
   std::optional<std::vector<IndexMismatch>> mismatches_;
   bool has_repairs_ = false;
-  bool allows_stale_columns_ = false;
-  bool repair_updates_rows_ = false;
   Status repair_error_;
 
   uint64_t overlay_state_id_ = 0;
@@ -126,17 +125,9 @@ class IndexGuard {
   std::set<PageNumber> opened_root_pages_;
   // Those that the transaction has read. Without a page cache, each statement reads them again.
   std::set<PageNumber> verified_root_pages_;
+  RecentPages recent_pages_;
   bool has_opened_index_ = false;  // An unverified one. SQLite can still have its root page.
   bool has_unchecked_page_ = false;
 };
-
-// Returns whether the text of `request` has a write, or begins a write transaction. A statement
-// that changes only a temporary object of the same request is none.
-bool ExpectsWrite(const RequestOptions& request);
-
-// Returns false only if `statements` certainly run without `indexes`, write nothing, and leave no
-// transaction open. It compiles them for the schema of `pages`.
-bool CanUseIndexes(PageSource& pages, std::span<const BoundStatement> statements,
-                   const IndexGuard::IndexesByRootPage& indexes);
 
 }  // namespace coldpage

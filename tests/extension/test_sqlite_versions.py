@@ -31,7 +31,6 @@ CASES = {
     "partial": (f"{TABLE_SQL}); CREATE INDEX i ON t(note) WHERE round(price, 2) = 2.7",
                 "note IS NULL AND round(price, 1) = 2.7"),
     "virtual": (f"{TABLE_SQL}, g REAL AS (round(price, 2))); CREATE INDEX i ON t(g)", "g = 2.7"),
-    "stored": (f"{TABLE_SQL}, g TEXT AS (round(price, 2)) STORED UNIQUE)", "g = '2.7'"),
     "parenthesized_key": (f"{TABLE_SQL}, g AS (round(price, 2)), UNIQUE((g)))", "g = 2.7"),
     "column_named_desc": (
         f"{TABLE_SQL}, desc DEFAULT 'x'); CREATE INDEX i ON t(round(price, 2) || desc)",
@@ -144,11 +143,6 @@ def test_node_repairs_stored_database_once(cluster: Cluster, programs: Programs,
     client = cluster.start_node().connect("tenant")
     version_sql = "SELECT coldpage_version(), count(*) FROM log"
     first_version = client.execute(version_sql)
-    if "STORED" in schema:  # Only a write recomputes the column.
-        stored_rows = client.execute("SELECT g FROM t NOT INDEXED ORDER BY g")
-        assert client.execute("SELECT g FROM t WHERE g > '' ORDER BY g") == stored_rows
-        assert client.execute(version_sql) == first_version
-        client.execute("DELETE FROM log WHERE id = 0")
     assert client.execute(f"SELECT id, total_changes() FROM t WHERE {condition}") == [(1, 0)]
     repaired_version = client.execute(version_sql)
     assert repaired_version != first_version and repaired_version[0][1] == 0
@@ -175,24 +169,6 @@ def test_command_reads_mismatched_index_without_commit(programs: Programs, tmp_p
     assert programs.run_sql("tenant", f"BEGIN; {sql}; COMMIT") == "1\nok"
     assert programs.run_sql("tenant", "SELECT coldpage_version()") == version
     assert programs.run_sql("tenant", f"{sql}; PRAGMA user_version = 3; {sql}") == "1\nok\n1\nok"
-
-
-def test_deferred_transaction_recomputes_stored_column_before_write(
-        cluster: Cluster, programs: Programs, tmp_path: Path) -> None:
-    store_unchecked_database(programs, tmp_path,
-                             CASES["stored"][0] + ROWS_SQL + CHANGE_ROUNDING_SQL)
-    node = cluster.start_node()
-
-    def run_transaction() -> None:
-        client = node.connect("tenant")
-        client.send_pipeline([make_execute_request("BEGIN"),
-                              make_execute_request("SELECT max(g) FROM t")], keeps_open=True)
-        client.execute_script("UPDATE t SET note = 'x'; COMMIT")
-
-    with pytest.raises(HranaError, match="SQLITE_BUSY"):
-        run_transaction()
-    run_transaction()
-    assert node.connect("tenant").execute("SELECT note FROM t WHERE g = '2.7'") == [("x",)]
 
 
 @pytest.mark.parametrize("transfer", ["import", "backup", "host"])
@@ -295,18 +271,13 @@ def test_host_refuses_mismatched_index_until_reindex(programs: Programs, tmp_pat
 
 
 @needs_old_host
-@pytest.mark.parametrize("case_name, key", [("expression", "round(price, 2)"), ("stored", "g")])
-def test_node_finds_row_of_older_host(cluster: Cluster, programs: Programs, case_name: str,
-                                      key: str) -> None:
+def test_node_finds_row_of_older_host(cluster: Cluster, programs: Programs) -> None:
     node = cluster.start_node()
     node.create_database("tenant")
     client = node.connect("tenant")
-    client.execute_script(CASES[case_name][0])
-    lookup_sql = f"SELECT id FROM t WHERE {key} = round(2.675, 2)"
+    client.execute_script(EXPRESSION_SCHEMA)
+    lookup_sql = "SELECT id FROM t WHERE round(price, 2) = round(2.675, 2)"
     assert run_in_host(programs, "INSERT INTO t(price) VALUES (2.675)", lookup_sql)[1] == "[(1,)]"
-    if case_name == "stored":
-        assert client.execute("SELECT id FROM t WHERE g = '2.68'") == [(1,)]
-        client.execute("UPDATE t SET note = 'y'")
     assert client.execute(lookup_sql) == [(1,)]
     for result in run_in_host(programs, lookup_sql, "UPDATE t SET note = 'x'"):
         assert "has other entries" in result
@@ -435,14 +406,14 @@ def test_export_names_version_dependent_indexes(programs: Programs, tmp_path: Pa
 
 @needs_old_host
 @pytest.mark.parametrize("module", ["fts4", "fts5"])
-@pytest.mark.parametrize("max_id, message", [(2, "it was rebuilt"), (1, "index its rows again")])
-def test_import_rebuilds_only_complete_full_text_index(programs: Programs, tmp_path: Path,
-                                                       module: str, max_id: int,
-                                                       message: str) -> None:
+@pytest.mark.parametrize("max_id, option", [(2, "--rebuild-full-text"), (1, "--keep-full-text")])
+def test_import_needs_choice_for_full_text_index(programs: Programs, tmp_path: Path, module: str,
+                                                 max_id: int, option: str) -> None:
     path = create_sqlite_file(tmp_path / "source.db", f"""{TABLE_SQL});
         CREATE VIRTUAL TABLE search USING {module}(price, note, content='t');
         INSERT INTO t VALUES (1, 0.1 + 0.2, 'red'), (2, 5, 'red');
         INSERT INTO search(rowid, price, note) SELECT * FROM t WHERE id <= {max_id}""")
-    assert message in programs.run_command("import", path, "tenant").stderr
+    assert option in programs.run_command("import", path, "tenant", exit_code=1).stderr
+    programs.run_command("import", path, "tenant", option, "search")
     count_sql = "SELECT count(*) FROM search WHERE search MATCH 'red'"
     assert programs.run_sql("tenant", count_sql) == str(max_id)

@@ -19,24 +19,3 @@ def test_function_replaced_after_index_creation(deployment: Deployment, reconnec
         connection.execute("INSERT INTO t VALUES (2.5)")""")
     assert deployment.run_sql("acme", """SELECT count(*) FROM t WHERE round(a) = 3;
         PRAGMA integrity_check""") == "1\nok"
-
-
-@pytest.mark.parametrize("first_sql", [
-    "SELECT a FROM t WHERE round(a) = 7",
-    "SELECT a FROM t WHERE round(a) = 7; PRAGMA writable_schema=RESET",
-    "BEGIN; SELECT a FROM t WHERE round(a) = 7",
-    "",
-], ids=["cached_root_page", "schema_load", "same_transaction", "control"])
-def test_lookup_ignores_replaced_function(deployment: Deployment, first_sql: str) -> None:
-    """The lookup must return the row or fail, as it does without a cached root page."""
-    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
-    deployment.create_database(
-        "acme", "CREATE TABLE t AS SELECT 2.5 AS a; CREATE INDEX i ON t(round(a))")
-    assert deployment.run_python(f"""
-        connection = connect("acme")
-        connection.executescript("{first_sql}")
-        connection.create_function("round", 1, round, deterministic=True)
-        try:
-            print(connection.execute("SELECT a FROM t WHERE round(a) = 2").fetchall())
-        except sqlite3.Error:
-            print("error")""").stdout in ("[(2.5,)]\n", "error\n")

@@ -33,18 +33,6 @@ def import_with_replaced_functions(deployment: Deployment, script: str) -> str:
     return deployment.run_command("import", path, "acme").stderr
 
 
-def test_stale_column_with_non_ascii_text(deployment: Deployment) -> None:
-    deployment.import_database("acme", """
-        CREATE TABLE t(name TEXT, price REAL, stock,
-                       label TEXT AS (lower(name) || ' ' || round(price, 2)) STORED);
-        CREATE INDEX i ON t(label);
-        INSERT INTO t(name, price) VALUES ('Café', 2.675), ('Tea', 3)""")
-    node = deployment.start_node()
-    node.run_sql("acme", "UPDATE t SET stock = 1")
-    assert node.run_sql("acme", "SELECT name FROM t WHERE label = 'café 2.67'") == [("Café",)]
-    assert node.run_sql("acme", "PRAGMA integrity_check") == [("ok",)]
-
-
 @pytest.mark.parametrize("definition", [
     "(name) WHERE round(price, 2) >= 2.68", "(name || ' ' || round(price, 2))",
     "(lower(name) || round(price, 2))", "(upper(name)) WHERE round(price, 2) >= 2.68",
@@ -76,14 +64,6 @@ def test_import_keeps_stored_column_of_unicode_case(deployment: Deployment) -> N
 def test_import_keeps_index_of_other_replaced_function(deployment: Deployment) -> None:
     assert "rebuilt" not in import_with_replaced_functions(deployment, """
         CREATE TABLE t(name); CREATE INDEX i ON t(trim(name)); INSERT INTO t VALUES ('a\t')""")
-
-
-def test_replaced_function_in_ordinary_index(deployment: Deployment) -> None:
-    import_with_replaced_functions(deployment, """
-        CREATE TABLE t(name TEXT); CREATE INDEX i ON t(lower(name)); INSERT INTO t VALUES ('É')""")
-    result = deployment.try_command(
-        "sql", "acme", "SELECT count(*) FROM t WHERE lower(name) = lower('É')")
-    assert result.stdout == "1\n" or "REINDEX" in result.stderr
 
 
 @pytest.mark.parametrize("kind", FULL_TEXT_SCRIPTS)

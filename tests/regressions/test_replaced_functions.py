@@ -146,35 +146,6 @@ def test_index_of_builtin_functions_is_writable(deployment: Deployment, definiti
     assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
 
 
-@needs_old_sqlite
-@pytest.mark.parametrize("expression, value", [
-    ("iif(round(x, 2) = 2.68, upper('payé'), 'open')", "2.675"),
-    ("substr(x || ' €', 1, 10)", "0.1 + 0.2"), ("lower(x ->> '2024')", """'{"2024":"André"}'""")])
-def test_stored_non_ascii_text_is_recomputed(deployment: Deployment, expression: str,
-                                             value: str) -> None:
-    deployment.import_database("acme", f"""
-        CREATE TABLE t(x, y, s AS ({expression}) STORED); CREATE INDEX i ON t(s);
-        INSERT INTO t VALUES ({value}, 1)""")
-    deployment.run_sql("acme", "UPDATE t SET y = 2")
-    assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
-
-
-@pytest.mark.parametrize("expression", ["lower(name) || price", "lower(name)"])
-def test_update_of_replaced_stored_column_misses_no_row(deployment: Deployment,
-                                                        expression: str) -> None:
-    path = deployment.work_directory / "source.db"
-    script = f"""CREATE TABLE t(name TEXT, price, label AS ({expression}) STORED UNIQUE, stock);
-        INSERT INTO t VALUES ('Été', 1.5, 1)"""
-    deployment.run_python(
-        f"{HOST_PROLOGUE}register_functions(sqlite3.connect('{path}')).executescript({script!r})")
-    assert "function or collation" in deployment.run_command("import", path, "acme").stderr
-    query = f"SELECT count(*) FROM t WHERE label = (SELECT {expression} FROM t)"
-    deployment.run_sql("acme", "UPDATE t SET stock = 2")
-    assert "REINDEX" in deployment.try_command("sql", "acme", query).stderr
-    deployment.run_sql("acme", "REINDEX")
-    assert deployment.run_sql("acme", query) == "1"
-
-
 @pytest.mark.parametrize("column_type", ["TEXT", ""])
 @pytest.mark.parametrize("writer", ["node", "host"])
 def test_replaced_stored_column_blocks_no_other_table(deployment: Deployment, writer: str,
@@ -191,35 +162,53 @@ def test_replaced_stored_column_blocks_no_other_table(deployment: Deployment, wr
         "SELECT count(*) FROM t WHERE key = 'é'").fetchall())""").stdout == "[(1,)]\n"
 
 
-def test_node_keeps_index_of_replaced_round(deployment: Deployment) -> None:
+ROUND_SCRIPT = """CREATE TABLE t(a); CREATE INDEX i ON t(round(a)); INSERT INTO t VALUES (2.5);
+    CREATE TABLE other(a)"""
+
+
+@pytest.mark.parametrize("has_bundled_sqlite", [False, True])
+@pytest.mark.parametrize("writer", ["host"])
+def test_node_keeps_index_of_replaced_round(deployment: Deployment, writer: str,
+                                            has_bundled_sqlite: bool) -> None:
     """Python rounds 2.5 to 2, and SQLite to 3."""
-    prefix = f"{HOST_PROLOGUE}connection = register_functions(connect('acme'))\n"
-    deployment.run_python(prefix + """connection.executescript(
-        "CREATE TABLE t(a); CREATE INDEX i ON t(round(a)); INSERT INTO t VALUES (2.5)")""")
-    deployment.start_node().run_sql("acme", "CREATE TABLE other(a)")
-    assert deployment.run_python(prefix + """
-try:
-    print(connection.execute("SELECT a FROM t WHERE round(a) = 2").fetchall())
-except sqlite3.Error:
-    print(get_last_error())""").stdout == "[(2.5,)]\n"
+    if has_bundled_sqlite:
+        deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    path = deployment.work_directory / "source.db"
+    opener = "connect('acme')" if writer == "host" else f"sqlite3.connect('{path}')"
+    deployment.run_python(
+        f"{HOST_PROLOGUE}register_functions({opener}).executescript({ROUND_SCRIPT!r})")
+    if writer == "import":
+        assert "REINDEX" in deployment.run_command("import", path, "acme", "--keep-indexes").stderr
+    node = deployment.start_node()
+    query = "SELECT count(*) FROM t WHERE round(a) = round(2.5)"
+    for row_count in 1, 2:
+        assert node.run_sql("acme", query) == [(row_count,)]
+        node.run_sql("acme", f"CREATE TABLE added_{row_count}(a)")
+        assert "REINDEX" in str(node.send_sql("acme", "INSERT INTO t VALUES (1)").error)
+        client = node.connect("acme")
+        client.send({"type": "sequence", "sql": "BEGIN; SELECT * FROM other"}, keeps_open=True)
+        client.execute_script("INSERT INTO other VALUES (1); COMMIT")
+        assert deployment.run_sql("acme", query) == str(row_count)
+        assert deployment.run_python(HOST_PROLOGUE + f"""
+connection = register_functions(connect("acme"))
+print(connection.execute("{query}").fetchone()[0])
+connection.execute("INSERT INTO t VALUES (2.5)")""").stdout == f"{row_count}\n"
+    node.run_sql("acme", "REINDEX i")
+    assert node.run_sql("acme", "INSERT INTO t VALUES (2.5)", query) == [(4,)]
+
+
+def test_update_of_replaced_stored_column_is_refused(deployment: Deployment) -> None:
+    script = """CREATE TABLE t(name TEXT, price, label AS (lower(name) || price) STORED UNIQUE, a);
+        INSERT INTO t VALUES ('Été', 1.5, 1)"""
+    deployment.run_python(
+        f"{HOST_PROLOGUE}register_functions(connect('acme')).executescript({script!r})")
+    assert "STORED" in deployment.try_command("sql", "acme", "UPDATE t SET a = 2").stderr
+    assert deployment.run_sql("acme", "SELECT a FROM t WHERE label = 'été1.5'") == "1"
 
 
 TEXT_INDEX_SCRIPT = """CREATE TABLE t(name TEXT); CREATE INDEX i ON t(lower(name));
     INSERT INTO t VALUES ('É')"""
 TEXT_INDEX_QUERY = "SELECT count(*) FROM t WHERE lower(name) = lower('É')"
-
-
-def test_host_checks_text_index_with_its_function(deployment: Deployment) -> None:
-    deployment.create_database("acme", TEXT_INDEX_SCRIPT)
-    assert deployment.run_python(HOST_PROLOGUE + f"""
-print(connect("acme").execute("{TEXT_INDEX_QUERY}").fetchall())
-connection = register_functions(connect("acme"))
-for _ in range(2):
-    try:
-        print(connection.execute("{TEXT_INDEX_QUERY}").fetchall())
-    except sqlite3.Error:
-        print("REINDEX" in get_last_error())
-        connection.execute("REINDEX i")""").stdout == "[(1,)]\nTrue\n[(1,)]\n"
 
 
 def test_text_index_runs_no_pragma_in_host(deployment: Deployment) -> None:

@@ -1,0 +1,50 @@
+#pragma once
+
+// Checks the indexes of a transaction from the pages that it has changed, without a table scan.
+
+#include <span>
+#include <vector>
+
+#include "btree/computed_index.h"
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+
+// The pages that a connection has last read or written.
+//
+// An UPDATE that keeps the size of a row can write only an overflow page, and nothing in that page
+// names its row. The row's B-tree page is usually among these.
+class RecentPages {
+ public:
+  void AddPage(PageNumber page_number) {
+    if (page_numbers_.size() == kMaxPageCount)
+      page_numbers_.erase(page_numbers_.begin(), page_numbers_.begin() + kMaxPageCount / 2);
+    page_numbers_.push_back(page_number);
+  }
+  std::span<const PageNumber> GetPages() const { return page_numbers_; }
+
+ private:
+  static constexpr size_t kMaxPageCount = 8192;
+
+  std::vector<PageNumber> page_numbers_;
+};
+
+// A database before or after a transaction.
+struct IndexedPages {
+  PageSource& pages;
+  std::span<const ComputedIndex> indexes;
+};
+
+// Returns the indexes of `next` for which it cannot prove that the transaction has added and
+// removed exactly the keys of the rows that it has added and removed. Those include each index that
+// `base` lacks. It skips the same keys as ListMismatchedIndexes.
+//
+// It reads the changed pages, and the interior pages above those of a rowid table. It reads all
+// interior pages of a WITHOUT ROWID table, of the index of a changed table, and of each tree that
+// can own a changed overflow page. It adds the owners to `recent_pages`.
+Result<std::vector<ComputedIndex>> ListUnprovenIndexes(const IndexedPages& base,
+                                                       const IndexedPages& next,
+                                                       std::span<const PageNumber> changed_pages,
+                                                       RecentPages& recent_pages, sqlite3* host);
+
+}  // namespace coldpage

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sqlite_compat/index_check.h"
+
+namespace coldpage {
+
+struct IndexRebuildResult {
+  size_t rebuilt_count = 0;
+  // kInvalidArgument if the rows are the cause, as with two equal keys in a UNIQUE index.
+  Status error;
+};
+
+// Runs REINDEX for `indexes` in the open transaction of `connection`. It changes no table.
+Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection,
+                                          std::span<const IndexMismatch> indexes);
+
+// Fails if a rebuild of `indexes` would change a VIRTUAL parent key that a child row references.
+// `connection` has the schema of `pages`.
+Status CheckReferencedKeys(sqlite3* connection, PageSource& pages,
+                           std::span<const IndexMismatch> indexes);
+
+}  // namespace coldpage
