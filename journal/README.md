@@ -27,6 +27,7 @@ describes the present.
 - [prefetch-fallbacks.md](prefetch-fallbacks.md): Scans, unknown keys, unknown statements and FTS5
 - [partial-knowledge.md](partial-knowledge.md): Rows that the join index knows only in part
 - [write-prediction.md](write-prediction.md): Two rounds for small writes in aged files
+- [stored-columns.md](stored-columns.md): Keeping the values of `STORED` columns, and the indexes of replaced functions
 - [virtual-tables.md](virtual-tables.md): Full-text search, R-trees and unplanned reads
 - [unseen-workloads.md](unseen-workloads.md): Two rounds on schemas that the prefetcher was not written for
 - [planner-schema.md](planner-schema.md): The planner's schema

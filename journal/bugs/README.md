@@ -33,12 +33,12 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [read-error-disables-recomputation.md](read-error-disables-recomputation.md): A read's failed index repair disabled the recomputation
 - [recomputation-changes-parent.md](recomputation-changes-parent.md): A recomputation gave a child row another parent
 - [recomputation-exceeds-query-timeout.md](recomputation-exceeds-query-timeout.md): A recomputation that exceeds `--query-timeout` blocks writes
-- [recomputation-quotes-nested-json.md](recomputation-quotes-nested-json.md): The recomputation of a STORED column quotes its row's nested JSON (open)
+- [recomputation-quotes-nested-json.md](recomputation-quotes-nested-json.md): The recomputation of a STORED column quotes its row's nested JSON
 - [recomputation-refusals.md](recomputation-refusals.md): The recomputation of a `STORED` column refused valid files
 - [recomputation-rewrites-indexes.md](recomputation-rewrites-indexes.md): The recomputation of a `STORED` column rewrote the application's indexes
 - [recreated-index-skips-stored-check.md](recreated-index-skips-stored-check.md): A re-created index skipped the check of its STORED column
 - [text-function-version-difference.md](text-function-version-difference.md): A version difference of `substr` or `replace` counted as a replaced function
-- [update-corrupts-stored-json-index.md](update-corrupts-stored-json-index.md): An UPDATE corrupts the index of a STORED JSON column (open)
+- [update-corrupts-stored-json-index.md](update-corrupts-stored-json-index.md): An UPDATE corrupts the index of a STORED JSON column
 - [write-before-recomputation.md](write-before-recomputation.md): A write committed before stale `STORED` columns were recomputed
 
 ## A backup or recovery acted without proof

@@ -26,3 +26,5 @@ derived from over four inputs.
 
 **Failed attempt:** 2aa2e78 narrowed that assumption, and substituted the definitions of extracted `VIRTUAL` columns. It kept stale values in ordinary
 constructed JSON, and [was undone](recomputation-quotes-nested-json.md).
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

@@ -26,3 +26,5 @@ table without triggers, full-text indexes, stored JSON and foreign keys on gener
 
 A model testing the restricted advice found `update_advice`: the `UPDATE` also recomputes a second `STORED` column without its index, and a refused `CREATE INDEX`
 still advised updating all rows. The advice now excludes such tables, and that error refers to it. `test_update_advice.py` checks both texts.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

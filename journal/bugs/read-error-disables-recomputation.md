@@ -15,3 +15,5 @@ its write took 0.07 to 0.14 s instead of under 0.01 s. `BEGIN IMMEDIATE` has no 
 `repair_updates_rows_`, so `HasPermanentRepairError` is false.
 
 **Test.** `test_unrelated_unique_index_allows_stale_write`.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

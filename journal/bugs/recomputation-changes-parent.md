@@ -33,3 +33,5 @@ Found by a model testing the fix: `recomputation_foreign_keys` and `update_after
 A model testing 7ff0190 found `parent_key_check_refuses_import`, whose test has expected failures. The join of children and parents needs the child's collations and functions. With old statistics or
 another collation on the key, SQLite plans it as a scan, which reaches the CPU limit at 20,000 rows. A child key with the parent's expression is refused too. 68d8f78 imports
 these files. The check stays, because a refusal loses nothing, and a child with another parent can be deleted with it. No fix was tried.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

@@ -10,3 +10,5 @@ Found by a model testing the fixes.
 **Open.** No fix was attempted.
 
 **Test.** `test_recomputation_exceeds_query_timeout` is expected to fail.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

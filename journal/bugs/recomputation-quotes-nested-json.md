@@ -1,4 +1,4 @@
-# The recomputation of a STORED column quotes its row's nested JSON (open)
+# The recomputation of a STORED column quotes its row's nested JSON
 
 **Found by:** a model testing the operator's tools: `import_keeps_nested_json` and `create_index_accepts_nested_jsonb`.
 
@@ -32,3 +32,5 @@ It also still quoted a column that reads an unchanged derivative of a stale one 
 to fail, as are the attempt's `test_first_write_keeps_json_and_schema[saved]` and `test_stale_json_column_quotes_its_input`.
 
 **Tests:** `test_NAME` for each report. `test_import_keeps_nested_json[sibling-trigger]` and `test_recomputed_row_changes_derived_value` are expected to fail.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

@@ -31,3 +31,5 @@ that was imported correctly still is. The refusals include those of [a replaced 
 `WITHOUT ROWID` table with such a collation, SQLite reports `no query solution`. The case `constraint_without_rowid` is expected to fail.
 
 **Tests.** `test_recomputation_keeps_indexes`, `test_recomputation_with_equal_keys_is_undone`.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

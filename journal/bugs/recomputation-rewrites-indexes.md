@@ -34,3 +34,5 @@ version, until that index is dropped.
 
 **Test.** `test_recomputation_refuses_to_replace_application_keys`. The case
 `replaced_beside_total`, which requires an import, remains an expected failure.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

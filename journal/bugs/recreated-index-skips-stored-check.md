@@ -19,3 +19,5 @@ The same model's `newly_refused_statements` showed that `SELECT 1;; VACUUM` was 
 issue, it is now refused like a new index.
 
 **Test.** `test_recreated_index_finds_rows`, `test_migration_scans_cold_table`, `test_refused_valid_statements.py`, whose expected failures show the remaining refusals.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

@@ -1,4 +1,4 @@
-# An UPDATE corrupts the index of a STORED JSON column (open)
+# An UPDATE corrupts the index of a STORED JSON column
 
 **Found by:** a model testing the clients: `update_corrupts_index_of_stored_json`.
 
@@ -20,3 +20,5 @@ expression, the value and the index stay correct.
 
 The same model found `chained_json_column_refuses_index`: `CREATE INDEX` was refused on a column derived from such a value.
 The [index check](index-check-omissions.md) now also computes the expression with the subtype. The test has that name.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

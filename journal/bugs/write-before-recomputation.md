@@ -21,3 +21,5 @@ write gets an error, and must be repeated.
 other tables stay writable. Beside a mismatched index of the application, the request that has run the recomputation is exempt too.
 
 **Tests.** `test_migration_skips_recomputation.py`, `test_write_before_recomputation.py`.
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.

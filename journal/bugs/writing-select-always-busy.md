@@ -23,3 +23,5 @@ Tests: `test_read_named_optimize_recomputes`, `test_other_uses_of_optimize_recom
 A dry run over several tables requests the writer lock, so `pragma_optimize(-1)` gets `SQLITE_BUSY` once its connection knows of the stale values
 (`test_optimize_dry_run_is_busy`). In a trial build that counted `PRAGMA optimize(-1)` as a read, that statement failed for the same reason, so it remains a write
 (`test_optimize_dry_run_recomputes`).
+
+**Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.
