@@ -16,4 +16,9 @@ earlier releases. SQLite now decides: the assigned values are prepared in a `WHE
 **Tests:** `test_limited_update_groups_aggregate_by_row`, `test_limited_update_refuses_window`, and the expected failure `test_update_evaluates_window_after_limit`.
 
 A model testing that check found `limited_update_probe_gaps`. The probe omitted the `WHERE` clause, so `INDEXED BY` a partial index hid an aggregate; it now has the clause.
-An aggregate that SQLite folds away in a condition, or one in `ORDER BY`, remains undetected, and no further fix was tried. Both are expected failures of `test_limited_update_matches_sqlite`.
+It still missed an aggregate that SQLite folds away in a condition, and one in `ORDER BY`.
+
+The probe is now `SELECT <expressions of SET and ORDER BY> FROM <join> HAVING 0`, which SQLite accepts only if it classifies the query as an aggregate,
+before any folding. A second one has the expressions in a window's definition, where window functions are an error. One probe for both failed:
+after a window's definition, 3.54.1 no longer counted `(SELECT max(outer_column))` as an aggregate. The refusal is the parser's own syntax error, with a hint.
+The test is `test_limited_update_matches_sqlite`.

@@ -34,7 +34,8 @@ PrepareResult PrepareUnchanged(sqlite3* connection, std::string_view& sql) {
 
 // The parts of an UPDATE or DELETE. Each clause includes its keyword, and is empty if absent.
 struct WriteClauses {
-  std::string_view head;  // Up to and including the table and its alias.
+  std::string_view prefix;  // Before the keyword UPDATE or DELETE.
+  std::string_view head;    // Up to and including the table and its alias.
   std::string_view indexed_by, set, from, where, returning, order_by, limit;
   std::string schema_name;
   std::string table_name;
@@ -53,6 +54,7 @@ SqlToken ReadOuterToken(SqlTokenizer& tokenizer) {
 }
 
 bool ParseWriteTarget(SqlTokenizer& tokenizer, WriteClauses& clauses) {
+  const std::string_view sql = tokenizer.GetRemainingText();
   SqlToken token = ReadOuterToken(tokenizer);
   if (token.MatchesAny({"EXPLAIN", "WITH"})) {
     while (token && !token.MatchesAny({"UPDATE", "DELETE", "INTO", "CREATE"}))
@@ -63,6 +65,7 @@ bool ParseWriteTarget(SqlTokenizer& tokenizer, WriteClauses& clauses) {
   } else if (!token.Matches("DELETE") || !tokenizer.SkipToken("FROM")) {
     return false;
   }
+  clauses.prefix = {sql.begin(), token.text.begin()};
   clauses.table_name = tokenizer.ReadToken().GetUnquotedText();
   if (tokenizer.SkipToken(".")) {
     clauses.schema_name =
@@ -210,55 +213,49 @@ std::string FormatJoin(std::string_view target, std::string_view tables) {
   return fmt::format("{}, {}", tables, target);
 }
 
-std::string_view GetWriteCondition(const WriteClauses& clauses) {
-  return clauses.where.empty() ? "1" : clauses.where.substr(std::string_view("WHERE").size());
+// Returns the FROM and WHERE clauses of a query of the rows that match `condition`.
+std::string FormatSource(const WriteClauses& clauses, std::string_view condition) {
+  std::string source = fmt::format("{} AS {} {}", FormatTableName(clauses),
+                                   QuoteIdentifier(clauses.alias), clauses.indexed_by);
+  if (!clauses.from.empty()) {
+    source = FormatJoin(source, clauses.from.substr(std::string_view("FROM").size()));
+  }
+  return fmt::format("FROM {} WHERE {}", source, condition);
 }
 
 std::string FormatLimitedWrite(const WriteClauses& clauses, const std::string& key) {
-  const std::string_view condition = GetWriteCondition(clauses);
-  std::string source = fmt::format("{} AS {} {}", FormatTableName(clauses),
-                                   QuoteIdentifier(clauses.alias), clauses.indexed_by);
-  std::string join_condition;
-  if (clauses.from.empty()) {
-    source += fmt::format(" WHERE {}", condition);
-  } else {
-    const std::string_view tables = clauses.from.substr(std::string_view("FROM").size());
-    source = fmt::format("{} WHERE {} GROUP BY {}", FormatJoin(source, tables), condition, key);
-    join_condition = fmt::format("({}) AND", condition);
-  }
-  return fmt::format("{} {} {} WHERE {} ({}) IN (SELECT {} FROM {} {} {} {}) {}", clauses.head,
-                     clauses.set, clauses.from, join_condition, key, key, source,
+  const std::string_view condition =
+      clauses.where.empty() ? "1" : clauses.where.substr(std::string_view("WHERE").size());
+  const bool is_join = !clauses.from.empty();
+  return fmt::format("{} {} {} WHERE {} ({}) IN (SELECT {} {} {} {} {} {}) {}", clauses.head,
+                     clauses.set, clauses.from, is_join ? fmt::format("({}) AND", condition) : "",
+                     key, key, FormatSource(clauses, condition), is_join ? "GROUP BY " + key : "",
                      DeclareParameters(clauses.returning), clauses.order_by, clauses.limit,
                      clauses.returning);
 }
 
-bool IsGroupingError(std::string_view message) {
-  return message.find("misuse of aggregate") != std::string_view::npos ||
-         message.find("misuse of window function") != std::string_view::npos;
-}
-
-// SQLite computes an aggregate or window function of SET before it applies the limit, and the
-// rewrite would do so afterwards. In WHERE, SQLite refuses them, and the connection has that error.
-bool AssignsGroupedValue(sqlite3* connection, const WriteClauses& clauses) {
-  if (clauses.from.empty()) return false;
-  std::vector<std::string> conditions;
+// Returns the expressions of SET and ORDER BY as a list, in which each can have ASC or DESC.
+std::string FormatExpressionList(const WriteClauses& clauses) {
+  std::string values = "1";
   SqlTokenizer tokenizer(clauses.set);
   while (SqlToken token = ReadOuterToken(tokenizer)) {
     if (!token.MatchesAny({"=", "=="})) continue;
     std::string_view value = tokenizer.GetRemainingText();
     while (token && !token.Matches(",")) token = ReadOuterToken(tokenizer);
     if (token) value = {value.begin(), token.text.begin()};
-    conditions.push_back(fmt::format("({0}) IS ({0})", value));
+    values += fmt::format(", ({0}) IS ({0})", value);  // It can be a row value.
   }
-  const std::string probe =
-      fmt::format("{} {} {} WHERE ({}) AND 1 IN ({})", clauses.head, clauses.set, clauses.from,
-                  GetWriteCondition(clauses), fmt::join(conditions, ", "));
-  std::string_view probe_sql = probe;
-  return PrepareUnchanged(connection, probe_sql).result_code == SQLITE_ERROR &&
-         IsGroupingError(sqlite3_errmsg(connection));
+  tokenizer = SqlTokenizer(clauses.order_by);
+  if (tokenizer.SkipToken("ORDER") && tokenizer.SkipToken("BY")) values += ',';
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches("NULLS") && (tokenizer.SkipToken("FIRST") || tokenizer.SkipToken("LAST")))
+      continue;
+    values.append(" ").append(token.text);
+  }
+  return values;
 }
 
-// Returns nullopt if the table has no key.
+// Returns nullopt if the table has no key, or a join has an aggregate or window function.
 std::optional<PrepareResult> PrepareLimitedWrite(sqlite3* connection, WriteClauses clauses) {
   const std::string query = "SELECT * FROM " + FormatTableName(clauses);
   std::string_view query_sql = query;
@@ -272,8 +269,20 @@ std::optional<PrepareResult> PrepareLimitedWrite(sqlite3* connection, WriteClaus
   const std::string key =
       fmt::to_string(fmt::join(ListKeyColumns(connection, clauses, columns.get()), ", "));
   if (key.empty()) return std::nullopt;
-  if (AssignsGroupedValue(connection, clauses)) {
-    return PrepareResult{.result_code = SQLITE_ERROR, .is_rewritten = true};
+  if (!clauses.from.empty()) {
+    // SQLite computes those functions before it applies the limit, and the rewrite would not.
+    // HAVING needs an aggregate, and a window's definition allows no window function. As a result
+    // column, an expression has its ASC or DESC as an alias.
+    const std::string list = FormatExpressionList(clauses);
+    for (const std::string& columns : {list, fmt::format("rank() OVER (ORDER BY {})", list)}) {
+      const std::string probe = fmt::format("{} SELECT {} {} HAVING 0", clauses.prefix, columns,
+                                            FormatSource(clauses, "1"));
+      std::string_view probe_sql = probe;
+      result = PrepareUnchanged(connection, probe_sql);
+      const std::string_view message = sqlite3_errmsg(connection);
+      if (result.statement || message.starts_with("misuse of window")) return std::nullopt;
+      if (message != "HAVING clause on a non-aggregate query") return result;
+    }
   }
   const std::string rewritten = FormatLimitedWrite(clauses, key);
   std::string_view rewritten_sql = rewritten;
@@ -330,10 +339,11 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
 }
 
 std::string_view FindLibsqlSyntaxHint(std::string_view sql, std::string_view error_message) {
-  if (IsGroupingError(error_message)) {
-    const auto clauses = ParseLimitedWrite(ConsumeStatement(sql).text);
-    if (!clauses || clauses->from.empty()) return {};
-    return "; an UPDATE with FROM and LIMIT must compute it in a subquery of FROM";
+  std::string_view remaining_sql = sql;
+  const auto clauses = ParseLimitedWrite(ConsumeStatement(remaining_sql).text);
+  if (clauses && !clauses->from.empty() && error_message.ends_with("syntax error")) {
+    return "; an UPDATE with FROM and LIMIT cannot change a view, and must compute an aggregate or "
+           "window function in a subquery of FROM";
   }
   SqlTokenizer tokenizer = TokenizeFirstStatement(sql);
   if (!tokenizer.SkipToken("ALTER") || !tokenizer.SkipToken("TABLE")) return {};

@@ -84,6 +84,22 @@ TEST_F(LimitedWriteTest, JoinsTargetWithWholeFromList) {
             "1 2 1 0 ");
 }
 
+TEST_F(LimitedWriteTest, RefusesOnlyGroupedValuesOfJoin) {
+  const auto run_update = [&](const std::string& assignment, const std::string& order) {
+    return RunScript("WITH q(c) AS (VALUES (1), (2)) UPDATE t SET " + assignment +
+                     " FROM q ORDER BY " + order + " LIMIT 1");
+  };
+  for (const char* value : {"sum(c)", "sum(c) OR 1", "(SELECT max(c))", "rank() OVER () OR 1"}) {
+    EXPECT_NE(run_update(std::string("b = ") + value, "a"), "") << value;
+    EXPECT_NE(run_update("b = c", std::string(value) + " DESC"), "") << value;
+  }
+  for (const char* assignment : {"b = max(c, 1)", "b = (SELECT sum(c) FROM q), a = ?",
+                                 "(a, b) = (c, 1)", "(a, b) = (SELECT c, count(*) OVER ())"}) {
+    EXPECT_EQ(run_update(assignment, "a COLLATE NOCASE DESC NULLS LAST, 1"), "") << assignment;
+  }
+  EXPECT_EQ(run_update("b = d", "a"), "no such column: d");
+}
+
 TEST_F(LimitedWriteTest, UsesPrimaryKeyWithoutRowid) {
   EXPECT_EQ(RunScript("CREATE TABLE w(a, \"b\"\"\", c, PRIMARY KEY(\"b\"\"\", a)) WITHOUT ROWID;"
                       "INSERT INTO w VALUES (1, 1, 1), (1, 2, 2), (2, 1, 3);"

@@ -16,6 +16,8 @@ CLAUSES = {
     "partial_index": f"sum(amount) FROM q INDEXED BY positive_amounts {JOIN_CONDITION}",
     "folded_aggregate": f"sum(amount) OR 1 FROM q {JOIN_CONDITION}",
     "aggregate_in_order_by": f"amount FROM q {JOIN_CONDITION} ORDER BY max(amount) DESC",
+    "folded_in_order_by": f"amount FROM q {JOIN_CONDITION} ORDER BY max(amount) OR 1, t.id DESC",
+    "outer_aggregate": f"(SELECT sum(amount) OR 1) FROM q {JOIN_CONDITION}",
     "control": f"sum(amount) FROM q {JOIN_CONDITION}"}
 
 
