@@ -21,3 +21,6 @@ tests/regressions. Further cases are in tests/cli/test_migration_directory.py.
 
 **Second report:** a model testing this fix found `name_ending_in_up_misread`. The first version took the `up` of
 `add_follow_up` for a suffix, and paired any `_up` with any `_down`. Both readings of a name are now compared.
+
+Two files with one number blocked their whole directory, even if both were applied, as in Wrangler's directories. They are now ambiguous
+files, which stop only the databases for which one is pending (`test_applied_migrations_can_share_number`).

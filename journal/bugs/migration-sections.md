@@ -28,3 +28,6 @@ missed. They are now possible markers. A marker without any of the keywords cann
 
 **Third report:** a model testing the operator's tools saw the sections after `-- reverse` and tern's
 `create above / drop below` run. A line with only such words is now a possible marker; `-- Reverse lookup index` is not.
+
+**Open:** an unlisted marker, such as `-- unapply`, is an ordinary comment, so its section runs. No rule tells it from a comment without
+listing it (`test_section_of_unknown_down_marker_does_not_run`).

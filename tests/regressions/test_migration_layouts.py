@@ -137,3 +137,44 @@ def test_export_forgets_lost_migration_ids(deployment: Deployment, tmp_path: Pat
     deployment.try_command("import", tmp_path / "acme.db", "acme", "--force")
     deployment.try_command(*migration)
     assert deployment.run_sql("acme", "SELECT amount FROM deals") == "2500"
+
+
+def test_user_version_requires_baseline(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE prices(cents); INSERT INTO prices VALUES (100); PRAGMA user_version = 1""")
+    directory = deployment.write_files("migrations", {
+        "1_cents.sql": "UPDATE prices SET cents = cents * 100",
+        "2_fee.sql": "UPDATE prices SET cents = cents + 1"})
+    command = ["sql", "acme", "--migrations", str(directory)]
+    error_text = deployment.run_command(*command, exit_code=1).stderr
+    assert "user_version 1" in error_text and "--baseline" in error_text
+    deployment.run_command(*command, "--baseline", "1_cents")
+    deployment.run_command(*command)
+    assert deployment.run_sql("acme", "SELECT cents FROM prices") == "101"
+
+
+def test_empty_database_with_user_version_is_migrated(deployment: Deployment) -> None:
+    deployment.create_database("acme", "PRAGMA user_version = 1")
+    directory = deployment.write_files("migrations", {"1_init.sql": "CREATE TABLE t(a)"})
+    deployment.run_command("sql", "acme", "--migrations", directory)
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t") == "0"
+
+
+def test_applied_migrations_can_share_number(deployment: Deployment) -> None:
+    files = {"1_a.sql": "CREATE TABLE a(x);", "1_b.sql": "CREATE TABLE b(x);"}
+    deployment.import_database("acme", "".join(files.values()))
+    directory = deployment.write_files("migrations", {**files, "2_c.sql": "CREATE TABLE c(x)"})
+    command = ["sql", "acme", "--migrations", str(directory)]
+    deployment.run_command(*command, "--baseline", "1_a")
+    assert "same number" in deployment.run_command(*command, exit_code=1).stderr
+    deployment.run_command(*command, "--baseline", "1_b")
+    deployment.run_command(*command)
+    assert deployment.run_sql("acme", "SELECT count(*) FROM c") == "0"
+
+
+def test_section_of_unknown_down_marker_does_not_run(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(a); INSERT INTO t VALUES (1)")
+    directory = deployment.write_files("migrations", {
+        "1_row.sql": "INSERT INTO t VALUES (2);\n-- unapply\nDELETE FROM t;"})
+    deployment.try_command("sql", "acme", "--migrations", directory)
+    assert deployment.run_sql("acme", "SELECT min(a) FROM t") == "1"

@@ -123,8 +123,8 @@ Status CheckTimestampOrder(const MigrationFile& first, const MigrationFile& seco
       second.path.string(), first.path.string());
 }
 
-// `paths` are all entries with one number.
-Result<MigrationFile> SelectUpMigration(const PathSet& paths) {
+// `paths` are all entries with one number. If there are several results, each is ambiguous.
+Result<std::vector<MigrationFile>> SelectUpMigrations(const PathSet& paths) {
   static const std::regex kDownPattern = CompileNamePattern(R"(^u|\.(down|undo|rollback)(\.|$))");
   std::vector<MigrationFile> files;
   for (const std::filesystem::path& path : paths) {
@@ -134,14 +134,14 @@ Result<MigrationFile> SelectUpMigration(const PathSet& paths) {
   std::erase_if(files, [candidates = files](const MigrationFile& file) {
     return std::ranges::any_of(candidates, std::bind_front(IsDownFileOf, file));
   });
-  if (files.size() == 1) return files.front();
+  if (files.size() == 1) return files;
   if (files.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{} has a number, but no up migration has it; expected NAME.sql, NAME.up.sql, "
                      "NAME/migration.sql or NAME/up.sql",
                      paths.begin()->string());
   }
-  Status error =
+  const Status error =
       MakeError(StatusCode::kInvalidArgument,
                 "{} and {} have the same number; renumber one, remove it if it is a copy, or "
                 "end its name in .down.sql if it must not run",
@@ -149,9 +149,9 @@ Result<MigrationFile> SelectUpMigration(const PathSet& paths) {
   // A down file can have a description of its own.
   std::erase_if(files,
                 [](const auto& file) { return SplitMigrationName(file).direction == "down"; });
-  if (files.size() != 1) return error;
-  files.front().ambiguity = std::move(error);
-  return files.front();
+  if (files.empty()) return error;
+  for (MigrationFile& file : files) file.ambiguity = error;
+  return files;
 }
 
 Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths) {
@@ -170,7 +170,8 @@ Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths) {
   }
   std::vector<MigrationFile> files;
   for (const auto& [key, numbered_paths] : paths_by_number) {
-    ASSIGN_OR_RETURN(files.emplace_back(), SelectUpMigration(numbered_paths));
+    ASSIGN_OR_RETURN(const auto up_files, SelectUpMigrations(numbered_paths));
+    std::ranges::copy(up_files, std::back_inserter(files));
   }
   for (size_t index = 0; index < files.size(); ++index) {
     Status& ambiguity = files[index].ambiguity;

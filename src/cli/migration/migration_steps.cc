@@ -7,6 +7,10 @@
 namespace coldpage {
 namespace {
 
+// A condition for FindSchemaEntry that only an empty database lacks.
+constexpr std::string_view kUserEntryCondition =
+    "tbl_name != '_coldpage_migrations' AND name NOT GLOB 'sqlite_*'";
+
 enum class MigrationState { kPending, kApplied, kEdited, kRenamed };
 
 struct MigrationMatch {
@@ -113,12 +117,22 @@ Status CheckHasNoOtherHistory(Connection& connection) {
           ('databaseversion%'), ('alembicversion%'), ('versioninfo'), ('changelog'),
           ('databasechangelog'), ('playevolutions'), ('sequelizemeta'))
         WHERE replace(replace(lower(name), '_', ''), 'immigra', '') LIKE column1))"));
-  if (table_name.empty()) return {};
+  std::string evidence = "table " + table_name;
+  if (table_name.empty()) {
+    int version = 0;
+    RETURN_IF_ERROR(RunStatements(connection, "PRAGMA main.user_version", [&](sqlite3_stmt* row) {
+      version = sqlite3_column_int(row, 0);
+    }));
+    ASSIGN_OR_RETURN(const std::string entry_name,
+                     FindSchemaEntry(connection, kUserEntryCondition));
+    if (version == 0 || entry_name.empty()) return {};
+    evidence = fmt::format("user_version {}", version);
+  }
   return MakeError(StatusCode::kPreconditionFailed,
-                   "table {} shows that another tool has migrated the database; name the last "
+                   "{} shows that another tool has migrated the database; name the last "
                    "migration that it has with --baseline ID. If it has none of this directory, "
                    "add an empty first migration, and name that",
-                   table_name);
+                   evidence);
 }
 
 }  // namespace
@@ -168,8 +182,7 @@ Result<StepOutcome> MarkMigrationsApplied(std::span<const DirectoryMigration> mi
                                           size_t first_index, size_t last_index,
                                           const MigrationTransaction& transaction) {
   Connection& connection = transaction.connection;
-  ASSIGN_OR_RETURN(const std::string entry_name, FindSchemaEntry(connection, R"(
-      tbl_name != '_coldpage_migrations' AND name NOT GLOB 'sqlite_*')"));
+  ASSIGN_OR_RETURN(const std::string entry_name, FindSchemaEntry(connection, kUserEntryCondition));
   if (entry_name.empty()) {
     PrintWarning(connection.GetDatabase().GetName(), "the database is empty, and is not marked");
     return StepOutcome::kSkipped;
