@@ -16,6 +16,7 @@ hosts, and would refuse the runs in which the trigger deletes nothing.
 
 **Cost.** One more pass over the changed pages. An `UPDATE` of 400,000 rows (a file of 93 MB, embedded
 store, busy machine) took 2.02, 2.26 and 2.11 s, against 1.94, 1.69 and 2.15 s with 68d8f78. Until its commit,
-the transaction reads its damaged table. A page that is already out of order can no longer be changed.
+the transaction reads its damaged table, as on a local file (`test_result_equals_that_of_local_file[table_after_upsert]`).
+A page that is already out of order can no longer be changed.
 
 **Test.** `test_upsert_with_deleting_trigger_is_refused`.

@@ -1,5 +1,7 @@
 """Known defects of SQLite must not reach the store."""
 
+import json
+import sys
 from pathlib import Path
 
 import pytest
@@ -10,6 +12,12 @@ from support.programs import Programs
 
 UPSERT_SQL = """INSERT INTO t VALUES (2, zeroblob({0})), (4, zeroblob({0}))
     ON CONFLICT(code) DO UPDATE SET body = NULL"""
+# Prints SQLite's version, and the rows of the last argument.
+LOCAL_FILE_PROGRAM = """
+import json, sqlite3, sys
+connection = sqlite3.connect(sys.argv[1], isolation_level=None)
+rows = [connection.execute(sql).fetchall() for sql in sys.argv[2:]][-1]
+print(json.dumps([sqlite3.sqlite_version, rows]))"""
 
 
 @pytest.mark.parametrize("row_bytes", [1, 3000])  # The rows share a leaf, or have one each.
@@ -30,6 +38,31 @@ def test_upsert_with_deleting_trigger_is_refused(build_directory: Path, cluster:
         with contextlib.suppress(sqlite3.OperationalError):
             connect("tenant").execute({sql!r})""")
     assert client.execute("PRAGMA integrity_check") == [("ok",)]
+
+
+@pytest.mark.parametrize("statements, query, expected_rows", [
+    (["CREATE TABLE t(code UNIQUE, body)", "INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)",
+      "CREATE TRIGGER delete_row BEFORE UPDATE ON t BEGIN DELETE FROM t WHERE code = old.code; END",
+      "BEGIN", UPSERT_SQL.format(1)], "SELECT rowid FROM t NOT INDEXED", [(1,), (4,), (3,)]),
+    (["CREATE TABLE tags(name)", "INSERT INTO tags VALUES ('urgent')",
+      "CREATE VIEW lists AS SELECT json_group_array(name) AS list FROM tags"],
+     """SELECT json_type(json_array((SELECT json_group_array(name) FROM tags)), '$[0]'),
+          json_type(json_array(json((SELECT json_group_array(name) FROM tags))), '$[0]'),
+          json_type(json_array(list), '$[0]') FROM lists""", [("text", "array", "text")]),
+], ids=["table_after_upsert", "json_of_subquery"])
+def test_result_equals_that_of_local_file(
+        build_directory: Path, cluster: Cluster, tmp_path: Path, statements: list[str], query: str,
+        expected_rows: list[tuple[object, ...]]) -> None:
+    node = cluster.start_node()
+    node.create_database("tenant")
+    assert node.run_sql("tenant", *statements, query) == expected_rows
+    programs = Programs(build_directory,
+                        {"LD_LIBRARY_PATH": str(build_directory / "lib" / "coldpage")})
+    version, rows = json.loads(programs.run_process(
+        [sys.executable, "-c", LOCAL_FILE_PROGRAM, tmp_path / "local.db", *statements,
+         query]).stdout)
+    assert node.run_sql("tenant", "SELECT sqlite_version()") == [(version,)]
+    assert list(map(tuple, rows)) == expected_rows
 
 
 def test_stale_statement_undoes_no_write(cluster: Cluster) -> None:

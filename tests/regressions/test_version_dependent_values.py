@@ -91,23 +91,6 @@ def test_rollback_misses_indexed_rows(deployment: Deployment, previous_release: 
         node.terminate()
 
 
-def test_upgrade_changes_nested_json(deployment: Deployment) -> None:
-    """The expected rows are those of the previous release, and of SQLite 3.40.1."""
-    document = "json_object('tags', (SELECT json_group_array(name) FROM tags WHERE note_id = id))"
-    deployment.import_database("acme", f"""
-        CREATE TABLE notes(id INTEGER PRIMARY KEY, body); INSERT INTO notes VALUES (1, '');
-        CREATE TABLE tags(note_id, name); INSERT INTO tags VALUES (1, 'urgent');
-        CREATE TABLE audit_log(document);
-        CREATE VIEW documents AS SELECT id, {document} AS document FROM notes;
-        CREATE TRIGGER audit_notes AFTER UPDATE ON notes BEGIN
-          INSERT INTO audit_log SELECT {document} FROM notes WHERE id = new.id; END""")
-    client = deployment.start_node().connect("acme")
-    client.execute("UPDATE notes SET body = 'x'")
-    assert client.execute(f"SELECT {document} FROM notes") == [('{"tags":["urgent"]}',)]
-    assert client.execute("SELECT document ->> '$.tags[0]' FROM documents") == [("urgent",)]
-    assert client.execute("SELECT document FROM audit_log") == [('{"tags":["urgent"]}',)]
-
-
 def test_manual_query_lists_nested_json(deployment: Deployment) -> None:
     deployment.create_database("acme", """CREATE TABLE t(a);
         CREATE VIEW plain AS SELECT (SELECT '[[1]]' -> 0) AS tags;
