@@ -28,7 +28,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [function-replaced-after-index-read.md](function-replaced-after-index-read.md): A function that was replaced after an index read kept the index version
 - [index-check-omissions.md](index-check-omissions.md): The check and the repair of computed indexes omitted cases
 - [index-version-unproven.md](index-version-unproven.md): The header named a SQLite version that had not computed every index entry
-- [nested-json-subtype.md](nested-json-subtype.md): SQLite 3.54.1 turns a subquery's JSON into a string (open)
+- [nested-json-subtype.md](nested-json-subtype.md): SQLite 3.54.1 turns a subquery's JSON into a string
 - [read-commits-index-repair.md](read-commits-index-repair.md): A query committed an index repair that changed values or broke other readers
 - [read-error-disables-recomputation.md](read-error-disables-recomputation.md): A read's failed index repair disabled the recomputation
 - [recomputation-changes-parent.md](recomputation-changes-parent.md): A recomputation gave a child row another parent
@@ -110,6 +110,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [migration-pragma-in-transaction.md](migration-pragma-in-transaction.md): A pragma inside a migration file's transaction deleted child rows
 - [migration-sections.md](migration-sections.md): Down sections ran, and comments cut up sections
 - [rebuild-cascades.md](rebuild-cascades.md): A table rebuild deleted child rows, or committed orphans
+- [rebuild-restores-kept-rows.md](rebuild-restores-kept-rows.md): A rebuild restored child rows that `DROP TABLE` had kept
 - [rollback-refuses-applied-migration.md](rollback-refuses-applied-migration.md): After a rollback, release a23bdae refuses a migration that is already applied
 - [script-input.md](script-input.md): A truncated or invalid script ran in part
 - [script-output.md](script-output.md): Commands lost their rows and continued

@@ -12,8 +12,9 @@ In an empty database, `BEGIN IMMEDIATE` is such a change. No data is affected.
 **Open:** SQLite fails a change to or from `WAL` in a transaction without changes. A node accepts it. That error was not built, because it would
 fail scripts that work on 68d8f78. The extension is unchanged: its manual says that these modes are reported as set.
 
-A model testing the fix found `journal_mode_reply`. The query for the reply depended on `full_column_names`, and on a table named `pragma_journal_mode`; it now has
-an alias and a schema name. The ignored pragma also no longer sets the mode of `temp`, which remains open.
+A model testing the fix found `journal_mode_reply`. The query for the reply depended on `full_column_names`, and on a table named `pragma_journal_mode`. The reply now comes from a variable of the stream.
+A stateless baton carries it, so `journal_mode = WAL` at start-up no longer makes a node hold the stream, which expired after 60 s (`test_stateless_baton_has_journal_mode`).
+Only `PERSIST` and `TRUNCATE`, which change the pager, still do. The ignored pragma also no longer sets the mode of `temp`, which remains open.
 
 **Tests:** `test_journal_mode_after_change_matches_sqlite`, `test_ignored_journal_mode_has_one_column`, and the expected failures
 `test_ignored_journal_mode_reaches_temporary_schema` and `test_change_to_wal_mode_fails_in_transaction`.

@@ -13,6 +13,7 @@ is in `tests/cluster/test_sqlite_differences.py`. The open ones are expected fai
 | Seed 932050 differed. | The reference ran a contending statement after the other commit, although SQLite rejects it before it requests the lock. | None |
 | Seed 1041942 stopped the test. | The reference's own refresh raised an error for a temporary schema that SQLite cannot reload. The statements' outcomes are now compared. | None |
 | Seed 710111: a refusal named a trigger instead of a view. | A node rolls a refused `DROP TABLE` back, which discards a temporary view's cached columns. The reference had refused it without running it. SQLite 3.40.1 names the trigger too after such a rollback, and the reference now discards its schemas there. | None |
+| After a forced import, `PRAGMA schema_version` of a held stream was above the stored value. | An import keeps its file's cookie, so that its export is byte-identical, and only an offset makes SQLite reload its schema. A held stream cannot both report the change and agree with a new stream, so it now expires when its database is replaced. | It loses its settings and temporary tables, also after a restore. |
 
 `PRAGMA defer_foreign_keys` was suspected to stay on a pooled connection. It does not: a connection that has prepared it is
 never pooled (`test_new_stream_defers_no_foreign_keys`).
@@ -21,9 +22,8 @@ never pooled (`test_new_stream_defers_no_foreign_keys`).
 
 | Symptom | Why it stays |
 |---|---|
-| Deleting an old orphan offsets a new one. | SQLite keeps one count. A trial build ran `OrphanCheck` on all keys in each explicit transaction that changes a row. It refused the commit, but a one-row insert beside 1,000,000 cached child rows took 175 ms instead of 10 ms (medians of 7, one run), and a cold one would fetch every child key. It cannot cover a statement outside a transaction, which commits inside `sqlite3_step`. It was discarded: any fix also refuses a commit that SQLite accepts, and a stream must answer as SQLite does. |
+| Deleting an old orphan offsets a new one. | SQLite keeps one count. A trial build ran `OrphanCheck` on all keys in each explicit transaction that changes a row. It refused the commit, but a one-row insert beside 1,000,000 cached child rows took 175 ms instead of 10 ms (medians of 7, one run), and a cold one would fetch every child key. It cannot cover a statement outside a transaction, which commits inside `sqlite3_step`. It was discarded: any fix also refuses a commit that SQLite accepts, and a stream must answer as SQLite does. A local file does the same (`test_deleted_orphan_offsets_new_orphan_as_in_local_file`). |
 | `rows_read` omits key lookups. | The bundled SQLite has no `sqlite3_stmt_scanstatus`, and its counters cannot tell: all nine were equal for `SELECT 1 FROM t a, t b WHERE a.id = 1 AND b.id = 2` and `SELECT 1, 1, 1, 1 FROM t WHERE id = 1`. [usage.md](../usage.md) has the rejected options. |
-| After a forced import, `PRAGMA schema_version` of a held stream is above the stored value. | An import keeps its file's cookie, which can equal that of the replaced schema. Without the offset, SQLite would not reload its schema, and an application that polls the pragma would miss the change. A restore stores a higher cookie, so a held and a new stream agree after it. An import cannot, since its export must be byte-identical. So for two schemas with one cookie, a held stream cannot both report a change and agree with a new stream. |
 | Seeds 90313 and 5000196: a write succeeds where SQLite returns `SQLITE_BUSY`. | A `describe` of a virtual table [takes no snapshot](describe-takes-snapshot.md). The transaction has read nothing, so it stays serializable. |
 | Seeds 1401 and 1040691: after `BEGIN` and another stream's DDL, a write under `query_only` gets `no such table` instead of `SQLITE_READONLY`, and a `describe` has the new column types. | A stream [keeps no outdated schema](schema-before-first-read.md). |
 

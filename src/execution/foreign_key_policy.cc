@@ -16,6 +16,9 @@ constexpr std::string_view kDisabledActionsRemedy =
     "a Drizzle migration runs with foreign keys off, as in drizzle-kit, so no ON DELETE or ON "
     "UPDATE "
     "action applies; make the migration delete or update those rows itself";
+constexpr std::string_view kKeptRowsRemedy =
+    "to run the actions, DELETE the rows of the table before DROP TABLE; to keep the rows, remove "
+    "their copy and its restoration, or run PRAGMA foreign_keys=OFF before DROP TABLE";
 
 // Returns whether `status` is OK.
 bool RecordCheckResult(const Status& status, const StatementCallbacks& callbacks,
@@ -23,6 +26,8 @@ bool RecordCheckResult(const Status& status, const StatementCallbacks& callbacks
   if (status.code() == StatusCode::kPreconditionFailed) {
     callbacks.record_violation(
         fmt::format("FOREIGN KEY constraint failed: {}; {}", status.message(), remedy));
+  } else if (status.code() == StatusCode::kAlreadyExists) {
+    callbacks.record_violation(fmt::format("{}; {}", status.message(), kKeptRowsRemedy));
   } else if (!status.ok()) {
     callbacks.record_sqlite_error();
   }
@@ -48,17 +53,16 @@ std::optional<TableRename> ParseTableRename(SqlTokenizer tokenizer) {
   return TableRename{std::move(old_name), ReadQualifiedTableName(tokenizer).table_name};
 }
 
-bool SchemaHasTable(sqlite3* connection, const char* schema_name, const std::string& table_name) {
-  return sqlite3_table_column_metadata(connection, schema_name, table_name.c_str(), nullptr,
-                                       nullptr, nullptr, nullptr, nullptr, nullptr) == SQLITE_OK;
+QualifiedTableName GetDrizzleCopyName(const QualifiedTableName& table) {
+  return {table.schema_name, "__new_" + table.table_name};
 }
 
 // Searches the schemas in SQLite's order. Only the copy of the main schema can be outdated, so a
 // table that is not found can only be there.
 std::string FindSchemaOfTable(sqlite3* connection, const std::string& table_name) {
-  if (SchemaHasTable(connection, "temp", table_name)) return "temp";
+  if (HasTable(connection, {"temp", table_name})) return "temp";
   for (int index = 0; const char* schema_name = sqlite3_db_name(connection, index); ++index) {
-    if (SchemaHasTable(connection, schema_name, table_name)) return ConvertToLowerCase(schema_name);
+    if (HasTable(connection, {schema_name, table_name})) return ConvertToLowerCase(schema_name);
   }
   return "main";
 }
@@ -108,6 +112,7 @@ bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* fir
 void ForeignKeyPolicy::SetStreamSetting(sqlite3* connection, ForeignKeySetting setting) {
   using enum ForeignKeySetting;
   connection_ = connection;
+  was_turned_off_ = false;
   ClearEndedTransaction();
   SetEnforcement(setting == kDefault ? is_on_by_default_ : setting != kOff);
 }
@@ -143,6 +148,7 @@ void ForeignKeyPolicy::ClearEndedTransaction() {
   if (sqlite3_get_autocommit(connection_) == 0) return;
   if (std::exchange(is_suspended_, false)) SetEnforcement(true);
   orphan_checks_.clear();
+  kept_rows_ = {};
   is_savepoint_transaction_ = false;
   may_have_new_orphans_ = false;
 }
@@ -158,7 +164,12 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
   const SqlTokenizer tokenizer = TokenizeFirstStatement(sqlite3_sql(statement));
   const SqlToken keyword = tokenizer.PeekToken();
   is_savepoint_transaction_ |= is_autocommit && keyword.Matches("SAVEPOINT");
+  was_turned_off_ |= actions.foreign_keys_value == false;
 
+  if (IsRowChange(keyword) && !keyword.Matches("DELETE")) {
+    const Status status = kept_rows_.CheckWrite(connection_, actions.written_table_names);
+    if (!RecordCheckResult(status, callbacks)) return;
+  }
   if ((are_actions_disabled_ || !orphan_checks_.empty()) && !IsEnforced() &&
       CanCreateOrphans(tokenizer)) {
     if (!RecordCheckResult(PrepareUnenforcedChange(), callbacks, "delete those rows first")) return;
@@ -166,7 +177,7 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
     const Status status = ApplyPragmaInTransaction(*actions.foreign_keys_value);
     if (!RecordCheckResult(status, callbacks, kDeferredViolationRemedy)) return;
   } else if (keyword.MatchesAny({"COMMIT", "END"})) {
-    if (!CheckCommit(callbacks)) return;
+    if (!CheckCommit(callbacks, remaining_sql)) return;
   } else if (IsRowChange(keyword)) {
     if (!RecordCheckResult(PrepareRowChange(), callbacks)) return;
   }
@@ -174,24 +185,31 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
   const auto dropped_table = FindDroppedTable(connection_, tokenizer);
   if (dropped_table && GetStreamSetting() == ForeignKeySetting::kOn) {
     if (is_autocommit) {
-      RunDropInAutocommit(statement, *dropped_table, remaining_sql, callbacks);
+      RunDropInAutocommit(statement, actions, *dropped_table, remaining_sql, callbacks);
     } else {
-      RunDropInTransaction(statement, *dropped_table, callbacks);
+      RunDropInTransaction(statement, actions, *dropped_table, callbacks);
     }
   } else if (keyword.Matches("RELEASE") && is_savepoint_transaction_) {
-    RunRelease(statement, callbacks);
+    RunRelease(statement, remaining_sql, callbacks);
   } else if (callbacks.step_statement(statement) && !orphan_checks_.empty()) {
     if (keyword.Matches("ROLLBACK")) {
       ClearEndedTransaction();
       std::erase_if(orphan_checks_, [](const auto& entry) { return entry.second.IsRolledBack(); });
       may_have_new_orphans_ = !orphan_checks_.empty();
+      if (orphan_checks_.empty()) kept_rows_ = {};
+      kept_rows_.RecordRollback();
     } else if (const auto rename = ParseTableRename(tokenizer)) {
       for (auto& [schema_name, check] : orphan_checks_) {
         check.RecordRename(rename->old_name, rename->new_name);
       }
+      kept_rows_.RecordRename(rename->old_name, rename->new_name);
     }
   }
   ClearEndedTransaction();
+}
+
+void ForeignKeyPolicy::EndScript() {
+  was_turned_off_ = was_turned_off_ && sqlite3_get_autocommit(connection_) == 0;
 }
 
 Status ForeignKeyPolicy::ApplyPragmaInTransaction(bool value) {
@@ -216,8 +234,14 @@ Status ForeignKeyPolicy::VerifyNoNewOrphans() {
   return {};
 }
 
-bool ForeignKeyPolicy::CheckCommit(const StatementCallbacks& callbacks) {
-  return RecordCheckResult(VerifyNoNewOrphans(), callbacks,
+Status ForeignKeyPolicy::VerifyCommit(std::string_view remaining_sql) {
+  RETURN_IF_ERROR(VerifyNoNewOrphans());
+  return kept_rows_.CheckCommit(connection_, remaining_sql);
+}
+
+bool ForeignKeyPolicy::CheckCommit(const StatementCallbacks& callbacks,
+                                   std::string_view remaining_sql) {
+  return RecordCheckResult(VerifyCommit(remaining_sql), callbacks,
                            are_actions_disabled_ ? kDisabledActionsRemedy : kOrphanRemedy);
 }
 
@@ -239,9 +263,10 @@ Status ForeignKeyPolicy::PrepareRowChange() {
 }
 
 // Only the commit hook tells whether a RELEASE commits. Its refusal rolls the transaction back.
-void ForeignKeyPolicy::RunRelease(sqlite3_stmt* statement, const StatementCallbacks& callbacks) {
-  const Status status = VerifyNoNewOrphans();
-  if (status.code() != StatusCode::kPreconditionFailed) {
+void ForeignKeyPolicy::RunRelease(sqlite3_stmt* statement, std::string_view remaining_sql,
+                                  const StatementCallbacks& callbacks) {
+  const Status status = VerifyCommit(remaining_sql);
+  if (status.ok() || status.code() == StatusCode::kIoError) {
     if (RecordCheckResult(status, callbacks)) callbacks.step_statement(statement);
     return;
   }
@@ -259,6 +284,7 @@ void ForeignKeyPolicy::RunRelease(sqlite3_stmt* statement, const StatementCallba
 }
 
 bool ForeignKeyPolicy::RunDropInTransaction(sqlite3_stmt* statement,
+                                            const StatementActions& actions,
                                             const QualifiedTableName& table,
                                             const StatementCallbacks& callbacks) {
   const auto search_result = FindChildTable(connection_, table);
@@ -281,37 +307,56 @@ bool ForeignKeyPolicy::RunDropInTransaction(sqlite3_stmt* statement,
   SetEnforcement(false);
   const bool is_dropped = callbacks.step_statement(statement);
   SetEnforcement(!is_suspended_);
+  if (is_dropped && child->has_delete_action && !was_turned_off_) {
+    // SQLite prepared the statement with its actions, unless its schema was outdated.
+    kept_rows_.AddTables(table, actions.written_table_names);
+    kept_rows_.AddTables(table, {ConvertToLowerCase(child->name)});
+  }
   return is_dropped;
 }
 
 // The search for child rows, the statement and the check must see the same version.
-void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const QualifiedTableName& table,
+void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const StatementActions& actions,
+                                           const QualifiedTableName& table,
                                            std::string_view& remaining_sql,
                                            const StatementCallbacks& callbacks) {
   std::string_view transaction_sql = "BEGIN; COMMIT";
   if (!RunFirstStatement(transaction_sql, callbacks)) return;
-  bool has_succeeded = RunDropInTransaction(statement, table, callbacks);
+  const QualifiedTableName copy = GetDrizzleCopyName(table);
+  const bool has_copy = !HasStatement(remaining_sql) && HasTable(connection_, copy);
+  const Result<bool> is_copy_current =
+      has_copy ? IsCopyOfTable(connection_, copy, table, /*needs_all_columns=*/false)
+               : Result<bool>(false);
+  bool has_succeeded = RecordCheckResult(is_copy_current.status(), callbacks) &&
+                       RunDropInTransaction(statement, actions, table, callbacks);
   if (has_succeeded && may_have_new_orphans_) {
     const auto rename = ParseTableRename(TokenizeFirstStatement(remaining_sql));
     if (rename && rename->new_name == table.table_name) {
       has_succeeded = RunFirstStatement(remaining_sql, callbacks);
-    } else if (!HasStatement(remaining_sql)) {
-      has_succeeded = MoveReferencesToCopy(table, callbacks);
+      kept_rows_.RecordRename(rename->old_name, rename->new_name);
+    } else if (has_copy) {
+      has_succeeded = MoveReferencesToCopy(table, *is_copy_current, callbacks);
     }
   }
-  if (has_succeeded && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
+  if (has_succeeded && CheckCommit(callbacks, remaining_sql))
+    RunFirstStatement(transaction_sql, callbacks);
   if (sqlite3_get_autocommit(connection_) == 0) {
     sqlite3_exec(connection_, "ROLLBACK", nullptr, nullptr, nullptr);
   }
 }
 
 bool ForeignKeyPolicy::MoveReferencesToCopy(const QualifiedTableName& dropped_table,
+                                            bool is_copy_current,
                                             const StatementCallbacks& callbacks) {
   const auto& [schema_name, table_name] = dropped_table;
-  const std::string copy_name = "__new_" + table_name;
-  if (!SchemaHasTable(connection_, schema_name.c_str(), copy_name)) return true;
+  const std::string copy_name = GetDrizzleCopyName(dropped_table).table_name;
   const Status status = VerifyNoNewOrphans();
   if (status.code() != StatusCode::kPreconditionFailed) return RecordCheckResult(status, callbacks);
+  if (!is_copy_current) {
+    return RecordCheckResult(status.AddContext(fmt::format("table {} has other rows than table {}",
+                                                           copy_name, table_name)),
+                             callbacks);
+  }
   // The references follow the second rename.
   const std::string sql = fmt::format(
       "ALTER TABLE {0}.{1} RENAME TO {2}; ALTER TABLE {0}.{2} RENAME TO {1}",

@@ -4,6 +4,7 @@
 #include <map>
 #include <string_view>
 
+#include "execution/kept_rows.h"
 #include "execution/orphan_check.h"
 #include "execution/statement_actions.h"
 
@@ -35,7 +36,8 @@ bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* fir
 // another stream. There are two differences from SQLite (journal/foreign-keys.md):
 //  1. Inside a transaction, OFF applies until ON or the end of the transaction.
 //  2. DROP TABLE runs no ON DELETE action. The commit is refused if the child rows have
-//     no parent row by then.
+//     no parent row by then. Unless the transaction or script has turned foreign keys off, it
+//     can expect those actions, so KeptRows refuses SQL that would restore the rows.
 class ForeignKeyPolicy {
  public:
   // With `is_transaction_implicit`, the transaction is not the user's, and pragmas act as they do
@@ -60,9 +62,11 @@ class ForeignKeyPolicy {
   // commit together; that statement is then removed from `remaining_sql`.
   void RunStatement(sqlite3_stmt* statement, const StatementActions& actions,
                     std::string_view& remaining_sql, const StatementCallbacks& callbacks);
+  // Call it after each single statement or script of a stream, also a failed one.
+  void EndScript();
   // Returns false, and records the error, if the open transaction must not commit. It is needed
   // only before a commit that bypasses RunStatement.
-  bool CheckCommit(const StatementCallbacks& callbacks);
+  bool CheckCommit(const StatementCallbacks& callbacks, std::string_view remaining_sql = {});
 
  private:
   bool IsEnforced() const;
@@ -70,16 +74,20 @@ class ForeignKeyPolicy {
   void ClearEndedTransaction();
   Status ApplyPragmaInTransaction(bool value);
   Status VerifyNoNewOrphans();
+  Status VerifyCommit(std::string_view remaining_sql);
   Status PrepareRowChange();
   Status PrepareUnenforcedChange();
-  void RunRelease(sqlite3_stmt* statement, const StatementCallbacks& callbacks);
-  bool RunDropInTransaction(sqlite3_stmt* statement, const QualifiedTableName& table,
-                            const StatementCallbacks& callbacks);
-  void RunDropInAutocommit(sqlite3_stmt* statement, const QualifiedTableName& table,
-                           std::string_view& remaining_sql, const StatementCallbacks& callbacks);
+  void RunRelease(sqlite3_stmt* statement, std::string_view remaining_sql,
+                  const StatementCallbacks& callbacks);
+  bool RunDropInTransaction(sqlite3_stmt* statement, const StatementActions& actions,
+                            const QualifiedTableName& table, const StatementCallbacks& callbacks);
+  void RunDropInAutocommit(sqlite3_stmt* statement, const StatementActions& actions,
+                           const QualifiedTableName& table, std::string_view& remaining_sql,
+                           const StatementCallbacks& callbacks);
   // drizzle-kit's push drops NAME on one stream, and renames its copy __new_NAME on the next. If
-  // the child rows need that copy, this makes it their parent in between.
-  bool MoveReferencesToCopy(const QualifiedTableName& dropped_table,
+  // the child rows need that copy, this makes it their parent in between. `is_copy_current` is
+  // whether it had the rows of NAME.
+  bool MoveReferencesToCopy(const QualifiedTableName& dropped_table, bool is_copy_current,
                             const StatementCallbacks& callbacks);
   // Runs the first statement of `sql`, and removes it from `sql`.
   bool RunFirstStatement(std::string_view& sql, const StatementCallbacks& callbacks);
@@ -87,10 +95,12 @@ class ForeignKeyPolicy {
   const bool is_on_by_default_;
   const bool is_transaction_implicit_;
   sqlite3* connection_ = nullptr;
+  bool was_turned_off_ = false;  // By a pragma of this transaction or script.
 
   // The state of the open transaction.
   bool is_suspended_ = false;                         // By rule 1.
   std::map<std::string, OrphanCheck> orphan_checks_;  // For rule 2, by the schema's name.
+  KeptRows kept_rows_;
   bool may_have_new_orphans_ = false;
   bool are_actions_disabled_ = false;
   bool is_savepoint_transaction_ = false;  // It began with SAVEPOINT, so a RELEASE can commit it.

@@ -30,40 +30,13 @@ struct ForeignKeyDefinition {
 // changes with the child's. Both use the parent's collation.
 enum class ChildRowSet { kOrphans, kWithParent, kActionTargets };
 
-std::string GetColumnString(sqlite3_stmt* row, int column) {
-  const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(row, column));
-  return text == nullptr ? std::string() : std::string(text, sqlite3_column_bytes(row, column));
-}
-
-Status VisitQueryRows(sqlite3* connection, const std::string& sql,
-                      const std::function<Status(sqlite3_stmt*)>& visit_row) {
-  sqlite3_stmt* statement = nullptr;
-  int result_code = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
-  const StatementHandle handle(statement);
-  while (handle && (result_code = sqlite3_step(statement)) == SQLITE_ROW) {
-    const Status status = visit_row(statement);
-    // A column whose text cannot be allocated reads as NULL.
-    if (sqlite3_errcode(connection) == SQLITE_NOMEM) break;
-    RETURN_IF_ERROR(status);
-  }
-  if (result_code == SQLITE_DONE) return {};
-  return {StatusCode::kIoError, sqlite3_errmsg(connection)};
-}
-
-Result<std::vector<std::string>> QueryFirstColumn(sqlite3* connection, const std::string& sql) {
-  std::vector<std::string> values;
-  RETURN_IF_ERROR(VisitQueryRows(connection, sql, [&](sqlite3_stmt* row) {
-    values.push_back(GetColumnString(row, 0));
-    return Status();
-  }));
-  return values;
-}
-
 // Reads the foreign keys of one schema.
 class ForeignKeyReader {
  public:
   ForeignKeyReader(sqlite3* connection, std::string_view schema_name)
-      : connection_(connection), quoted_schema_name_(QuoteIdentifier(schema_name)) {}
+      : connection_(connection),
+        schema_name_(schema_name),
+        quoted_schema_name_(QuoteIdentifier(schema_name)) {}
 
   Result<int64_t> ReadSchemaVersion() const {
     const std::string sql = fmt::format("PRAGMA {}.schema_version", quoted_schema_name_);
@@ -72,9 +45,7 @@ class ForeignKeyReader {
   }
 
   Result<std::vector<ForeignKeyDefinition>> ListKeys() const {
-    const std::string sql = fmt::format(
-        "SELECT name FROM {}.sqlite_schema WHERE type = 'table' AND rootpage", quoted_schema_name_);
-    ASSIGN_OR_RETURN(const auto table_names, QueryFirstColumn(connection_, sql));
+    ASSIGN_OR_RETURN(const auto table_names, ListTableNames(connection_, schema_name_));
     std::vector<ForeignKeyDefinition> keys;
     for (const std::string& table_name : table_names) {
       const auto add_column = [&](sqlite3_stmt* row) {
@@ -212,6 +183,7 @@ class ForeignKeyReader {
   }
 
   sqlite3* const connection_;
+  const std::string schema_name_;
   const std::string quoted_schema_name_;
 };
 

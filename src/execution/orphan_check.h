@@ -8,16 +8,9 @@
 #include <string>
 #include <unordered_map>
 
-#include "util/sqlite_api.h"
-#include "util/status.h"
+#include "execution/table_queries.h"
 
 namespace coldpage {
-
-// Both names are in lower case.
-struct QualifiedTableName {
-  std::string schema_name;
-  std::string table_name;
-};
 
 struct ChildTable {
   std::string name;

@@ -26,15 +26,18 @@ def test_new_stream_uses_current_statistics(node: Node, client: HranaClient) -> 
     assert "by_a" in str(client.execute(plan_sql))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="SQLite only counts violations")
-def test_deleted_orphan_offsets_no_new_orphan(client: HranaClient) -> None:
-    client.execute_script(
-        "CREATE TABLE notes(item_id REFERENCES items DEFERRABLE INITIALLY DEFERRED);"
-        "PRAGMA foreign_keys = OFF; INSERT INTO notes VALUES (98)")
-    with expect_error("SQLITE_CONSTRAINT"):
-        client.execute_script(
-            "BEGIN; INSERT INTO notes VALUES (99); DELETE FROM notes WHERE item_id = 98; COMMIT")
+def test_deleted_orphan_offsets_new_orphan_as_in_local_file(client: HranaClient,
+                                                            tmp_path: Path) -> None:
+    script = """
+        CREATE TABLE users(id INTEGER PRIMARY KEY);
+        CREATE TABLE notes(user_id REFERENCES users DEFERRABLE INITIALLY DEFERRED);
+        PRAGMA foreign_keys = OFF; INSERT INTO notes VALUES (98); PRAGMA foreign_keys = ON;
+        BEGIN; INSERT INTO notes VALUES (99); DELETE FROM notes WHERE user_id = 98; COMMIT"""
+    client.execute_script(script)
+    with closing(sqlite3.connect(tmp_path / "local.db")) as connection:
+        connection.executescript(script)
+        sql = "SELECT * FROM notes"
+        assert client.execute(sql) == connection.execute(sql).fetchall() == [(99,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -45,15 +48,28 @@ def test_rows_read_includes_key_lookups(client: HranaClient) -> None:
     assert client.send(request)["result"]["rows_read"] == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the offset of the cookie makes SQLite reload its schema")
-def test_held_stream_reads_stored_schema_version(node: Node, client: HranaClient) -> None:
+def test_forced_import_expires_held_stream(node: Node, client: HranaClient) -> None:
+    """Its connection would report another schema_version than the stored one."""
     file_path = f"{client.database_name}/file"
     file_bytes = send_request("GET", f"{node.url}/admin/databases/{file_path}").body
     client.execute("CREATE TEMP TABLE state AS SELECT * FROM items", keeps_open=True)
     node.call_admin("PUT", f"{file_path}?force=true", file_bytes)
-    expected = node.connect(client.database_name).execute("PRAGMA schema_version")
-    assert client.execute("PRAGMA schema_version") == expected
+    with expect_error("STREAM_EXPIRED"):
+        client.execute("PRAGMA schema_version")
+
+
+@pytest.mark.parametrize("mode", ["wal", "memory", "off"])
+def test_stateless_baton_has_journal_mode(node: Node, client: HranaClient, mode: str) -> None:
+    """Unlike the baton of a held stream, it is valid more than once, and does not expire."""
+    stream = node.open_stream(client.database_name)
+    assert stream.run_sql(f"PRAGMA journal_mode = {mode}") == [(mode,)]
+    baton = stream.baton
+    for sql in ("PRAGMA journal_mode", "SELECT * FROM pragma_journal_mode"):
+        assert client.execute(sql) == [("delete",)]
+        stream.baton = baton
+        assert stream.run_sql(sql) == [(mode,)]
+    assert stream.run_sql("PRAGMA journal_mode = DELETE") == [("delete",)]
+    assert stream.run_sql("PRAGMA journal_mode") == [("delete",)]
 
 
 @pytest.mark.parametrize("sql", ["PRAGMA defer_foreign_keys = ON",

@@ -35,3 +35,29 @@ def test_unsuitable_copy_allows_no_drop(deployment: Deployment, script: str) -> 
     reply = node.send_sql("acme", {"type": "sequence", "sql": script})
     assert reply.error_code == "SQLITE_CONSTRAINT"
     assert node.run_sql("acme", "SELECT * FROM sqlite_schema") == schema
+
+
+@pytest.mark.parametrize("change, is_copy_current", [
+    ("", True),
+    ("UPDATE users SET removed = 2", True),
+    ("UPDATE users SET name = 'NAME' WHERE id = 7", False),
+    ("UPDATE users SET code = NULL WHERE id = 7", False),
+    ("DELETE FROM users WHERE id = 7", False),
+    ("INSERT INTO users(id) VALUES (0)", False)])
+def test_drop_requires_current_copy(deployment: Deployment, change: str,
+                                    is_copy_current: bool) -> None:
+    """The copy has other affinities. A quadratic comparison would time out."""
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE users(id INTEGER PRIMARY KEY, name COLLATE NOCASE, code TEXT, rank, removed);
+        WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 50000)
+          INSERT INTO users SELECT n, 'name', '01', nullif(n, 2), 1 FROM s;
+        CREATE TABLE notes(user REFERENCES users(id)); INSERT INTO notes VALUES (1);
+        CREATE TABLE __new_users(id INT UNIQUE, NAME COLLATE NOCASE, code INT, rank TEXT, added);
+        INSERT INTO __new_users SELECT id, name, code, rank, 0 FROM users;
+        {change}""")
+    reply = node.send_sql("acme", "DROP TABLE users")
+    if is_copy_current:
+        assert reply.error is None
+    else:
+        assert "table __new_users has other rows than table users" in str(reply.error)

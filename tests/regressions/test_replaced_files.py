@@ -45,11 +45,13 @@ def test_zero_cookie_keeps_old_schema_on_node(deployment: Deployment) -> None:
     node = deployment.start_node()
     node.create_database("acme")
     stream = node.open_stream("acme")
-    stream.run_sql("CREATE TEMP TABLE state(id)")
     for index in (1, 2, 3):
+        held_stream = node.open_stream("acme")
+        held_stream.run_sql("CREATE TEMP TABLE state(id)")
         node.call_admin("PUT", "acme/file?force=true", paths[index].read_bytes())
         assert node.run_sql("acme", "SELECT * FROM notes") == [(index,)]
         assert stream.run_sql("SELECT * FROM notes") == [(index,)]
+        assert held_stream.send_sql("SELECT * FROM notes").error_code == "STREAM_EXPIRED"
 
 
 @pytest.mark.parametrize("first_sql", ["", "SELECT * FROM notes", "SELECT * FROM notes; BEGIN"])

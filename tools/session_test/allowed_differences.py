@@ -17,9 +17,14 @@ from support.hrana import Row, SqlValue
 DROP_PATTERN = re.compile(r"DROP TABLE (?:IF EXISTS )?(\w+)$")
 RENAME_PATTERN = re.compile(r"ALTER TABLE (\w+) RENAME TO (\w+)$")
 FOREIGN_KEYS_PATTERN = re.compile("PRAGMA foreign_keys = (ON|OFF)$")
+INSERT_OR_UPDATE_PATTERN = re.compile(
+    r"(?:WITH .*\) )?(?:INSERT|REPLACE|UPDATE)(?: OR \w+)?(?: INTO)? (?:\w+\.)?(\w+)")
 TRANSACTION_PATTERN = re.compile("BEGIN|COMMIT|END|ROLLBACK$")
 PARENT_NAMES_SQL = """
     SELECT key."table" FROM sqlite_schema child, pragma_foreign_key_list(child.name, 'main') key"""
+TABLE_NAMES_SQL = """
+    SELECT 'main', name FROM main.sqlite_schema WHERE type = 'table' AND rootpage
+    UNION ALL SELECT 'temp', name FROM sqlite_temp_schema WHERE type = 'table' AND rootpage"""
 REFERENCES_SQL = """
     SELECT child.name, key."from", key.on_delete,
       (SELECT name FROM pragma_table_info(?1, 'main') WHERE ifnull(name = key."to", pk))
@@ -40,6 +45,10 @@ class AllowedDifferences:
         self.schema_version_before_drop = 0
         self.has_restored_parents = False
         self.checks_all_tables = False
+        self.has_turned_off_foreign_keys = False  # In this transaction or script.
+        self.parent_by_kept_table: dict[str, str] = {}
+        self.emptied_table_names: set[str] = set()
+        self.later_statements: list[Statement] = []  # Of the running script.
         connection.configure_foreign_keys(True)  # Difference: defaults.
 
     def begin_request(self) -> None:
@@ -51,15 +60,20 @@ class AllowedDifferences:
 
     def execute_sequence(self, statements: Sequence[Statement]) -> Outcome:
         pending = [Statement(statement.sql, returns_rows=False) for statement in statements]
-        while pending:
-            statement = pending.pop(0)
-            drop = DROP_PATTERN.match(statement.sql)
-            rename = RENAME_PATTERN.match(pending[0].sql) if pending else None
-            if (drop and rename and drop[1] == rename[2] and self.connection.is_autocommit()
-                    and self.list_delete_actions(drop[1])):
-                self.replace_parent_table(statement, pending.pop(0))
-            else:
-                self.execute_statement(statement)
+        self.later_statements = pending
+        try:
+            while pending:
+                statement = pending.pop(0)
+                drop = DROP_PATTERN.match(statement.sql)
+                rename = RENAME_PATTERN.match(pending[0].sql) if pending else None
+                if (drop and rename and drop[1] == rename[2] and self.connection.is_autocommit()
+                        and self.list_delete_actions(drop[1])):
+                    self.replace_parent_table(statement, pending.pop(0))
+                else:
+                    self.execute_statement(statement)
+        finally:
+            self.later_statements = []
+            self.has_turned_off_foreign_keys &= not self.connection.is_autocommit()
         return {"completed": True}
 
     def execute_statement(self, statement: Statement) -> Outcome:
@@ -86,6 +100,8 @@ class AllowedDifferences:
             self.connection.query_rows("BEGIN")
             self.connection.query_rows("ROLLBACK")
         self.orphans_before_drop.clear()
+        self.parent_by_kept_table.clear()
+        self.has_turned_off_foreign_keys &= bool(self.later_statements)
         self.suspend_foreign_keys(False)
 
     def check_transaction_is_open(self, sql: str) -> None:
@@ -98,6 +114,7 @@ class AllowedDifferences:
 
     def execute_with_foreign_keys(self, statement: Statement) -> Outcome:
         sql = statement.sql
+        self.has_turned_off_foreign_keys |= sql == "PRAGMA foreign_keys = OFF"
         if (drop := DROP_PATTERN.match(sql)) and (actions := self.list_delete_actions(drop[1])):
             return self.drop_parent_table(statement, drop[1], actions)
         if (pragma := FOREIGN_KEYS_PATTERN.match(sql)) and not self.connection.is_autocommit():
@@ -157,7 +174,8 @@ class AllowedDifferences:
             for name in names)
 
     def drop_parent_table(self, statement: Statement, name: str, actions: set[str]) -> Outcome:
-        self.connection.describe_statement(statement.sql)  # It compiles the children's triggers.
+        # This compiles the children's triggers.
+        written_names = self.connection.list_written_tables(statement.sql) - {name}
         has_violations = self.connection.has_deferred_violations()
         if has_violations and actions <= {"NO ACTION", "RESTRICT"}:
             return self.connection.execute_statement(statement)
@@ -176,9 +194,47 @@ class AllowedDifferences:
         self.has_restored_parents = False
         self.connection.configure_foreign_keys(False)
         try:
-            return self.connection.execute_statement(statement)
+            outcome = self.connection.execute_statement(statement)
         finally:
             self.connection.configure_foreign_keys(not self.are_foreign_keys_suspended)
+        if actions - {"NO ACTION", "RESTRICT"} and not self.has_turned_off_foreign_keys:
+            self.parent_by_kept_table.update(dict.fromkeys(written_names, name))
+            self.emptied_table_names -= written_names
+        return outcome
+
+    def has_kept_rows(self, name: str) -> bool:
+        return name in self.parent_by_kept_table.keys() - self.emptied_table_names and bool(
+            self.connection.query_rows(
+                "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ?", name)
+            and self.connection.query_rows(f"SELECT 1 FROM main.{name} LIMIT 1"))
+
+    def writes_kept_rows(self, written_names: set[str]) -> bool:
+        for name in sorted(written_names & self.parent_by_kept_table.keys()):
+            if self.has_kept_rows(name):
+                return True
+            self.emptied_table_names.add(name)
+        return False
+
+    def has_copy(self, name: str) -> bool:
+        condition = " AND ".join(
+            f"copy.{column!s} IS +original.{column!s} COLLATE BINARY" for column, in
+            self.connection.query_rows("SELECT name FROM pragma_table_info(?, 'main')", name))
+        excluded_names = {*self.parent_by_kept_table, self.parent_by_kept_table[name]}
+        for schema_name, other_name in self.connection.query_rows(TABLE_NAMES_SQL):
+            other = f"{schema_name!s}.{other_name!s}"
+            with suppress(SqlError):  # It lacks a column.
+                if other_name not in excluded_names and self.connection.query_rows(f"""
+                        SELECT count(*) = (SELECT count(*) FROM {other})
+                          AND min(EXISTS (SELECT 1 FROM {other} copy WHERE {condition}))
+                        FROM main.{name} original""") == [(1,)]:
+                    return True
+        return False
+
+    def is_commit_refused(self) -> bool:
+        matches = (INSERT_OR_UPDATE_PATTERN.match(later.sql) for later in self.later_statements)
+        return (self.has_new_orphans()
+                or self.writes_kept_rows({match[1] for match in matches if match})
+                or any(map(self.has_copy, filter(self.has_kept_rows, self.parent_by_kept_table))))
 
     def update_checked_tables(self) -> None:
         """A write before the parent rows are restored extends the check to all foreign keys."""
@@ -192,22 +248,29 @@ class AllowedDifferences:
 
     def execute_after_drop(self, statement: Statement) -> Outcome:
         sql = statement.sql
-        if sql in ("COMMIT", "END") and (self.has_new_orphans()
+        if sql in ("COMMIT", "END") and (self.is_commit_refused()
                                          or self.connection.has_deferred_violations()):
             raise SqlError("SQLITE_CONSTRAINT")
-        if sql.startswith("RELEASE") and self.has_new_orphans():
+        if sql.startswith("RELEASE") and self.is_commit_refused():
             with self.connection.refuse_commit():
                 return self.connection.execute_statement(statement)
+        if (self.parent_by_kept_table and DML_PATTERN.match(sql) and not sql.startswith("DELETE")
+                and self.writes_kept_rows(self.connection.list_written_tables(sql))):
+            raise SqlError("SQLITE_CONSTRAINT")
         if DML_PATTERN.match(sql) and self.connection.configure_foreign_keys():
             self.update_checked_tables()
         self.has_restored_parents &= self.connection.configure_foreign_keys()
         outcome = self.connection.execute_statement(statement)
         if sql.startswith("ROLLBACK TO"):
             self.has_restored_parents = False
+            self.emptied_table_names.clear()
             if self.read_schema_version() <= self.schema_version_before_drop:
                 self.orphans_before_drop.clear()
+                self.parent_by_kept_table.clear()
         if (rename := RENAME_PATTERN.match(sql)) and rename[1] in self.orphans_before_drop:
             self.orphans_before_drop.setdefault(rename[2], self.orphans_before_drop[rename[1]])
+        if rename and rename[1] in self.parent_by_kept_table:
+            self.parent_by_kept_table[rename[2]] = self.parent_by_kept_table[rename[1]]
         return outcome
 
     def replace_parent_table(self, drop: Statement, rename: Statement) -> None:

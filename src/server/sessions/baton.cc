@@ -5,6 +5,7 @@
 #include "util/checksum.h"
 #include "util/runtime.h"
 #include "util/text.h"
+#include "vfs/checks/pragma_filter.h"
 
 namespace coldpage {
 namespace {
@@ -23,6 +24,10 @@ int64_t ConsumeBatonField(std::string_view& payload) {
 }
 
 }  // namespace
+
+bool IsPortableJournalMode(size_t index) {
+  return index == 0 || (index < std::size(kJournalModes) && kJournalModes[index].is_emulated);
+}
 
 std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
                                 uint64_t transaction_fingerprint, bool holds_writer_lock) {
@@ -52,10 +57,12 @@ uint64_t GetTransactionFingerprint(std::string_view baton) {
 
 std::string EncodeStatelessBaton(std::string_view node_id, std::string_view database_name,
                                  const PortableStreamState& state) {
-  const std::string prefix =
+  std::string prefix =
       fmt::format("{}:{}:{}.{}.{}.{}.{:d}.", node_id, database_name, state.counts.last_insert_rowid,
                   state.counts.change_count, state.counts.total_change_count,
                   static_cast<int>(state.foreign_keys_setting), state.has_empty_transaction);
+  // Version 0.3.0 decodes no baton with this field, and forwards it to the node that issued it.
+  if (state.journal_mode_index != 0) prefix += fmt::format("{}.", state.journal_mode_index);
   return fmt::format("{}{:016x}", prefix, ComputeChecksum(prefix));
 }
 
@@ -83,6 +90,10 @@ std::optional<PortableStreamState> DecodeStatelessBaton(std::string_view baton,
       std::clamp(ConsumeBatonField(payload), static_cast<int64_t>(ForeignKeySetting::kDefault),
                  static_cast<int64_t>(ForeignKeySetting::kOnAfterOff)));
   state.has_empty_transaction = ConsumeBatonField(payload) != 0;
+  if (payload.find('.') != std::string_view::npos) {
+    state.journal_mode_index = ConsumeBatonField(payload);
+    if (!IsPortableJournalMode(state.journal_mode_index)) return std::nullopt;
+  }
   // This verifies the syntax, the ranges and the checksum at once.
   if (baton != EncodeStatelessBaton(*node_id, database_name, state)) return std::nullopt;
   return state;

@@ -19,7 +19,11 @@ struct PortableStreamState {
   ChangeCounts counts;
   ForeignKeySetting foreign_keys_setting = ForeignKeySetting::kDefault;
   bool has_empty_transaction = false;  // The last statement was a deferred BEGIN.
+  size_t journal_mode_index = 0;       // In kJournalModes.
 };
+
+// Returns whether `index` is of DELETE or of an emulated mode, which leave the pager as it is.
+bool IsPortableJournalMode(size_t index);
 
 std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
                                 uint64_t transaction_fingerprint = 0,

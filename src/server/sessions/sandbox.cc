@@ -5,7 +5,9 @@
 
 #include "execution/foreign_key_policy.h"
 #include "server/admission/limits.h"
+#include "server/sessions/baton.h"
 #include "sql/tokenizer.h"
+#include "vfs/checks/pragma_filter.h"
 
 namespace coldpage {
 namespace {
@@ -137,6 +139,15 @@ void Sandbox::LimitCacheSizes(sqlite3* connection, int64_t max_bytes) {
   resized_schema_names_.clear();
 }
 
+// Unlike the pragma, its file control loads no schema.
+void Sandbox::SetJournalModeIndex(size_t index) {
+  if (index == 0 && journal_mode_index_ == 0) return;
+  journal_mode_index_ = index;
+  const char* arguments[] = {nullptr, "journal_mode", kJournalModes[index].name};
+  sqlite3_file_control(connection_, "main", SQLITE_FCNTL_PRAGMA, static_cast<void*>(arguments));
+  sqlite3_free(const_cast<char*>(arguments[0]));
+}
+
 int Sandbox::ResetSchemas() {
   is_resetting_schemas_ = true;
   const int result_code =
@@ -166,10 +177,9 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
       if (second != nullptr && ContainsName({"cache_size"}, first)) {
         resized_schema_names_.insert(schema_name != nullptr ? schema_name : "main");
       }
-      // The VFS would report an emulated mode as set.
       if (second != nullptr && !ignores_settings_ && ContainsName({"journal_mode"}, first) &&
-          !IsTemporarySchema(schema_name) && HasOpenJournal(connection_, "main")) {
-        return SQLITE_IGNORE;
+          !IsTemporarySchema(schema_name)) {
+        return AuthorizeJournalMode(second);
       }
       return AuthorizePragma(first, second);
     case SQLITE_ANALYZE:
@@ -185,6 +195,16 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
     default:
       return SQLITE_OK;
   }
+}
+
+int Sandbox::AuthorizeJournalMode(const char* argument) {
+  // The VFS would report an emulated mode as set.
+  if (HasOpenJournal(connection_, "main")) return SQLITE_IGNORE;
+  if (const JournalMode* const mode = FindJournalMode(argument)) {
+    journal_mode_index_ = mode - kJournalModes;
+    has_session_state_ |= !IsPortableJournalMode(journal_mode_index_);
+  }
+  return SQLITE_OK;
 }
 
 int Sandbox::AuthorizePragma(const char* name, const char* argument) {

@@ -25,6 +25,10 @@ class Sandbox {
   void SetIgnoresSettings(bool ignores_settings) { ignores_settings_ = ignores_settings; }
   // Returns whether SQL has left state on the connection that is not in PortableStreamState.
   bool HasSessionState() const { return has_session_state_; }
+  // The stream's journal mode of the main schema, as an index of kJournalModes.
+  size_t GetJournalModeIndex() const { return journal_mode_index_; }
+  // The mode must be DELETE or an emulated one, and so must the current one.
+  void SetJournalModeIndex(size_t index);
   // Returns whether SQL has prepared an ANALYZE, which PRAGMA optimize can do too.
   bool HasPreparedAnalyze() const { return has_prepared_analyze_; }
   // FTS5 keeps its options on the connection, even if their transaction is rolled back.
@@ -43,11 +47,13 @@ class Sandbox {
  private:
   int Authorize(int action, const char* first, const char* second, const char* schema_name);
   int AuthorizePragma(const char* name, const char* argument);
+  int AuthorizeJournalMode(const char* argument);
   int Deny(std::string reason);
 
   sqlite3* connection_ = nullptr;
   StatementActions actions_;
   std::set<std::string> resized_schema_names_;
+  size_t journal_mode_index_ = 0;
   bool is_stepping_ = false;
   bool ignores_settings_ = false;
   bool is_resetting_schemas_ = false;

@@ -10,6 +10,7 @@
 #include "sqlite_guard/sqlite_guard.h"
 #include "util/exceptions.h"
 #include "util/text.h"
+#include "vfs/checks/pragma_filter.h"
 #include "vfs/database_file.h"
 #include "vfs/migration_log.h"
 #include "vfs/running_statement.h"
@@ -98,6 +99,7 @@ Status SqlSession::OpenConnection() {
       this);
   statement_cache_ = {};
   may_have_outdated_statistics_ = false;
+  lineage_id_.reset();
   connection_ = std::move(connection);
   handle_ = handle;
   vfs_session_ = &FindDatabaseFile(handle, "main")->GetSession();
@@ -131,11 +133,16 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
     RETURN_IF_ERROR(OpenConnection());
     RETURN_IF_ERROR(SetPortableState(state));
     RETURN_IF_ERROR(begin_request());
-  } else if (connection_->IsDatabaseReplaced() && IsAutocommit() &&
-             sqlite3_exec(handle_, "SELECT 1 FROM main.sqlite_schema LIMIT 0", nullptr, nullptr,
-                          nullptr) == SQLITE_ERROR) {
+  }
+  if (const auto& version = vfs_session_->GetRequestVersion(); version && IsAutocommit()) {
+    if (!lineage_id_) lineage_id_ = version->lineage_id;
     // SQLite cannot change the text encoding of a connection.
-    return {StatusCode::kNotFound, "its connection cannot read the replaced database"};
+    if (lineage_id_ != version->lineage_id ||
+        (connection_->IsDatabaseReplaced() &&
+         sqlite3_exec(handle_, "SELECT 1 FROM main.sqlite_schema LIMIT 0", nullptr, nullptr,
+                      nullptr) == SQLITE_ERROR)) {
+      return {StatusCode::kNotFound, "its connection cannot read the replaced database"};
+    }
   }
   // This follows the repair of indexes, which continues without its client.
   vfs_session_->SetCancellationCheck([this] {
@@ -329,7 +336,8 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
       !result.is_rewritten && !(prepared.is_dml && may_have_deferred_keys_) &&
       (prepared.is_dml || keyword.MatchesAny({"SELECT", "VALUES", "WITH", "BEGIN", "COMMIT", "END",
                                               "ROLLBACK", "SAVEPOINT", "RELEASE"}));
-  if (const std::string reply_sql = MakePragmaReplySql(prepared.handle.get(), text);
+  if (const std::string reply_sql = MakePragmaReplySql(
+          prepared.handle.get(), text, kJournalModes[sandbox_.GetJournalModeIndex()].name);
       !reply_sql.empty()) {
     std::string_view remaining_sql = reply_sql;
     result = PrepareFirstStatement(handle_, remaining_sql);
@@ -360,6 +368,7 @@ StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary&
   const bool was_autocommit = IsAutocommit();
   StatementResult result = ExecuteSingle(call, summary);
   FinishStatement(call, was_autocommit, result);
+  foreign_keys_.EndScript();
   return result;
 }
 
@@ -409,6 +418,7 @@ std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call
     if (!result.error && !prepared.handle) continue;
     if (!result.error) result = RunStatement(call, prepared, nullptr, sql);
     FinishStatement(call, was_autocommit, result);
+    if (result.error || !HasStatement(sql)) foreign_keys_.EndScript();
     return result;
   }
   return std::nullopt;
@@ -710,12 +720,14 @@ bool SqlSession::HasEmptyTransaction() const {
 }
 
 PortableStreamState SqlSession::GetPortableState() const {
-  return {GetChangeCounts(handle_), foreign_keys_.GetBatonSetting(), HasEmptyTransaction()};
+  return {GetChangeCounts(handle_), foreign_keys_.GetBatonSetting(), HasEmptyTransaction(),
+          sandbox_.GetJournalModeIndex()};
 }
 
 Status SqlSession::SetPortableState(const PortableStreamState& state) {
   SetChangeCounts(handle_, state.counts);
   foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
+  sandbox_.SetJournalModeIndex(state.journal_mode_index);
   was_last_statement_begin_ = state.has_empty_transaction;
   transaction_start_sql_ = state.has_empty_transaction ? "BEGIN;" : "";
   if (!state.has_empty_transaction) return {};

@@ -204,6 +204,7 @@ class SqlSession {
   // SQLite then keeps the page size, auto_vacuum and the encoding, also after a rollback.
   bool has_written_empty_database_ = false;
   bool may_have_outdated_statistics_ = false;
+  std::optional<uint64_t> lineage_id_;  // Of the first version that `connection_` selected.
   // Of the last request that selected a version.
   std::optional<uint64_t> request_state_id_;
   uint64_t request_epoch_ = 0;

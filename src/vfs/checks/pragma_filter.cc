@@ -11,14 +11,11 @@ constexpr size_t kReplyIndex = 0;
 constexpr size_t kNameIndex = 1;
 constexpr size_t kValueIndex = 2;
 
-struct JournalMode {
-  const char* name;
-  bool is_emulated;
-};
+bool IsKeyword(const char* text, const char* keyword) {
+  return text != nullptr && sqlite3_stricmp(text, keyword) == 0;
+}
 
-// In the order in which SQLite matches a prefix. MEMORY is emulated because it is unbounded.
-constexpr JournalMode kJournalModes[] = {{"delete", false},   {"persist", false}, {"off", true},
-                                         {"truncate", false}, {"memory", true},   {"wal", true}};
+}  // namespace
 
 const JournalMode* FindJournalMode(const char* prefix) {
   if (prefix == nullptr) return nullptr;
@@ -29,12 +26,6 @@ const JournalMode* FindJournalMode(const char* prefix) {
   }
   return nullptr;
 }
-
-bool IsKeyword(const char* text, const char* keyword) {
-  return text != nullptr && sqlite3_stricmp(text, keyword) == 0;
-}
-
-}  // namespace
 
 int PragmaFilter::HandlePragma(char** arguments) {
   const char* value = arguments[kValueIndex];

@@ -1,0 +1,132 @@
+"""SQL that expects the ON DELETE actions of DROP TABLE must not duplicate the kept rows."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from support.deployment import Deployment
+from support.streams import make_sequence_request
+
+SCHEMA = """
+    CREATE TABLE deals(id INTEGER PRIMARY KEY); INSERT INTO deals VALUES (1);
+    CREATE TABLE Payments(id UNIQUE, deal REFERENCES deals ON DELETE CASCADE);
+    CREATE TABLE refunds(payment REFERENCES payments(id) ON DELETE CASCADE, cents);
+    CREATE TABLE notes(deal REFERENCES deals ON DELETE SET NULL, body);
+    CREATE TABLE totals(payment_count); CREATE TABLE unrelated(value);
+    INSERT INTO payments VALUES (1, 1), (NULL, 1); INSERT INTO refunds VALUES (1, 50);
+    INSERT INTO notes VALUES (1, 'note'); INSERT INTO totals VALUES (2);
+    CREATE TRIGGER count_payments AFTER DELETE ON payments BEGIN
+      UPDATE totals SET payment_count = payment_count - 1; END;
+    CREATE TABLE imports(cents);
+    CREATE TRIGGER import_refund AFTER INSERT ON imports BEGIN
+      INSERT INTO refunds VALUES (1, new.cents); END"""
+ROWS_SQL = """SELECT (SELECT count(*) FROM payments), (SELECT count(*) FROM refunds),
+    (SELECT group_concat(deal || body) FROM notes), (SELECT payment_count FROM totals)"""
+INITIAL_ROWS = [(2, 1, "1note", 2)]
+REBUILD = ["CREATE TABLE __new_deals(id INTEGER PRIMARY KEY, stage)",
+           "INSERT INTO __new_deals(id) SELECT id FROM deals", "DROP TABLE deals",
+           "ALTER TABLE __new_deals RENAME TO deals"]
+BACKUP = "CREATE TABLE saved AS SELECT * FROM payments"
+RESTORATIONS = {
+    "child": ["INSERT INTO payments VALUES (NULL, 1)"],
+    "grandchild": ["REPLACE INTO main.[REFUNDS] VALUES (1, 50)"],
+    "set_null": ["UPDATE notes SET body = 'unlinked' WHERE deal IS NULL"],
+    "target_of_delete_trigger": ["UPDATE totals SET payment_count = payment_count + 2"],
+    "through_trigger": ["INSERT INTO imports VALUES (50)"],
+    "renamed_child": ["ALTER TABLE refunds RENAME TO r", "INSERT INTO r VALUES (1, 50)"],
+    "later_pragma": ["PRAGMA foreign_keys = OFF", "INSERT INTO refunds VALUES (1, 50)"],
+    "undone_delete": ["SAVEPOINT s", "DELETE FROM refunds", "INSERT INTO refunds VALUES (1, 50)",
+                      "ROLLBACK TO s", "INSERT INTO refunds VALUES (1, 50)"]}
+REFUSAL_TEXT = "runs no ON DELETE action"
+
+
+@pytest.mark.parametrize("case", RESTORATIONS)
+def test_transaction_cannot_restore_kept_rows(deployment: Deployment, case: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    *statements, last_sql = REBUILD + RESTORATIONS[case]
+    stream = node.open_stream("acme")
+    assert stream.run_each("BEGIN", *statements) is None
+    assert REFUSAL_TEXT in str(stream.send_sql(last_sql).error)
+    stream.run_sql("ROLLBACK")
+    script = ";".join([*statements, last_sql])
+    directory = deployment.write_files("migrations", {"1_rebuild.sql": script})
+    for arguments in ([f"BEGIN; {script}; COMMIT"], ["--migrations", str(directory)]):
+        assert REFUSAL_TEXT in deployment.run_command("sql", "acme", *arguments, exit_code=1).stderr
+    assert node.run_sql("acme", ROWS_SQL) == INITIAL_ROWS
+
+
+@pytest.mark.parametrize("begin_sql, commit_sql", [
+    ("", ""), ("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")])
+def test_script_cannot_restore_after_commit(deployment: Deployment, begin_sql: str,
+                                            commit_sql: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    script = ";".join([begin_sql, *REBUILD, commit_sql, *RESTORATIONS["child"]])
+    assert REFUSAL_TEXT in str(node.send_sql("acme", make_sequence_request(script),
+                                             {"type": "close"}).error)
+    assert node.run_sql("acme", ROWS_SQL) == INITIAL_ROWS
+    assert node.run_sql("acme", "SELECT * FROM deals") == [(1,)]
+
+
+@pytest.mark.parametrize("statements", [
+    [BACKUP, *REBUILD], [BACKUP, "BEGIN", *REBUILD, "COMMIT"],
+    [BACKUP.replace("TABLE", "TEMP TABLE"), *REBUILD]], ids=["autocommit", "transaction", "temp"])
+def test_copy_for_later_request_refuses_drop(deployment: Deployment, statements: list[str]) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    assert node.open_stream("acme").run_each(*statements) == "SQLITE_CONSTRAINT"
+    assert node.run_sql("acme", "SELECT * FROM deals") == [(1,)]
+
+
+def test_parent_and_sibling_are_no_copies(deployment: Deployment) -> None:
+    deployment.create_database("acme", """
+        CREATE TABLE deals(id INTEGER PRIMARY KEY); INSERT INTO deals VALUES (1);
+        CREATE TABLE won(id REFERENCES deals ON DELETE CASCADE); INSERT INTO won VALUES (1);
+        CREATE TABLE paid(id REFERENCES deals ON DELETE CASCADE); INSERT INTO paid VALUES (1)""")
+    deployment.run_sql("acme", ";".join(REBUILD))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM won JOIN paid USING (id)") == "1"
+
+
+def test_later_request_restores_rows_without_copy(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    stream = node.open_stream("acme")
+    stream.run_each("BEGIN", *REBUILD, "COMMIT", *RESTORATIONS["child"])
+    assert node.run_sql("acme", "SELECT count(*) FROM payments WHERE id IS NULL") == [(1,)]
+
+
+RESTORATION = "INSERT INTO payments SELECT * FROM saved"
+
+
+@pytest.mark.parametrize("statements", [
+    [BACKUP, "DELETE FROM deals", *REBUILD, "INSERT INTO deals(id) VALUES (1)", RESTORATION],
+    [BACKUP, *REBUILD, "DELETE FROM payments", RESTORATION, "INSERT INTO payments VALUES (7, 1)",
+     "DELETE FROM notes"],
+    ["SAVEPOINT s", *REBUILD, "ROLLBACK TO s", *RESTORATIONS["child"]],
+    [*REBUILD, "INSERT INTO unrelated VALUES (1)", "INSERT INTO deals(id) VALUES (2)"],
+], ids=["explicit_delete", "emptied_child", "undone_drop", "other_tables"])
+def test_unambiguous_transaction_commits(deployment: Deployment, statements: list[str]) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    node.run_sql("acme", "BEGIN", *statements, "COMMIT")
+    with closing(sqlite3.connect(":memory:")) as connection:
+        # The actions of DROP TABLE are the only ones that a node omits.
+        connection.executescript(";".join([SCHEMA, "PRAGMA foreign_keys = ON"]))
+        if "DELETE FROM deals" not in statements and "DELETE FROM payments" not in statements:
+            connection.execute("PRAGMA foreign_keys = OFF")
+        connection.executescript(";".join(["BEGIN", *statements, "COMMIT"]))
+        assert node.run_sql("acme", ROWS_SQL) == connection.execute(ROWS_SQL).fetchall()
+
+
+@pytest.mark.parametrize("begin_sql, commit_sql", [("", ""), ("BEGIN", "COMMIT")])
+def test_earlier_off_pragma_allows_writes(deployment: Deployment, begin_sql: str,
+                                          commit_sql: str) -> None:
+    """Drizzle's files turn foreign keys on again after their first rebuild."""
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    node.run_sql("acme", make_sequence_request(";".join([
+        begin_sql, "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON", *REBUILD,
+        "UPDATE notes SET body = 'new'", commit_sql])))
+    assert node.run_sql("acme", ROWS_SQL) == [(2, 1, "1new", 2)]
