@@ -35,3 +35,7 @@ another collation on the key, SQLite plans it as a scan, which reaches the CPU l
 these files. The check stays, because a refusal loses nothing, and a child with another parent can be deleted with it. No fix was tried.
 
 **Superseded.** Release 0.4.0 [keeps `STORED` values and checks each commit](../stored-columns.md). The recomputation and its tests are deleted.
+
+That release also checks `VIRTUAL` parent keys in a node's rebuild, since SQLite on a local file would not have deleted the child. Only that index is refused, and `REINDEX` ends the refusal.
+The check skips indexes that are not unique, and uses `IN` instead of the second join, so the three slow schemas import in a second. A first version missed changed keys, because `IN` read the old
+index despite `NOT INDEXED`; a `LIMIT` prevents that. A child with the application's collation is still refused.

@@ -70,9 +70,8 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
                          std::span<const IndexMismatch> mismatched_indexes,
                          std::vector<std::string>& warnings) {
   const auto rebuild_indexes = [&](sqlite3* connection) -> Status {
-    RETURN_IF_ERROR(CheckReferencedKeys(connection, *pages, mismatched_indexes));
     ASSIGN_OR_RETURN(const IndexRebuildResult result,
-                     RebuildIndexes(connection, mismatched_indexes));
+                     RebuildIndexes(connection, *pages, mismatched_indexes));
     return result.error;
   };
   Result<std::unique_ptr<PageSource>> copy = CreateModifiedCopy(*pages, rebuild_indexes);

@@ -10,13 +10,9 @@ struct IndexRebuildResult {
   Status error;
 };
 
-// Runs REINDEX for `indexes` in the open transaction of `connection`. It changes no table.
-Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection,
+// Runs REINDEX for `indexes` in the open transaction of `connection`, whose schema is that of
+// `pages`. It changes no table, and refuses to change a VIRTUAL parent key that a row references.
+Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages,
                                           std::span<const IndexMismatch> indexes);
-
-// Fails if a rebuild of `indexes` would change a VIRTUAL parent key that a child row references.
-// `connection` has the schema of `pages`.
-Status CheckReferencedKeys(sqlite3* connection, PageSource& pages,
-                           std::span<const IndexMismatch> indexes);
 
 }  // namespace coldpage

@@ -112,17 +112,18 @@ bool HasLockedOtherDatabase(sqlite3* connection, bool trusts_temporary_tables) {
   return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
 }
 
-Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection,
+Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session& session,
                                                     std::span<const IndexMismatch> indexes,
                                                     IndexGuard::ProgressCheck check_progress) {
   constexpr int kProgressInstructionCount = 10'000;
+  SessionPageSource pages(session, check_progress);
   const auto should_stop = [](void* check) {
     return (*static_cast<IndexGuard::ProgressCheck*>(check))().ok() ? 0 : 1;
   };
   if (check_progress) {
     sqlite3_progress_handler(connection, kProgressInstructionCount, should_stop, &check_progress);
   }
-  Result<IndexRebuildResult> result = RebuildIndexes(connection, indexes);
+  Result<IndexRebuildResult> result = RebuildIndexes(connection, pages, indexes);
   if (check_progress) sqlite3_progress_handler(connection, 0, nullptr, nullptr);
   return result;
 }
@@ -361,7 +362,7 @@ Status IndexGuard::CreateOverlay(Session& session, const std::shared_ptr<Tempora
                                                std::bind_front(&Session::Read, &session), space);
   RETURN_IF_ERROR(WriteIndexOverlay(*overlay, space, [&](sqlite3* connection) -> Status {
     ASSIGN_OR_RETURN(const IndexRebuildResult result,
-                     RebuildWithProgressCheck(connection, repairs, check_progress));
+                     RebuildWithProgressCheck(connection, session, repairs, check_progress));
     return result.error;
   }));
   overlay_ = std::move(overlay);
@@ -391,7 +392,7 @@ Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection,
   if (!mismatches.empty() && (repairs.empty() || HasReplacedFunction())) return {};
   mismatches_.emplace();
   const Result<IndexRebuildResult> result =
-      RebuildWithProgressCheck(connection, repairs, check_progress);
+      RebuildWithProgressCheck(connection, session, repairs, check_progress);
   RETURN_IF_ERROR(result);
   if (result->rebuilt_count == 0) RETURN_IF_ERROR(result->error);
   if (result->rebuilt_count < mismatches.size()) {

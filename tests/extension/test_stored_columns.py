@@ -116,7 +116,7 @@ def test_json_subtype_of_same_version(deployment: Deployment) -> None:
     assert node.run_sql("acme", "PRAGMA integrity_check") == [("ok",)]
 
 
-@pytest.mark.parametrize("writer", ["command"])
+@pytest.mark.parametrize("writer", ["node", "command"])
 def test_missing_entry_error_names_remedy(deployment: Deployment, writer: str) -> None:
     """The DELETE looks up its row in the index that the UPDATE has left outdated."""
     deployment.import_database("acme", STALE_SCRIPT)

@@ -1,4 +1,4 @@
-"""Import refuses a generated parent key, although no child row would change its parent."""
+"""The rebuild of an index on a VIRTUAL parent key must give no child row another parent."""
 
 import sqlite3
 from contextlib import closing
@@ -69,6 +69,9 @@ def test_import_keeps_virtual_parent(deployment: Deployment, definition: str) ->
 def test_node_keeps_virtual_parent(deployment: Deployment) -> None:
     path = deployment.create_file("source.db", format_tiers("UNIQUE (price))", 2))
     deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
-    deployment.start_node().send_sql("acme", "PRAGMA foreign_keys=ON",
-                                     "DELETE FROM tiers WHERE id = 1")
+    node = deployment.start_node()
+    assert "ordinary column" in str(node.send_sql("acme", "DELETE FROM tiers WHERE id = 1").error)
+    node.run_sql("acme", "CREATE TABLE other(a)")
     assert deployment.run_sql("acme", "SELECT count(*) FROM orders WHERE id = 2") == "1"
+    node.run_sql("acme", "REINDEX")
+    assert node.run_sql("acme", "SELECT id FROM tiers WHERE price = 1.01") == [(1,)]

@@ -7,6 +7,7 @@
 #include "server/api/statement_codec.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
+#include "sqlite_compat/stored_columns.h"
 #include "sqlite_guard/sqlite_guard.h"
 #include "util/exceptions.h"
 #include "util/text.h"
@@ -293,7 +294,7 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
     return ToStatementError({StatusCode::kBusy, sqlite3_errmsg(handle_)});
   }
   if (!denial_reason.empty()) return {"SQLITE_AUTH", std::move(denial_reason)};
-  return {code_name, sqlite3_errmsg(handle_)};
+  return {code_name, DescribeSqliteError(handle_)};
 }
 
 std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
