@@ -14,6 +14,10 @@ def test_libsql_client_and_drizzle(cluster: Cluster, scheme: str) -> None:
     SecuredCluster(cluster).run_test_file("libsql_client.test.js", scheme)
 
 
+def test_serverless_driver(cluster: Cluster) -> None:
+    SecuredCluster(cluster).run_test_file("serverless.test.js")
+
+
 def test_websocket_protocol(cluster: Cluster) -> None:
     secured_cluster = SecuredCluster(cluster, "--allow-origin", "https://app.example",
                                      "--drain-time", "0s", "--transaction-idle-timeout", "1h")

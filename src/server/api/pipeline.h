@@ -60,6 +60,7 @@ struct Pipeline {
   // False if the client does not learn that an error has rolled the transaction back, as in
   // Hrana 2.
   bool client_detects_rollback = true;
+  bool has_serverless_client = false;  // See serverless_client.h.
   std::vector<StreamRequest> requests;
   std::vector<StreamRequest> moved_sql;  // Stored before `requests` run. See moved_stream.h.
   std::vector<BoundStatement> statements;

@@ -24,8 +24,16 @@ bool StartsWithRollback(const Pipeline& pipeline) {
 }
 
 bool IsLoneRollback(const Pipeline& pipeline) {
-  return pipeline.statements.size() == 1 && pipeline.requests.front().type == RequestType::kBatch &&
-         StartsWithRollback(pipeline);
+  if (!StartsWithRollback(pipeline)) return false;
+  const StreamRequest& request = pipeline.requests.front();
+  if (!pipeline.has_serverless_client) {
+    return pipeline.statements.size() == 1 && request.type == RequestType::kBatch;
+  }
+  std::string_view sql = pipeline.statements.front().sql;
+  ConsumeStatement(sql);
+  return (pipeline.is_cursor || request.statement_count == 1) &&
+         request.type != RequestType::kDescribe &&
+         ConsumeStatement(sql).kind == StatementKind::kNone;
 }
 
 bool AbandonsTransaction(const Pipeline& pipeline) {
@@ -47,15 +55,24 @@ HttpResponse EncodeWithoutRunning(const Pipeline& pipeline, StatementOutcome fir
     if (request.statement_count != 0)
       outcome.statements[request.first_statement_index] = first_outcome;
   }
+  // The second step of that client's cursor runs only in autocommit mode.
+  if (pipeline.has_serverless_client && pipeline.is_cursor && !first_outcome.error) {
+    outcome.statements.back() = first_outcome;
+  }
   return EncodePipelineResponse(pipeline, outcome, baton);
 }
 
 }  // namespace
 
-std::optional<HttpResponse> ResetExpiredBaton(const HttpHead& head, const Pipeline& pipeline) {
+std::optional<HttpResponse> ResetExpiredBaton(const HttpHead& head, const Pipeline& pipeline,
+                                              const Result<HttpResponse>& response) {
   const std::string baton = pipeline.baton.value_or("");
-  if (!IsNativeLibsqlClient(head) || !IsHeldBaton(baton)) return std::nullopt;
+  const bool keeps_baton =
+      IsNativeLibsqlClient(head) || (pipeline.has_serverless_client && IsTransactionBaton(baton));
+  if (!keeps_baton || !IsHeldBaton(baton)) return std::nullopt;
+  if (response.ok() && response->status_code == 200) return std::nullopt;
   if (IsLoneRollback(pipeline)) return EncodeWithoutRunning(pipeline, {}, "");
+  if (!response.ok() || !IsStreamExpiredResponse(*response)) return std::nullopt;
   if (IsTransactionBaton(baton)) {
     if (!AbandonsTransaction(pipeline)) return std::nullopt;
     // The statement can be prepared for later, so only its execution resets the baton.

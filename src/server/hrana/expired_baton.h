@@ -3,15 +3,17 @@
 // libSQL's Rust client, which its native packages wrap, replaces its baton only after status 200.
 // With HTTP errors alone, every call after the end of its stream would fail. The packages also send
 // ROLLBACK after any error of a transaction, and an error of that would hide the original one, such
-// as COMMIT_OUTCOME_UNKNOWN.
+// as COMMIT_OUTCOME_UNKNOWN. Both hold for a transaction of the client in serverless_client.h.
 
 #include "server/api/pipeline.h"
 
 namespace coldpage {
 
-// For a pipeline whose stream has expired. Returns a reply that lets the client start a new stream,
-// unless its next statements could be the rest of the lost transaction.
-std::optional<HttpResponse> ResetExpiredBaton(const HttpHead& head, const Pipeline& pipeline);
+// If `response` is STREAM_EXPIRED, or any HTTP error of a lone ROLLBACK, returns a reply that lets
+// the client start a new stream, unless its next statements could be the rest of the lost
+// transaction. The caller must then close the stream.
+std::optional<HttpResponse> ResetExpiredBaton(const HttpHead& head, const Pipeline& pipeline,
+                                              const Result<HttpResponse>& response);
 
 // Returns a success for a lone ROLLBACK without a baton, since a failed COMMIT has closed its
 // stream.

@@ -9,6 +9,7 @@
 #include "server/hrana/expired_baton.h"
 #include "server/hrana/implicit_close.h"
 #include "server/hrana/sql_dump.h"
+#include "server/http/serverless_client.h"
 #include "server/query/pipeline_encoder.h"
 #include "server/query/request_identity.h"
 #include "server/streams/moved_stream.h"
@@ -128,8 +129,7 @@ class RoutedQuery {
                     "Idempotency-Key that it had; stop that node");
     }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
-    query_.pipeline.client_detects_rollback =
-        !exchange_.GetPath().ends_with("/v2/pipeline") && !IsNativeCursor();
+    DescribeClient(query_.pipeline);
     // A refusal repeats the baton, which the load balancer would then accept again.
     if (auto refusal =
             RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name,
@@ -146,8 +146,8 @@ class RoutedQuery {
     if (!HasStaleBaton()) node_.runner.DetachStream(query_, body.size());
 
     Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
-    if (response.ok() && !is_forwarded_ && IsStreamExpiredResponse(*response)) {
-      if (auto reply = ResetExpiredBaton(exchange_.GetHead(), query_.pipeline)) {
+    if (!is_forwarded_) {
+      if (auto reply = ResetExpiredBaton(exchange_.GetHead(), query_.pipeline, response)) {
         if (FindBatonNode(*query_.pipeline.baton, query_.database_name)) {
           node_.stream_closer.CloseStream(*query_.pipeline.baton, query_.start_time);
         }
@@ -175,6 +175,14 @@ class RoutedQuery {
   }
 
  private:
+  void DescribeClient(Pipeline& pipeline) {
+    const bool is_native = !entry_process_name_.empty();
+    pipeline.has_serverless_client = !is_native && IsServerlessRequest(exchange_, pipeline);
+    pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline") &&
+                                       !IsNativeCursor() && !pipeline.has_serverless_client;
+    if (!pipeline.has_serverless_client) exchange_.KeepHttpErrors();
+  }
+
   // The native client does not ask for the autocommit state after a cursor.
   bool IsNativeCursor() const {
     return query_.pipeline.is_cursor && IsNativeLibsqlClient(exchange_.GetHead());
@@ -240,6 +248,9 @@ class RoutedQuery {
     const std::optional<std::string_view> node_id =
         FindBatonNode(*query_.pipeline.baton, query_.database_name);
     if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
+    if (IsAbortedBaton(*query_.pipeline.baton)) {
+      return MakeStreamExpiredResponse("an earlier error has ended its transaction; send ROLLBACK");
+    }
     if (HasStaleBaton()) {
       return MakeStreamExpiredResponse(
           "the load balancer has lost a request of its transaction, or did not deliver its baton; "

@@ -3,6 +3,7 @@
 #include "cluster/peer_protocol.h"
 #include "server/admission/limits.h"
 #include "server/api/api_error.h"
+#include "server/http/serverless_client.h"
 #include "util/cancellation.h"
 #include "util/exceptions.h"
 
@@ -27,6 +28,8 @@ void SetSocketTimeouts(Socket& socket, Duration timeout) {
   socket.SetReceiveTimeout(timeout);
   socket.SetSendTimeout(timeout);
 }
+
+bool IsFromPeer(const HttpHead& head) { return !head.FindField(kTargetNodeField).empty(); }
 
 bool WouldBlock(const Status& status) { return status.code() == StatusCode::kUnavailable; }
 
@@ -201,7 +204,7 @@ void ClientConnection::SetResponse(HttpResponse response) {
 
 void ClientConnection::RefuseRequest(HttpResponse response) {
   // A peer handles the error itself, and must get it in place of "100 Continue".
-  const bool is_from_peer = !exchange_->GetHead().FindField(kTargetNodeField).empty();
+  const bool is_from_peer = IsFromPeer(exchange_->GetHead());
   const std::string& method = exchange_->GetHead().method;  // Empty after a malformed start line.
   has_refused_body_ =
       response.status_code >= 400 && (method == "POST" || method.empty()) && !is_from_peer;
@@ -235,6 +238,9 @@ std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
 }
 
 void ClientConnection::StartResponse(bool is_request_read) {
+  if (response_.status_code >= 400 && !IsFromPeer(exchange_->GetHead())) {
+    ConvertErrorForServerlessClient(*exchange_, response_);
+  }
   is_request_read_ = is_request_read;
   // The response to HEAD has a body too, which the client does not expect.
   is_keep_alive_ = is_request_read && allows_keep_alive_ && exchange_->GetHead().is_keep_alive &&

@@ -65,6 +65,10 @@ class HttpExchange {
   // Leaves the response and the rest of the connection to the caller. That counts as streamed.
   Result<std::unique_ptr<Socket>> DetachSocket();
 
+  // Exempts the request from ConvertErrorForServerlessClient.
+  void KeepHttpErrors() { keeps_http_errors_ = true; }
+  bool KeepsHttpErrors() const { return keeps_http_errors_; }
+
   // These fields are for whichever response the request gets.
   void SetCommonFields(HttpHeaders fields) { common_fields_ = std::move(fields); }
   void AddCommonFields(HttpResponse& response) const;
@@ -86,6 +90,7 @@ class HttpExchange {
   TimePoint malformed_input_deadline_ = kNoDeadline;
   bool has_started_body_ = false;
   bool is_streamed_ = false;
+  bool keeps_http_errors_ = false;
 };
 
 }  // namespace coldpage

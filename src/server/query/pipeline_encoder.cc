@@ -3,6 +3,8 @@
 #include <span>
 
 #include "server/api/json_writer.h"
+#include "server/http/serverless_client.h"
+#include "server/sessions/baton.h"
 
 namespace coldpage {
 namespace {
@@ -135,7 +137,10 @@ HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutc
         kEnvelopeBytes + statement.json.size() + statement.summary.columns_json.size();
   }
   output.reserve(estimated_size);
-  AppendNullableJsonString(output += R"({"baton":)", baton.empty() ? nullptr : baton.c_str());
+  const std::string next_baton = pipeline.has_serverless_client && IsTransactionBaton(baton)
+                                     ? AddServerlessMarker(baton)
+                                     : baton;
+  AppendNullableJsonString(output += R"({"baton":)", baton.empty() ? nullptr : next_baton.c_str());
   if (pipeline.is_cursor) {
     response.content_type = "application/x-ndjson";
     AppendCursorEntries(output += ",\"base_url\":null}\n", outcome.statements);

@@ -54,7 +54,10 @@ bool AllowsLaterWrites(StatusCode code, bool is_read) {
 }
 
 // False for a cursor of the native client, whose inTransaction stays true after a failed COMMIT.
+// Also for a transaction that the serverless client continues: its ROLLBACK follows, and an error
+// of that would hide the commit's.
 bool DetectsCommitRollback(const Pipeline& pipeline) {
+  if (pipeline.has_serverless_client) return !pipeline.baton;
   return pipeline.client_detects_rollback || !pipeline.is_cursor;
 }
 
@@ -91,6 +94,7 @@ class PipelineRun {
                                  .upgrade_lock_timeout = options_.upgrade_lock_timeout,
                                  .check_index_progress = options_.check_index_progress,
                                  .tracked_request = options_.tracked_request};
+    const bool had_undetected_rollback = session_.HasUndetectedRollback();
     const Status begun = session_.BeginRequest(request, options_.check_progress);
     if (begun.ok()) RunRequests();
     const Status ended = session_.EndRequest();
@@ -99,6 +103,8 @@ class PipelineRun {
     commits_.resize(commits_.size() - session_.GetUnsavedCommitCount());
     // The client must not continue a transaction that has lost a statement or was rolled back.
     is_transaction_failed_ |= !ended.ok() && !session_.IsAutocommit();
+    is_transaction_failed_ |= had_undetected_rollback && session_.HasUndetectedRollback() &&
+                              (!ended.ok() || session_.IsInterrupted());
     const bool has_failed_transaction = is_transaction_failed_ && !outcome_.is_stream_closed;
     if (!ended.ok() && failure_.code() != StatusCode::kCommitUnknown) failure_ = ended;
     // Unlike a null baton, which @libsql/client ignores, an HTTP error ends a stream in every
@@ -110,6 +116,9 @@ class PipelineRun {
     if (!ended.ok()) DiscardUnpublishedResults(failure_);
     ReplaceRetryableErrors();
     outcome_.has_failed_transaction = has_failed_transaction;
+    if (has_failed_transaction && pipeline_.has_serverless_client) {
+      outcome_.autocommit_states.assign(outcome_.autocommit_states.size(), false);
+    }
     outcome_.is_stream_closed |= !ended.ok() || has_failed_transaction || session_.IsInterrupted();
     return std::move(outcome_);
   }
@@ -147,7 +156,8 @@ class PipelineRun {
           request.type == RequestType::kGetAutocommit && pipeline_.client_detects_rollback;
       if (reports_autocommit && has_reported_rollback) session_.ClearUndetectedRollback();
       outcome_.autocommit_states.push_back(
-          session_.IsAutocommit() && !(reports_autocommit && session_.HasUndetectedRollback()));
+          session_.IsAutocommit() && !AwaitsRollback() &&
+          !(reports_autocommit && session_.HasUndetectedRollback()));
       ++outcome_.executed_request_count;
       outcome_.is_stream_closed = request.type == RequestType::kClose;
       if (outcome_.is_stream_closed) return;
@@ -157,7 +167,13 @@ class PipelineRun {
   bool IsConditionTrue(const StreamRequest& request, size_t index) const {
     return EvaluateCondition(pipeline_.settings[index].condition,
                              std::span(outcome_.statements).subspan(request.first_statement_index),
-                             outcome_.statements[index].was_autocommit);
+                             outcome_.statements[index].was_autocommit && !AwaitsRollback());
+  }
+
+  // The serverless client's queued statements follow any error. So for that client, a transaction
+  // that was rolled back stays open, and refuses writes, until its ROLLBACK.
+  bool AwaitsRollback() const {
+    return pipeline_.has_serverless_client && session_.HasUndetectedRollback();
   }
 
   void RunStatement(const StreamRequest& request, size_t index) {
@@ -173,7 +189,8 @@ class PipelineRun {
                        .client_detects_commit_rollback = DetectsCommitRollback(pipeline_),
                        .defers_commit = index < last_write_index_};
     call.reserve_bytes = [this](size_t size) { return ReserveResultBytes(result_bytes_ + size); };
-    const auto record_result = [&](StatementResult result) {
+    const auto record_result = [&, awaited_rollback = AwaitsRollback()](StatementResult result) {
+      if (awaited_rollback) AcceptRollback(result, outcome);
       RefuseCommitAfterFailure(pipeline_.statements[index].sql, outcome.was_autocommit, result);
       RecordResult(std::move(result), index, index - request.first_statement_index + 1,
                    outcome.was_autocommit);
@@ -240,6 +257,7 @@ class PipelineRun {
     for (size_t number = 1; !outcome.error; ++number) {
       call.defers_commit = sql.size() > undeferred_size;
       const bool was_autocommit = session_.IsAutocommit();
+      const bool awaited_rollback = AwaitsRollback();
       const std::string_view statement_sql = sql;
       SetCommitPosition(number);
       const Status status = CheckPageLimit(call.index, sql);
@@ -247,6 +265,7 @@ class PipelineRun {
           status.ok() ? session_.ExecuteNext(call, sql) : StatementResult{ToApiError(status)};
       if (!result) return;
       if (result->includes_next_statement) ++number;
+      if (awaited_rollback) AcceptRollback(*result, outcome);
       RefuseCommitAfterFailure(statement_sql, was_autocommit, *result);
       RecordResult(*std::move(result), call.index, number, was_autocommit);
       // The rest of the script is classified once for each transaction that it begins.
@@ -280,6 +299,13 @@ class PipelineRun {
 
   Status GetWriteRefusal() const {
     return failure_.AddContext("refused after the error of an earlier statement");
+  }
+
+  // For AwaitsRollback. SQLite reports that no transaction is active.
+  static void AcceptRollback(StatementResult& result, StatementOutcome& outcome) {
+    if (!result.ends_transaction) return;
+    result.error.reset();
+    outcome.summary.columns_json = "[]";
   }
 
   // A transaction whose writes were refused is empty, so SQLite reports its commit as a success.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/admission/limits.h"
+#include "server/http/serverless_client.h"
 
 namespace coldpage {
 
@@ -100,7 +101,7 @@ Stream StreamRegistry::RemoveEntry(EntryMap::iterator entry) {
 std::optional<Stream> StreamRegistry::TakeStream(
     const std::string& baton, const std::function<bool(const Stream&)>& condition) {
   const MutexLock lock(mutex_);
-  const auto entry = entries_.find(baton);
+  const auto entry = entries_.find(RemoveServerlessMarker(baton));
   const TimePoint now = GetSystemRuntime().GetTime();
   // After a pause, a request can run before CloseExpiredStreams.
   if (entry == entries_.end() || entry->second.expiry_time <= now) return std::nullopt;
@@ -114,7 +115,7 @@ std::optional<Stream> StreamRegistry::TakeStream(
 void StreamRegistry::RenewStream(const std::string& baton) {
   const MutexLock lock(mutex_);
   const TimePoint now = GetSystemRuntime().GetTime();
-  const auto entry = entries_.find(baton);
+  const auto entry = entries_.find(RemoveServerlessMarker(baton));
   if (entry == entries_.end() || entry->second.expiry_time <= now) return;
   const Duration idle_time = now - std::exchange(entry->second.idle_start_time, now);
   entry->second.expiry_time += idle_time;

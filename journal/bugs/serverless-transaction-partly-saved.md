@@ -1,0 +1,55 @@
+# Turso's serverless driver saved the rest of a failed transaction
+
+Found by a model that tested the clients, with `@tursodatabase/serverless` 1.4.1.
+
+**Symptom.** `transactionAsync()` was rejected, but the statements that its callback had queued with `Promise.all` were saved. The
+triggers were an idle timeout, a limit, a failed owner, a refused request, `OR ROLLBACK` and `RAISE(ROLLBACK)`. The deprecated
+`transaction()` also threw the error of its `ROLLBACK` instead of the cause.
+
+**Cause.** After any status other than 2xx, a transport error or its own timeout, the driver sets its baton to null and assumes autocommit mode.
+It does that for pipelines and cursors. Its queue continues, so each later statement starts a stream and commits. After a rollback by the SQL, the
+stream itself is in autocommit mode. `@libsql/client` closes its stream after an error, and the native package keeps its baton, so both need HTTP errors.
+
+**Fix.** While the driver can assume a transaction, it gets no HTTP error, and its transaction ends only by its own statement.
+
+| Part | Where |
+|---|---|
+| The batons of its transactions have a marker. | `EncodePipelineResponse` |
+| An HTTP error for such a baton becomes a statement error with an aborted baton, after the stream was closed. This needs no parsed request, so it includes 401, 413 and 503. | `ClientConnection::StartResponse` |
+| Every node answers an aborted baton with `STREAM_EXPIRED`, without state or routing. `ROLLBACK` and `BEGIN` reset it, by the code that does so for the native package. | `expired_baton.cc` |
+| After a rollback by the SQL, the stream keeps its settings and refuses writes, as on Hrana 2. It reports a transaction until `ROLLBACK`, which succeeds. | `pipeline_executor.cc` |
+
+**Recognizing the driver.** It sends no header of its own, and `User-Agent` depends on the runtime. Its cursors end with `SELECT 1` under the condition
+`is_autocommit`. Its pipelines are one `sequence`, `batch` or `describe`, and `get_autocommit`. The manual recommends that last request to every client of `/v3`,
+and those expect HTTP errors and SQLite's autocommit state, as the session test does. So a pipeline counts only if it also has the driver's exact bytes, without white space.
+Another client with the same bytes gets more errors, and none that is false. Rejected by argument: this behavior for all of `/v3`, which changes every documented status.
+
+**Cost.** A proxy's metrics see these errors with status 200. After an error, a program that sends neither `ROLLBACK` nor `BEGIN` keeps failing,
+while `inTransaction` is true. A node of 0.3.0 adds no marker and converts no error, so the bug remains until all nodes are upgraded.
+
+**Tests.** `test_failed_transactions.py` also runs the faults with `@libsql/client`, over HTTP and WebSocket. `serverless.test.js` has ordinary use.
+
+## Open: the driver gets no reply from a node
+
+After a proxy's error, a lost connection or its `queryTimeout`, the driver's next request equals the first one of a new connection, except for its URL:
+it keeps the last `base_url`. In a trial, a proxy set that to `/db/NAME/txn` during a transaction, and gave an aborted baton to each request for that URL without one.
+After a 502, all three transaction APIs then saved nothing.
+
+It was not built, because `base_url` must be absolute, and a node does not know the URL of its clients. A TCP proxy that terminates TLS adds no header, so a
+guess from `Host` would make the client send its token without TLS. An option for the public URL would work, but would leave the default as it is.
+
+**Test.** `test_serverless_request_is_lost_in_proxy`, an expected failure.
+
+## A statement that is queued after the ROLLBACK
+
+With `Promise.all` over functions that each await several statements, one can queue a statement after the driver's `ROLLBACK`. In a trial, it committed after an ordinary SQL error.
+A connection that writes after its `ROLLBACK` on purpose sends the same requests, so no node can refuse it.
+
+## The aborted baton and the other clients
+
+| Case | Result |
+|---|---|
+| The native package's `ROLLBACK` is lost in a proxy | No node sees a failure, so none issues that baton. The [requests are equal](native-transaction-outlives-entry-node.md) to those of a transaction that continues. |
+| A proxy refuses a request, and the client sends `COMMIT` with the same baton | The same: the node receives exactly the requests of a transaction without that statement. |
+| Malformed framing hides the baton | The node cannot tell which stream the request was for, and [must not end all of them](stream-open-after-http-error.md). This driver's framing is that of `fetch`. |
+| The native package's `PRAGMA foreign_keys=OFF` ends at its next `close` | In a trial, a proxy added a baton to the reply of `close`, and the next request had none. An absolute `base_url` did outlast the `close`, and a relative one failed with "client requires absolute-form URIs". So this has the same obstacle as above, and stays open. |
