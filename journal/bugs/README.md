@@ -146,6 +146,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [null-baton-in-transaction.md](null-baton-in-transaction.md): An interrupted transaction ended with a null baton
 - [pooled-connection-state.md](pooled-connection-state.md): A pooled connection answered from an earlier stream's state
 - [reply-forms.md](reply-forms.md): Replies that misled their clients
+- [serverless-transaction-partly-saved.md](serverless-transaction-partly-saved.md): Turso's serverless driver saved the rest of a failed transaction (partly open)
 - [stream-open-after-http-error.md](stream-open-after-http-error.md): A transaction stayed open after an HTTP error
 - [websocket-thread-stall.md](websocket-thread-stall.md): One tenant stalled all WebSockets of a node
 

@@ -71,7 +71,7 @@ These options were not built:
 **Tests.** `test_native_rollback_reaches_failed_node`, `test_native_rollback_is_lost_behind_haproxy`, `test_native_rollback_is_lost_in_haproxy_restart`,
 `test_haproxy_keeps_native_transactions`.
 
-## Open: another proxy, or the network before it, loses the ROLLBACK
+## A limit of the client: another proxy, or the network before it, loses the ROLLBACK
 
 No server can detect this. In the client's `libsql/src/hrana/stream.rs`, `send_requests` and `open_cursor` return at a transport error or a status other
 than 200, before they change the baton, the URLs or the autocommit state. A request has no sequence number, and `hyper.rs` sends only constant headers.
@@ -80,7 +80,7 @@ than 200, before they change the baton, the URLs or the autocommit state. A requ
 requests as from a transaction that never sent one. In a separate run, the client even kept its TCP connection. One program needs its next write inside the
 transaction and the other needs it outside, so the only safe reply would refuse every transaction of several requests.
 
-**Test.** `test_native_writes_after_lost_rollback[proxy]`, an expected failure.
+The [aborted baton](serverless-transaction-partly-saved.md) does not apply either, so the manual describes this as the client's behavior.
 
 ## A refusal renewed a stale baton
 

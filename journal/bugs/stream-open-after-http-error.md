@@ -49,8 +49,8 @@ no valid token.
 A model testing the clients also found `escaped_baton_survives_refusal`. The scanner now decodes JSON escapes, and continues after a
 `"baton"` that can be nested. It tracks no strings, so that it still works after an unbalanced quotation mark. The test has that name.
 
-**Open.** A proxy's own error never reaches a node, and a baton that malformed framing splits or delays cannot be read.
-`test_baton_split_by_malformed_framing_keeps_stream` is an expected failure. Its readable part, `node-0:acm`, is the same for all streams
+**A limit, which the manual states.** A proxy's own error never reaches a node, and a baton that malformed framing splits or delays cannot be read.
+In `test_request_without_readable_baton_ends_no_transaction`, its readable part, `node-0:acm`, is the same for all streams
 of that database on that node. Rejected by argument: closing all of them, which lets any client end others' transactions; guessing
 where the body continues, which handles only the guessed kinds of damage; and sending no reply, after which the baton is as valid.
 

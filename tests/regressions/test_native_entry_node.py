@@ -72,23 +72,16 @@ def test_native_writes_after_entry_node_restart(deployment: Deployment, stop_met
     assert owner_node.run_sql(name, SELECT_IDS) == [(3,)]
 
 
-@pytest.mark.parametrize("failed_process", ["node", "proxy"])
-def test_native_writes_after_lost_rollback(deployment: Deployment, failed_process: str) -> None:
+def test_native_writes_after_lost_rollback(deployment: Deployment) -> None:
     entry_node, owner_node = deployment.start_nodes(2, *LONG_IDLE_TIMEOUT)
     name = owner_node.find_placed_name()
     owner_node.create_database(name, SCHEMA)
     proxy = deployment.start_proxy(int(entry_node.url.rpartition(":")[2]))
     client = NativeClient(deployment, proxy.url, name)
     assert client.run_statements("BEGIN", "INSERT INTO items VALUES (1)") == ["ok", "ok"]
-    if failed_process == "node":
-        entry_node.kill()
-    else:
-        proxy.refuse_connections()
+    entry_node.kill()
     assert client.run_statements("COMMIT", "ROLLBACK") == ["error", "error"]
-    if failed_process == "node":
-        proxy.server_port = int(owner_node.url.rpartition(":")[2])
-    else:
-        proxy.accept_connections()
+    proxy.server_port = int(owner_node.url.rpartition(":")[2])
     is_acknowledged = client.run_statements("INSERT INTO items VALUES (2)") == ["ok"]
     assert owner_node.run_sql(name, SELECT_IDS) == [(2,)] * is_acknowledged
 

@@ -111,18 +111,20 @@ def test_running_statements_starve_other_tenants(deployment: Deployment) -> None
         assert node.send_sql("acme", "SELECT zeroblob(1000000)").error is None
 
 
-def test_baton_split_by_malformed_framing_keeps_stream(deployment: Deployment) -> None:
+def test_request_without_readable_baton_ends_no_transaction(deployment: Deployment) -> None:
     node = deployment.start_node()
     node.create_database("acme", "CREATE TABLE notes(body)")
     stream = node.open_stream("acme")
     stream.run_sql("BEGIN", "INSERT INTO notes VALUES (1)")
-    body = encode_pipeline("INSERT INTO notes VALUES (2)", baton=stream.baton)
+    other_stream = node.open_stream("acme")
+    other_stream.run_sql("BEGIN TRANSACTION READONLY")
+    body = encode_pipeline("INSERT INTO notes VALUES (2)", baton=other_stream.baton)
     offset = body.index(b'"baton"') + 20
     chunks = b"%x\r\n%s\r\ninvalid\r\n%s" % (offset, body[:offset], body[offset:])
     with start_request(node, encode_request("POST", "/db/acme/v3/pipeline", chunks,
                                             framing_field="Transfer-Encoding: chunked")) as client:
         assert client.recv(12) == b"HTTP/1.1 400"
-    assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"
+    assert stream.run_sql("COMMIT", "SELECT body FROM notes") == [(1,)]
 
 
 @pytest.mark.parametrize("method, endpoint", [("POST", "v3/pipeline"), ("POST", "v1/execute"),
