@@ -56,3 +56,22 @@ def test_page_has_different_reads_at_one_time_and_can_end_with_a_write(tmp_path:
     ["--templates=2", "--max-size-mb=5"]])
 def test_invalid_options_are_rejected(tmp_path: Path, arguments: list[str]) -> None:
     assert run_generator(tmp_path, *arguments) == 2
+
+
+@pytest.mark.parametrize("application", ["suite", "suite-uuid"])
+def test_suite_is_wide_and_aged_and_its_reads_return_rows(tmp_path: Path, application: str) -> None:
+    assert run_generator(tmp_path, f"--application={application}", "--size-mb=8",
+                         "--scenario=herd", "--tenants=300") == 0
+    answered_classes = set()
+    with closing(sqlite3.connect(next((tmp_path / "templates").iterdir()))) as connection:
+        counts = dict(connection.execute("SELECT type, count(*) FROM sqlite_schema GROUP BY type"))
+        assert counts["table"] > 150 and counts["index"] > 2 * counts["table"]
+        assert counts["trigger"] > 0 and counts["view"] > 0
+        assert connection.execute("SELECT count(*) < max(rowid) FROM sales_records").fetchone()[0]
+        assert connection.execute("PRAGMA foreign_key_check").fetchall() == []
+        for line in (tmp_path / "trace.jsonl").read_text().splitlines():
+            request = json.loads(line)
+            if all(connection.execute(statement["sql"], statement["args"]).fetchall()
+                   for statement in request["statements"]):
+                answered_classes.add(request["class"])
+    assert len(answered_classes) == 9

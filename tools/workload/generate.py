@@ -16,6 +16,7 @@ from campus import CAMPUS
 from chat import CHAT
 from crm import CRM
 from shop import SHOP
+from suite import SUITE, UUID_SUITE
 from tracker import TRACKER
 from wiki import WIKI
 
@@ -28,7 +29,7 @@ MAX_ACTIVE_RATE_PER_MS = 0.002
 # In the "pages" scenario: the share of pages that end with a write.
 WRITING_PAGE_SHARE = 0.45
 APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI, "shop": SHOP, "chat": CHAT,
-                "campus": CAMPUS}
+                "campus": CAMPUS, "suite": SUITE, "suite-uuid": UUID_SUITE}
 
 
 def sample_key(rng: random.Random, weights: dict[Any, Any]) -> Any:
