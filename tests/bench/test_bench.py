@@ -167,3 +167,25 @@ def test_shards_on_running_nodes_cover_the_trace(bench: Bench, cluster: Cluster,
     subprocess.run([bench.executable, "merge", *paths, "--json", bench.report_path], check=True)
     merged_report = json.loads(bench.report_path.read_text())
     assert count_correct_samples(merged_report, "first requests") == TENANT_COUNT
+
+
+def test_herds_have_their_share_of_the_bandwidth(bench: Bench) -> None:
+    """Each herd is one read and one scan, which downloads 400 kB at 1 MB/s."""
+    scan = {"sql": "SELECT max(data) FROM items", "args": []}
+    write_json_lines(bench.workload / "trace.jsonl", [
+        {"at_ms": 0, "tenant": f"t{index}", "class": "scan" if index < 2 else "read",
+         "first": True, "statements": [scan if index < 2 else READ]}
+        for index in range(TENANT_COUNT)])
+    report = bench.get_report("herd", "--nodes=1", "--wakes-per-node=2", "--mb-per-s-per-node=1",
+                              "--idle-s=0", *FAST_STORE, *SHORT_WARM_UP)
+    assert report["figures"]["herds"] == 2
+    assert count_correct_samples(report, "first requests") == 2
+    assert count_correct_samples(report, "scans") == 2
+    assert all(sample["latency_ms"] > 300 for sample in report["samples"]
+               if sample["series"] == "scans")
+
+
+def test_herd_needs_enough_tenants(bench: Bench) -> None:
+    result = bench.run_command("herd")
+    assert result.returncode == 1
+    assert "needs 34 first requests, but the trace has 6" in result.stderr

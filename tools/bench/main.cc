@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "tools/bench/experiments.h"
+#include "tools/bench/herd.h"
 #include "tools/bench/replay.h"
 #include "util/linked_sqlite.h"
 #include "util/process_limits.h"
@@ -90,6 +91,7 @@ class CommandLine {
     app_.require_subcommand(1);
     app_.option_defaults()->always_capture_default();
     AddReplayCommands();
+    AddHerdCommand();
     AddClosedLoopCommands();
     AddColdCommands();
     AddPopulateCommand();
@@ -168,6 +170,24 @@ class CommandLine {
     replay.add_option("--shards", replay_.shard_count, "Load machines")->needs("--run-name");
     replay.add_option("--shard", replay_.shard_index, "Index of this load machine");
     replay.add_option("--start-at", replay_.start_unix_time, "Unix time of the trace's time zero");
+  }
+
+  void AddHerdCommand() {
+    CLI::App& command =
+        AddCommand("herd", "Repeated herds, with each node's share of a large fleet", 4,
+                   [this](Benchmark& benchmark) { return RunHerds(benchmark, replay_, herd_); });
+    AddReplayOptions(command, replay_);
+    for (const char* name : {"--speed", "--keep-disk-cache"}) {
+      command.remove_option(command.get_option(name));
+    }
+    command.add_option("--wakes-per-node", herd_.wakes_per_node, "In each herd")
+        ->check(CLI::PositiveNumber);
+    command.add_option("--mb-per-s-per-node", herd_.mb_per_s_per_node, "During a herd")
+        ->check(CLI::PositiveNumber);
+    command.add_option("--spread-s", herd_.spread_s, "Duration of a herd's arrivals")
+        ->check(CLI::NonNegativeNumber);
+    command.add_option("--idle-s", herd_.idle_s, "Time without a request before each herd")
+        ->check(CLI::NonNegativeNumber);
   }
 
   void AddClosedLoopCommands() {
@@ -282,6 +302,7 @@ class CommandLine {
   CLI::App app_{"Measures Coldpage on a workload, and checks every answer against stock SQLite"};
   std::map<std::string, BenchmarkOptions> options_;  // By subcommand.
   ReplayOptions replay_;
+  HerdOptions herd_;
   WarmReadOptions warm_reads_;
   CommitOptions commits_;
   CommitOptions hot_tenant_{.commit_count = 10'000, .client_count = 256};

@@ -41,6 +41,8 @@ class Replay {
   // Replays the trace and the baselines, and fills the report.
   Status MeasureTrace();
 
+  const QueryList& GetFirstQueries() const { return first_queries_; }
+
  private:
   Status AgeTemplates();
   Status PreloadIndexes();

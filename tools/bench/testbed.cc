@@ -38,11 +38,22 @@ Traffic ParseTraffic(const Json& stats) {
   return traffic;
 }
 
-void SubtractTraffic(Traffic& traffic, const Traffic& earlier) {
-  traffic.request_count -= earlier.request_count;
-  traffic.put_count -= earlier.put_count;
-  traffic.sent_bytes -= earlier.sent_bytes;
-  traffic.received_bytes -= earlier.received_bytes;
+void AddTraffic(Traffic& traffic, const Traffic& other, double factor) {
+  traffic.request_count += factor * other.request_count;
+  traffic.put_count += factor * other.put_count;
+  traffic.sent_bytes += factor * other.sent_bytes;
+  traffic.received_bytes += factor * other.received_bytes;
+}
+
+void AddUsage(Usage& usage, const Usage& other, double factor) {
+  AddTraffic(usage.total, other.total, factor);
+  for (const auto& [name, traffic] : other.by_database) {
+    AddTraffic(usage.by_database[name], traffic, factor);
+  }
+  usage.connection_count += factor * other.connection_count;
+  usage.node_cpu_ms += factor * other.node_cpu_ms;
+  usage.peak_node_memory_bytes =
+      std::max(usage.peak_node_memory_bytes, other.peak_node_memory_bytes);
 }
 
 // Returns `cpu_count` of the CPUs that this process may use, different ones for each node.
@@ -67,14 +78,9 @@ std::string GetEnvironmentValue(const char* name) {
   return value != nullptr ? value : "";
 }
 
-void Usage::Subtract(const Usage& earlier) {
-  SubtractTraffic(total, earlier.total);
-  for (const auto& [name, traffic] : earlier.by_database) {
-    SubtractTraffic(by_database[name], traffic);
-  }
-  connection_count -= earlier.connection_count;
-  node_cpu_ms -= earlier.node_cpu_ms;
-}
+void Usage::Add(const Usage& other) { AddUsage(*this, other, 1); }
+
+void Usage::Subtract(const Usage& earlier) { AddUsage(*this, earlier, -1); }
 
 Result<std::unique_ptr<Testbed>> Testbed::Start(TestbedOptions options) {
   auto testbed = std::make_unique<Testbed>(std::move(options));
@@ -165,9 +171,14 @@ Result<std::string> Testbed::DescribeProfile() const {
 }
 
 Status Testbed::RunWithoutDelay(const std::function<Status()>& task) const {
-  if (options_.rig_url.empty()) return task();
+  return options_.rig_url.empty() ? task() : RunWithProfile({{"name", "instant"}}, task);
+}
+
+Status Testbed::RunWithProfile(const Json& fields, const std::function<Status()>& task) const {
   ASSIGN_OR_RETURN(const Json profile, CallRig("GET", "profile"));
-  RETURN_IF_ERROR(CallRig("POST", "profile", R"({"name": "instant"})"));
+  Json changed_profile = fields.contains("name") ? Json::object() : profile;
+  changed_profile.update(fields);
+  RETURN_IF_ERROR(CallRig("POST", "profile", changed_profile.dump()));
   Status status = task();
   RETURN_IF_ERROR(CallRig("POST", "profile", profile.dump()));
   return status;

@@ -36,6 +36,7 @@ struct Traffic {
 
 // Counters since the start of each process, or the difference of two readings.
 struct Usage {
+  void Add(const Usage& other);
   void Subtract(const Usage& earlier);
 
   Traffic total;
@@ -60,6 +61,8 @@ class Testbed {
   bool OwnsNodes() const { return owns_nodes_; }
   Result<std::string> DescribeProfile() const;
 
+  // Runs `task` while `fields` override the rig's profile. With a name, they replace it.
+  Status RunWithProfile(const nlohmann::json& fields, const std::function<Status()>& task) const;
   // Runs `task` while the rig has the `instant` profile.
   Status RunWithoutDelay(const std::function<Status()>& task) const;
   // Starts nodes with empty caches, and waits until each knows all. No effect unless OwnsNodes.
