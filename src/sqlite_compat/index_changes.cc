@@ -67,8 +67,8 @@ class VersionComparer {
       if (entry.root_page == 0 || entry.root_page >= is_recent.size()) continue;
       root_pages.push_back(entry.root_page);
     }
-    std::ranges::stable_partition(root_pages,
-                                  [&](PageNumber page) -> bool { return is_recent[page]; });
+    std::partition(root_pages.begin(), root_pages.end(),
+                   [&](PageNumber page) -> bool { return is_recent[page]; });
     for (const PageNumber root_page : root_pages) {
       if (!unowned_pages_.empty()) RETURN_IF_ERROR(MarkOwnersInTree(root_page, is_recent));
     }

@@ -1,6 +1,6 @@
 #include "vfs/index_guard.h"
 
-#include <ranges>
+#include <functional>
 
 #include "btree/sqlite_coding.h"
 #include "sql/statement_target.h"
@@ -175,8 +175,10 @@ void IndexGuard::DiscardCachedState() {
 }
 
 std::vector<ComputedIndex> IndexGuard::ListIndexes() const {
-  const auto indexes = std::views::values(indexes_);
-  return {indexes.begin(), indexes.end()};
+  std::vector<ComputedIndex> indexes;
+  indexes.reserve(indexes_.size());
+  for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
+  return indexes;
 }
 
 bool IndexGuard::IsVerified() const {
