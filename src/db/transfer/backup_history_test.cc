@@ -1,5 +1,7 @@
 #include "db/transfer/backup_history.h"
 
+#include <gmock/gmock.h>
+
 #include "tests/support/assertions.h"
 
 namespace coldpage {
