@@ -31,6 +31,19 @@ In a second attempt, `create` wrote `names/NAME` conditionally and concurrently 
 latency was not measured. It was not adopted: it doubles a signup's writes and adds a permanent object for each name, yet misses every existing database, and any loss or rollback that
 includes that object. Import and fork would need it too. No cheaper signal exists, since a lease read sends no request and the creator sees an unused name.
 
+A third round tried the two other ways to close the gap, on one node without preload and with the reference latency. Each row is one run with 4 lost names, on a busy machine.
+
+| Attempt | Reads of the lost rows | Median `create` command | Median warm read |
+|---|---|---|---|
+| Unchanged | 4 of 4 | 0.96 s | 1.1 ms |
+| `create` appends the name to the deletion log | 4 of 4 | 1.03 s | 1.1 ms |
+| It then also waits 2.5 s, longer than the nodes' poll interval | 0 of 4 | 4.24 s | 1.5 ms |
+| No lease reads | 0 of 4 | 1.26 s | 84 ms |
+
+The wait proves nothing for a node whose poll fails, and a bulk import would overflow the log, which clears every node's caches. Without lease reads every
+warm query costs a store round trip. Neither was kept. The owner sends no request and the creator sees an unused name, so one of them must pay in every read or in
+every creation. Since Coldpage could pay that, the case stays a known issue.
+
 A manifest that an earlier release creates again has origin 0, like one that it created first. For these, a backup compares the
 `commit_id` that ended an epoch in both histories, or after more than 32 epochs the time of the copied version. That can cost
 a read of the archive. That left no evidence if, by then, the new database was also deleted or that version had expired. The first

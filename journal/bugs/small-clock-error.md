@@ -82,6 +82,8 @@ failed. Those are two runs of each build, on a busy machine.
 **Open.** An error below 0.1 s and two round trips remains. Only the second attempt's wait removes it, for the width of the
 bounds in every commit. Amazon S3 does not document how it rounds `Date`, so there that width stays above a second, and
 failover would exceed its promised times. That follows from the code; it was not run. Synchronize clocks, or select by version number.
+A clock that is ahead by less than the width of the bounds is the same case: its commit gets a later time, so `--at` a time just after it omits it.
+`Last-Modified` has whole seconds like `Date`, so it adds no evidence. Since the wait would remove the error, both directions stay a known issue.
 
 **Tests.** `test_small_clock_error_includes_later_commit` and `StoreClockTest.OneReplyDoesNotExcludeALag`. The remainder is
 the expected failure `test_clock_error_within_round_trip_includes_later_commit`. Three unit tests that required no request

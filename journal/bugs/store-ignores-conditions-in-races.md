@@ -14,6 +14,11 @@ store, also as a backup's destination.
 with bodies of 16 bytes to 1 MiB, so more or larger writes do not help, and it stays listed as unsafe and
 undetected.
 
+Reading the manifest back does not help either. In the schedule of the test below, one writer reads its commit back and acknowledges it before
+the other's write applies, which then reads its own. Only a protocol that needs no conditional write would be safe, such as Disk Paxos with one key
+for each writer. That takes two rounds of writes and reads for a takeover, a write and a read for each commit, and a listing for each cold query. It was not built.
+Since it is possible, the case stays a known issue.
+
 **Cost.** Six PUTs and a DELETE for each process that writes, concurrent with the existing probe. A backup
 waits three more round trips.
 
