@@ -100,3 +100,30 @@ def test_index_that_triggers_maintain_needs_no_choice(deployment: Deployment, co
                 {"id": generator.randrange(40), "body": " ".join(words) or None,
                  "price": generator.randrange(10000) / 100})
     assert deployment.run_command("import", path, "acme").stderr == ""
+
+
+def test_update_applies_stored_choices(deployment: Deployment) -> None:
+    def update_file(*options: str, sql: str = "") -> str:
+        deployment.run_process(["sqlite3", path], sql)
+        deployment.run_command("import", "--update", path, "acme", *options)
+        return deployment.run_sql("acme", COUNT_BOTH_SQL)
+
+    insert_sql = "INSERT INTO notes VALUES ('later offer')"
+    path = deployment.create_file("source.db", TWO_INDEXES_SQL)
+    deployment.run_command("import", path, "acme", "--rebuild-full-text", "F",
+                           "--keep-full-text", ODD_NAME)
+    assert update_file(sql=insert_sql) == "31"
+    assert update_file(sql=insert_sql) == "41"
+    # A new choice applies to an unchanged file, and keeps that of the other table.
+    assert update_file("--rebuild-full-text", ODD_NAME) == "44"
+    assert update_file("--keep-full-text", "f") == "14"
+    versions = deployment.run_command("versions", "acme").stdout
+    assert update_file("--keep-full-text", "f") == update_file() == "14"
+    assert deployment.run_command("versions", "acme").stdout == versions
+    assert update_file(sql=insert_sql) == "15"
+    # An import without --update starts again.
+    result = deployment.run_command("import", "--force", path, "acme", exit_code=1)
+    assert "differs from its content" in result.stderr
+    assert deployment.run_sql("acme", COUNT_BOTH_SQL) == "15"
+    deployment.run_process(["sqlite3", path], f"DROP TABLE [{ODD_NAME}]")
+    deployment.run_command("import", "--update", path, "acme")

@@ -7,6 +7,7 @@
 #include "sqlite_compat/schema_check.h"
 #include "sqlite_file/sqlite_file.h"
 #include "util/checksum.h"
+#include "util/text.h"
 
 namespace coldpage {
 
@@ -15,7 +16,8 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
   constexpr uint64_t kMaxCopyMemoryBytes = 256 * kMiB;
   constexpr uint64_t kMaxWalMemoryBytes = 64 * kMiB;
   RETURN_IF_ERROR(ValidateFullTextChoices(options.full_text));
-  ImportFile file{.full_text = options.full_text};
+  ImportFile file;
+  AddFullTextChoices(options.full_text, file.source);
   SqliteFileOptions file_options{.can_block_writers = can_block_writers,
                                  .concurrency = engine.options.transfer_concurrency};
   std::error_code error;
@@ -47,6 +49,11 @@ Status ImportFile::PrepareIndexes(EngineContext& engine) {
   ASSIGN_OR_RETURN(const MemoryPool::Grant check_memory,
                    engine.bulk_memory.ReserveWithLowPriority(
                        uint64_t{pages->GetPageCount()} * pages->GetPageSize(), 1));
+  FullTextChoices full_text;
+  for (const FullTextChoice& choice : source.full_text_choices()) {
+    (choice.is_rebuilt() ? full_text.rebuilt_tables : full_text.kept_tables)
+        .push_back(choice.table_name());
+  }
   // A node limits SQLite's memory for the request's own thread only.
   ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), full_text, warnings,
                                                   engine.options.is_short_lived ? concurrency : 1));
@@ -69,6 +76,21 @@ void ImportFile::ClosePages(const TransferOptions& options, bool checks_pages) {
 
 void ImportFile::ReportWarnings(const TransferOptions& options) const {
   if (options.report_warning) std::ranges::for_each(warnings, options.report_warning);
+}
+
+bool AddFullTextChoices(const FullTextChoices& choices, ImportSource& source) {
+  const std::string previous_bytes = source.SerializeAsString();
+  auto& stored = *source.mutable_full_text_choices();
+  for (const bool is_rebuilt : {true, false}) {
+    for (const std::string& name : is_rebuilt ? choices.rebuilt_tables : choices.kept_tables) {
+      const auto found =
+          std::ranges::find(stored, ConvertToLowerCase(name), &FullTextChoice::table_name);
+      FullTextChoice& choice = found == stored.end() ? *stored.Add() : *found;
+      choice.set_table_name(ConvertToLowerCase(name));
+      choice.set_is_rebuilt(is_rebuilt);
+    }
+  }
+  return source.SerializeAsString() != previous_bytes;
 }
 
 uint64_t HashFilePath(const std::string& path) {

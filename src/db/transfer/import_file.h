@@ -22,10 +22,13 @@ struct ImportFile {
   MemoryPool::Grant memory;
   std::unique_ptr<PageSource> pages;
   PageChecksums page_checksums;
-  FullTextChoices full_text;
   ImportSource source;  // Describes the file before PrepareIndexes.
   std::vector<std::string> warnings;
 };
+
+// Records `choices` in `source`, where they replace those for the same tables. Returns whether
+// `source` changed.
+bool AddFullTextChoices(const FullTextChoices& choices, ImportSource& source);
 
 // Returns a hash of the absolute path, without symbolic links.
 uint64_t HashFilePath(const std::string& path);

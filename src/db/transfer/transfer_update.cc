@@ -83,17 +83,21 @@ class DatabaseUpdate {
     const Status updatable = CheckIsUpdatable(base_, file_path);
     if (!is_new && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
     const ImportSource& source = base_.import_source();
+    ImportSource chosen = HasValidImportSource(base_) ? source : ImportSource();
+    has_new_choices_ = AddFullTextChoices(options_.full_text, chosen);
     if (updatable.ok()) {
       ASSIGN_OR_RETURN(record_, DecodeImportRecord(record_reply_.WaitForValue(), base_.state_id()));
       if (CanSkipFile(options_.file_metadata_hash)) return false;
     }
     RETURN_IF_ERROR(ReadFileAndBase(file_path));
+    *file_.source.mutable_full_text_choices() = chosen.full_text_choices();
     // `file_path` can have named another file when the caller computed `file_metadata_hash`.
     if (HashFileMetadata(file_path) != options_.file_metadata_hash)
       file_.source.clear_metadata_hash();
     if (file_.pages->GetPageCount() == 0) RETURN_IF_ERROR(CheckHasNoPages(base_));
     if (record_) {
-      const bool has_changes = source.page_checksum() != file_.source.page_checksum();
+      const bool has_changes =
+          has_new_choices_ || source.page_checksum() != file_.source.page_checksum();
       RETURN_IF_ERROR(RecordComparison(*record_, has_changes));
       if (!has_changes) return false;
       // A later update can have skipped the file before the record was replaced.
@@ -143,7 +147,7 @@ class DatabaseUpdate {
   }
 
   bool CanSkipFile(uint64_t metadata_hash) const {
-    return metadata_hash != 0 && record_ && !record_->has_changes &&
+    return metadata_hash != 0 && record_ && !record_->has_changes && !has_new_choices_ &&
            (metadata_hash == record_->metadata_hash ||
             metadata_hash == base_.import_source().metadata_hash());
   }
@@ -346,6 +350,7 @@ class DatabaseUpdate {
   Manifest base_;
   bool has_requested_hints_ = false;
   bool has_record_conflict_ = false;
+  bool has_new_choices_ = false;  // For full-text tables. They apply to an unchanged file too.
   const Future<Result<StoreResponse>> checksum_reply_{context_.runtime};
   const Future<Result<StoreResponse>> record_reply_{context_.runtime};
   std::optional<ImportRecord> record_;  // Set if an update can find the file unchanged.

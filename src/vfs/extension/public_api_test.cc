@@ -35,6 +35,25 @@ TEST(PublicApiTest, ImportsWritesForksAndExports) {
   EXPECT_EQ(QueryInteger(ConnectionHandle(exported).get(), "SELECT sum(x) FROM t"), 3);
 }
 
+TEST(PublicApiTest, ImportsWithFullTextChoices) {
+  const TemporaryDirectory directory;
+  const Store store("file://" + directory.GetPath("store"));
+  const std::string path = directory.GetPath("in.db");
+  RunSqlOnFile(path, R"(CREATE TABLE t AS SELECT 'word' AS x;
+      CREATE VIRTUAL TABLE f USING fts4(x, content=t);
+      CREATE VIRTUAL TABLE g USING fts4(x, content=t))");
+  EXPECT_THAT(
+      store.ImportDatabaseWithOptions(path, "tenant", {.keep_full_text = {"g", "t"}}).message,
+      HasSubstr("no full-text table \"t\""));
+  const Store::ImportOptions options{.rebuild_full_text = {"f"}, .keep_full_text = {"g"}};
+  ASSERT_TRUE(store.ImportDatabaseWithOptions(path, "tenant", options).ok());
+
+  ConnectionHandle connection;
+  ASSERT_TRUE(store.OpenDatabase("tenant", connection).ok());
+  EXPECT_EQ(QueryInteger(connection.get(), "SELECT count(*) FROM f WHERE f MATCH 'word'"), 1);
+  EXPECT_EQ(QueryInteger(connection.get(), "SELECT count(*) FROM g WHERE g MATCH 'word'"), 0);
+}
+
 TEST(PublicApiTest, ReportsCauses) {
   const TemporaryDirectory directory;
   const Store store("file://" + directory.GetPath("store"));
