@@ -22,10 +22,8 @@ LAYERS = """
 ALLOWED_UPWARD_INCLUDES = {
     ("db/commit/queued_transaction.cc", "db/engine/settings.h"),
     ("db/commit/routing_state.cc", "db/engine/exclusive_write.h"),
-    ("db/commit/time_barrier.cc", "db/lifecycle/upgrade.h"),
     ("db/engine/engine.cc", "db/lifecycle/cleanup.h"),
     ("db/engine/engine.cc", "db/lifecycle/deletion.h"),
-    ("db/lease/store_format_tracker.cc", "db/lifecycle/upgrade.h"),
     ("db/lifecycle/cleanup.cc", "db/transfer/backup_history.h"),
     ("db/lifecycle/purge.cc", "db/transfer/recovery.h"),
     ("db/manifest/version_history.cc", "db/transfer/backup_history.h"),

@@ -9,6 +9,7 @@
 namespace coldpage {
 namespace {
 
+constexpr const char* kMemberDirectoryKey = "members-3";
 // Seeds the checksum, so that an object of another format reads as damaged.
 constexpr uint64_t kDirectoryFormatVersion = 1;
 
@@ -45,12 +46,10 @@ std::string ReadNodeUrl(FetchScheduler& scheduler, const std::string& node_id) {
   return record.state == LeaseState::kLive && ParseNodeUrl(record.url).ok() ? record.url : "";
 }
 
-Result<bool> MemberDirectory::Read(StoreFormat format) {
-  // A node of the previous release would remove every node that no longer renews its lease often.
-  const std::string key = GetStoreFeatures(format).polls_leases ? "members-3" : "members";
-  if (std::exchange(key_, key) != key) is_intact_ = false;
-  const Result<StoreResponse> response = scheduler_.Execute(
-      {.key = key_, .if_none_match = is_intact_ ? etag_ : ""}, MakeMembershipFetchOptions());
+Result<bool> MemberDirectory::Read() {
+  const Result<StoreResponse> response =
+      scheduler_.Execute({.key = kMemberDirectoryKey, .if_none_match = is_intact_ ? etag_ : ""},
+                         MakeMembershipFetchOptions());
   if (response.status().code() == StatusCode::kNotFound) {
     etag_.clear();
     is_intact_ = false;
@@ -69,7 +68,7 @@ Status MemberDirectory::Publish(const HolderUrls& holders) {
   if (is_intact_ && holders == holders_) return {};
   const Status status = scheduler_
                             .Execute({.method = StoreMethod::kPut,
-                                      .key = key_,
+                                      .key = kMemberDirectoryKey,
                                       .if_match = etag_,
                                       .if_none_match = etag_.empty() ? "*" : "",
                                       .body = EncodeHolders(holders)},

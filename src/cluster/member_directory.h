@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "db/base/store_format.h"
 #include "fetch/fetch_scheduler.h"
 
 namespace coldpage {
@@ -17,7 +16,7 @@ class MemberDirectory {
   explicit MemberDirectory(FetchScheduler& scheduler) : scheduler_(scheduler) {}
 
   // Returns whether the object is intact and differs from the last one that was read. Blocks.
-  Result<bool> Read(StoreFormat format);
+  Result<bool> Read();
   const HolderUrls& GetHolders() const { return holders_; }
   // Replaces the object that was read last, unless it has the same content or was replaced since.
   // So a listing that follows a Read never overwrites a later listing. Blocks.
@@ -25,7 +24,6 @@ class MemberDirectory {
 
  private:
   FetchScheduler& scheduler_;
-  std::string key_;   // Of the last Read.
   std::string etag_;  // Empty if the object is missing.
   bool is_intact_ = false;
   HolderUrls holders_;

@@ -41,9 +41,7 @@ bool IsServing(const PeerReply& reply) {
 // `reply` answers a probe or an announcement. Returns nullopt if it does not identify the build.
 std::optional<BuildInfo> IdentifyBuild(const PeerReply& reply) {
   if (reply.build) return reply.build;
-  // Builds of store formats 1 and 2 announce nothing, and only the latter report their uptime.
-  if (reply.uptime) return BuildInfo();
-  if (IsServing(reply)) return BuildInfo{.max_format = 1};
+  if (IsServing(reply)) return BuildInfo();
   return std::nullopt;
 }
 
@@ -73,7 +71,7 @@ bool MemberDiscovery::ShouldListMembers() {
 
 Status MemberDiscovery::Refresh(bool lists_leases) {
   const TimePoint start_time = scheduler_.GetRuntime().GetTime();
-  ASSIGN_OR_RETURN(const bool has_changed, directory_.Read(membership_.GetStoreFormat()));
+  ASSIGN_OR_RETURN(const bool has_changed, directory_.Read());
   if (has_changed) {
     node_count_ = CountNodes(directory_.GetHolders());
     ApplyHolders(directory_.GetHolders(), true);
@@ -95,8 +93,7 @@ Status MemberDiscovery::Refresh(bool lists_leases) {
 Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count) {
   Runtime& runtime = scheduler_.GetRuntime();
   const TimePoint start_time = runtime.GetTime();
-  ASSIGN_OR_RETURN(const std::vector<std::string> node_ids,
-                   heartbeats_.ListRecentNodes(membership_.GetStoreFormat()));
+  ASSIGN_OR_RETURN(const std::vector<std::string> node_ids, heartbeats_.ListRecentNodes());
   std::set<std::string> suspected_ids;
   for (Member& member : SampleMembers(membership_.GetSuspectedMembers(), kMaxCheckedSuspectCount)) {
     suspected_ids.insert(std::move(member.node_id));
@@ -175,14 +172,7 @@ void MemberDiscovery::HandleJoin(const Member& member, const std::optional<Build
   state.url = member.url;
   state.grace_end_time = scheduler_.GetRuntime().GetTime() + kJoinGracePeriod;
   membership_.AddMember(member);
-  // The build is no longer the predecessor's. A probe then tells format 1 from format 2.
-  if (!build && membership_.FindBuild(member.node_id)
-                    .value_or(membership_.GetLocalBuild())
-                    .GetFeatures()
-                    .polls_leases) {
-    membership_.SetBuild(member.node_id, BuildInfo());
-  }
-  membership_.SetBuild(member.node_id, build);
+  membership_.SetBuild(member.node_id, build.value_or(BuildInfo()));
   membership_.SetSuspected(member.node_id, false);
 }
 
@@ -205,7 +195,7 @@ void MemberDiscovery::SendToMembers(
   const auto send_request = [&](size_t index) {
     if (members[index].node_id != local_member.node_id && runtime.GetTime() < deadline) {
       const PeerReply reply = transport_.Send(members[index], request);
-      // The reply to a leave names no build, and would count as one of format 1.
+      // The reply to a leave names no build, and would count as one of release 0.1.0.
       if (request.target != kLeavePath) {
         membership_.SetBuild(members[index].node_id, IdentifyBuild(reply));
       }

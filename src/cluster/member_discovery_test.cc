@@ -40,6 +40,7 @@ class MemberDiscoveryTest : public testing::Test {
     const LeaseRecord record{node_id, std::string(url), 1, std::chrono::seconds(3), state};
     store_.PutObject(std::string(kLeasePrefix) + node_id,
                      std::string(EncodeLeaseRecord(record, ++nonce_).view()));
+    store_.PutObject("heartbeats/" + node_id, "");
   }
 
   // Of both observers, and of `other_count` more nodes.
@@ -124,15 +125,16 @@ TEST_F(MemberDiscoveryTest, SkipsRevokedDamagedAndEmbeddedLeases) {
   RenewLeases(0);
   RenewLease("revoked", kUrl, LeaseState::kRevoked);
   RenewLease("embedded", "");
+  RenewLease("damaged");
   store_.PutObject("nodes/damaged", "bytes");
   EXPECT_EQ(PublishAndCountMembers(), 2);
 }
 
-TEST_F(MemberDiscoveryTest, MemberLeavesWhenItsLeaseExpiresAndReturnsAtANewUrl) {
+TEST_F(MemberDiscoveryTest, MemberLeavesWhenItsHeartbeatExpiresAndReturnsAtANewUrl) {
   RenewLeases(1);
   for (const size_t expected_count : {3, 3, 2}) {
     EXPECT_EQ(PublishAndCountMembers(), expected_count);
-    runtime_.SleepFor(std::chrono::seconds(2));
+    runtime_.SleepFor(MemberHeartbeats::kInterval);
     RenewLeases(0);
   }
   EXPECT_EQ(lister_.RefreshAndCountMembers(false), 2);
@@ -144,18 +146,18 @@ TEST_F(MemberDiscoveryTest, MemberLeavesWhenItsLeaseExpiresAndReturnsAtANewUrl) 
 TEST_F(MemberDiscoveryTest, OlderDirectoryKeepsAMemberThatAListingFound) {
   RenewLeases(0);
   MemberDirectory directory(lister_.scheduler);
-  ASSERT_OK(directory.Read(kPreviousStoreFormat));
+  ASSERT_OK(directory.Read());
   ASSERT_OK(directory.Publish({{"lister", std::string(kUrl)}}));
   RenewLeases(1);
   ASSERT_OK(reader_.discovery.LoadMembers());
-  ASSERT_OK(directory.Read(kPreviousStoreFormat));
+  ASSERT_OK(directory.Read());
   ASSERT_OK(directory.Publish({{"lister", std::string(kUrl)}, {"reader", std::string(kUrl)}}));
   EXPECT_EQ(reader_.RefreshAndCountMembers(false), 3);
 }
 
 TEST_F(MemberDiscoveryTest, SlowListingDoesNotReplaceALaterOne) {
   MemberDirectory slow_directory(reader_.scheduler);
-  ASSERT_OK(slow_directory.Read(kPreviousStoreFormat));
+  ASSERT_OK(slow_directory.Read());
   RenewLeases(1);
   lister_.RefreshAndCountMembers(true);
   ASSERT_OK(slow_directory.Publish({}));
@@ -165,8 +167,9 @@ TEST_F(MemberDiscoveryTest, SlowListingDoesNotReplaceALaterOne) {
 TEST_F(MemberDiscoveryTest, AnnouncementOverridesTheStoreForALimitedTime) {
   RenewLeases(1);
   EXPECT_EQ(PublishAndCountMembers(), 3);
+  runtime_.SleepFor(2 * MemberHeartbeats::kInterval);
   for (const char* node_id : {"node-0", "unlisted"}) {
-    reader_.discovery.HandleJoin({node_id, std::string(kUrl)});
+    reader_.discovery.HandleJoin({node_id, std::string(kUrl)}, reader_.membership.GetLocalBuild());
   }
   for (const size_t expected_count : {4, 3}) {
     runtime_.SleepFor(std::chrono::seconds(4));
@@ -179,33 +182,23 @@ TEST_F(MemberDiscoveryTest, AnnouncementOverridesTheStoreForALimitedTime) {
 TEST_F(MemberDiscoveryTest, DamagedDirectoryKeepsTheMembersAndIsRebuilt) {
   RenewLeases(1);
   EXPECT_EQ(PublishAndCountMembers(), 3);
-  store_.PutObject("members", "damaged bytes");
+  store_.PutObject("members-3", "damaged bytes");
   EXPECT_EQ(reader_.RefreshAndCountMembers(false), 3);
   RenewLeases(2);
   EXPECT_EQ(PublishAndCountMembers(), 4);
 }
 
-TEST_F(MemberDiscoveryTest, NodeOfThePreviousFormatRemovesNoMemberOfAFinalizedStore) {
-  RenewLeases(0);
-  reader_.membership.SetStoreFormat(kNewestStoreFormat);
-  RenewLease("polling");
-  store_.PutObject("heartbeats/polling", "");
-  EXPECT_EQ(reader_.RefreshAndCountMembers(true), 2);
-  EXPECT_EQ(reader_.RefreshAndCountMembers(false), 2);
-  runtime_.SleepFor(std::chrono::seconds(10));
-  RenewLease("lister");
-  PublishAndCountMembers();
-  EXPECT_EQ(reader_.membership.GetActiveMembers().front().node_id, "polling");
+TEST_F(MemberDiscoveryTest, PlacementSkipsAMemberThatCannotReadTheStoreFormat) {
+  reader_.discovery.HandleJoin({"silent", std::string(kUrl)});
+  reader_.discovery.HandleJoin({"previous", std::string(kUrl)}, BuildInfo{"0.3.0", 3});
+  EXPECT_EQ(reader_.membership.FindActiveMember("silent"), std::nullopt);
+  EXPECT_NE(reader_.membership.FindActiveMember("previous"), std::nullopt);
+  reader_.membership.SetStoreFormat(4);
+  EXPECT_EQ(reader_.membership.FindActiveMember("previous"), std::nullopt);
 }
 
 TEST_F(MemberDiscoveryTest, DepartedNodesStopCostingRequests) {
   RenewLeases(2500);
-  for (int index = 0; index < 2500; ++index) {
-    store_.PutObject(fmt::format("heartbeats/node-{}", index), "");
-  }
-  for (Observer* observer : {&lister_, &reader_}) {
-    observer->membership.SetStoreFormat(kNewestStoreFormat);
-  }
   runtime_.SleepFor(std::chrono::minutes(61));
   for (int index = 0; index < 160; ++index) EXPECT_EQ(PublishAndCountMembers(), 2);
   EXPECT_EQ(lister_.RefreshAndCountMembers(true), 2);
@@ -219,7 +212,6 @@ TEST_F(MemberDiscoveryTest, LeasesAndMembershipOf200NodesCostAtMost1000DollarsAM
   store->SetDelay(std::chrono::milliseconds(150));
   const auto engine = GetValueOrThrow(Engine::Create(
       {.runtime = &runtime_, .store = store, .lease = LeaseOptions{"lister", std::string(kUrl)}}));
-  lister_.membership.SetStoreFormat(engine->GetWritableFormat());
   for (int index = 1; index < kNodeCount; ++index) RenewLease(std::to_string(index));
   const auto refresh_members = [&](bool lists_leases) {
     for (int index = 1; lists_leases && index < kNodeCount; ++index) {

@@ -24,26 +24,22 @@ Status MemberHeartbeats::WriteIfDue(const std::string& node_id, bool is_forced) 
   return {};
 }
 
-Result<std::vector<std::string>> MemberHeartbeats::ListRecentNodes(StoreFormat format) {
-  const bool lists_leases = !GetStoreFeatures(format).polls_leases;
-  const std::string prefix(lists_leases ? kLeasePrefix : kHeartbeatPrefix);
+Result<std::vector<std::string>> MemberHeartbeats::ListRecentNodes() {
   const TimePoint start_time = scheduler_.GetRuntime().GetTime();
   ASSIGN_OR_RETURN(const std::vector<ListedObject> objects,
-                   ListNodeObjects(scheduler_, prefix, MakeMembershipFetchOptions()));
+                   ListNodeObjects(scheduler_, kHeartbeatPrefix, MakeMembershipFetchOptions()));
   WallTime newest_time;  // This node's own object makes it a recent time on the store's clock.
   for (const ListedObject& object : objects)
     newest_time = std::max(newest_time, object.last_modified);
   // The first page is older than the last.
-  const Duration max_age = (lists_leases ? LeaseOptions().duration : kMaxHeartbeatAge) +
-                           (scheduler_.GetRuntime().GetTime() - start_time);
+  const Duration max_age = kMaxHeartbeatAge + (scheduler_.GetRuntime().GetTime() - start_time);
   std::vector<std::string> node_ids;
   size_t deletion_count = 0;
   for (const ListedObject& object : objects) {
     const Duration age = newest_time - object.last_modified;
     if (age <= max_age) {
-      node_ids.push_back(object.key.substr(prefix.size()));
-    } else if (!lists_leases && age > kHeartbeatDeletionAge &&
-               ++deletion_count <= kMaxHeartbeatDeletionCount) {
+      node_ids.push_back(object.key.substr(kHeartbeatPrefix.size()));
+    } else if (age > kHeartbeatDeletionAge && ++deletion_count <= kMaxHeartbeatDeletionCount) {
       // After a failure, the next listing deletes it.
       scheduler_.Submit({.method = StoreMethod::kDelete, .key = object.key},
                         MakeMembershipFetchOptions(), [](const Result<StoreResponse>&) {});

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "db/base/store_format.h"
 #include "fetch/fetch_scheduler.h"
 
 namespace coldpage {
@@ -16,9 +15,8 @@ class MemberHeartbeats {
 
   // These block.
   Status WriteIfDue(const std::string& node_id, bool is_forced);
-  // Also deletes a bounded number of old heartbeats. Nodes of the previous release write none, so
-  // with kPreviousStoreFormat the renewals of the leases count instead.
-  Result<std::vector<std::string>> ListRecentNodes(StoreFormat format);
+  // Also deletes a bounded number of old heartbeats.
+  Result<std::vector<std::string>> ListRecentNodes();
 
  private:
   FetchScheduler& scheduler_;

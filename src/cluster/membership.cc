@@ -80,16 +80,8 @@ std::vector<Member> Membership::GetMembersToIdentify() const {
   });
 }
 
-Status Membership::CheckMemberFormats() const {
-  if (GetStoreFeatures(store_format_).polls_leases) return {};
-  const std::vector<Member> members =
-      SelectMembers([](const Entry& entry) { return entry.IsOlderThan(kPreviousStoreFormat); });
-  return members.empty() ? Status() : MakeObsoleteNodeError(members.front().node_id);
-}
-
 bool Membership::IsActive(const Entry& entry) const {
-  return !entry.is_suspected &&
-         !(entry.IsOlderThan(store_format_) && GetStoreFeatures(store_format_).polls_leases);
+  return !entry.is_suspected && !entry.IsOlderThan(store_format_);
 }
 
 std::vector<Member> Membership::GetActiveMembers() const {

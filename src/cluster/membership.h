@@ -15,7 +15,7 @@ namespace coldpage {
 // This node's view of the cluster, and the placement of databases on it. Thread-safe.
 //
 // A suspected member stays known, and placement skips it. This node suspects itself while it does
-// not serve. Placement also skips a member that cannot read a store of kNewestStoreFormat.
+// not serve. Placement also skips a member that cannot read the store's format.
 class Membership {
  public:
   explicit Membership(Member local_member, std::string build_version = "");
@@ -30,15 +30,11 @@ class Membership {
   bool SetSuspected(std::string_view node_id, bool is_suspected);
 
   void SetStoreFormat(StoreFormat format);
-  StoreFormat GetStoreFormat() const { return store_format_; }
   // Records a member's build. With nullopt, keeps the last one and marks the member unidentified.
   void SetBuild(std::string_view node_id, const std::optional<BuildInfo>& build);
   std::optional<BuildInfo> FindBuild(std::string_view node_id) const;
   // Returns the unsuspected members whose build is unknown, may have changed, or is too old.
   std::vector<Member> GetMembersToIdentify() const;
-  // Returns an error if this node must not serve, because a member that placement can use reads no
-  // format that this build writes.
-  Status CheckMemberFormats() const;
 
   // Also finds a removed member, which can hold streams before this node sees it return.
   std::optional<Member> FindMember(std::string_view node_id) const;
@@ -80,7 +76,7 @@ class Membership {
 
   const Member local_member_;
   const BuildInfo local_build_;
-  std::atomic<StoreFormat> store_format_ = kPreviousStoreFormat;
+  std::atomic<StoreFormat> store_format_ = kOldestWritableStoreFormat;
   mutable Mutex mutex_;
   std::vector<Entry> entries_ GUARDED_BY(mutex_);  // Sorted by node id.
   // At most one for each lease.

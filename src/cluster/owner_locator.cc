@@ -49,8 +49,8 @@ Result<std::optional<LeaseRecord>> OwnerLocator::VerifyOwner(EngineContext& engi
   std::shared_ptr<ProbeRound> round =
       member && !is_local ? JoinProbeRound(engine, *member) : nullptr;
   ASSIGN_OR_RETURN(std::optional<LeaseRecord> holder, engine.revoker.ReadOwnerLease(owner));
-  // A node of the previous release routes by placement, and would forward the request back.
-  if (!holder || is_local || holder->url.empty() || !holder->build.GetFeatures().records_requests) {
+  if (!holder || is_local || holder->url.empty() ||
+      holder->build.max_format < engine.store_format.GetWritableFormat()) {
     return holder;
   }
   if (!member || member->url != holder->url) {

@@ -48,10 +48,7 @@ Status MakeCorruptError(std::string_view database_name, std::string_view cause) 
 
 }  // namespace
 
-Result<std::string> EncodeManifest(const Manifest& manifest) {
-  const uint32_t format_version = manifest.deleted_databases().empty() && !manifest.has_settings()
-                                      ? kManifestFormatVersion
-                                      : kNewestManifestFormatVersion;
+Result<std::string> EncodeManifest(const Manifest& manifest, uint32_t format_version) {
   std::string bytes(kManifestMagic);
   AppendFixed(bytes, format_version);
   bytes.resize(kHeaderBytes);

@@ -13,9 +13,10 @@
 namespace coldpage {
 
 inline constexpr std::string_view kManifestMagic = "CPMF";
-inline constexpr uint32_t kManifestFormatVersion = 2;
-// For a manifest with `deleted_databases` or `settings`, which a build of format 2 would ignore.
-inline constexpr uint32_t kNewestManifestFormatVersion = 3;
+// The oldest version that this build writes. Release 0.1.0 refuses it, and 0.3.0 reads it.
+inline constexpr uint32_t kManifestFormatVersion = 3;
+// See StoreFeatures::fences_old_releases.
+inline constexpr uint32_t kNewestManifestFormatVersion = 4;
 inline constexpr int kMaxDeletedDatabaseCount = 64;
 inline constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
 inline constexpr int kMaxHistoryEpochCount = 256;
@@ -23,7 +24,8 @@ inline constexpr int kMaxLabelCount = 256;
 inline constexpr int kMaxGracePeriodCount = 256;
 
 // Returns kLimitExceeded for a manifest that DecodeManifest would refuse as too large.
-Result<std::string> EncodeManifest(const Manifest& manifest);
+Result<std::string> EncodeManifest(const Manifest& manifest,
+                                   uint32_t format_version = kManifestFormatVersion);
 
 // Returns kUnsupported for a newer format, and kCorrupt for damaged bytes or for the manifest of a
 // database other than `database_name`.

@@ -697,7 +697,7 @@ def test_merged_copies_keep_every_version(deployment: Deployment) -> None:
 
 @pytest.mark.slow
 def test_old_release_reads_merged_copy(deployment: Deployment, previous_release: Programs) -> None:
-    previous_release.create_database("first")  # The store keeps format 2.
+    previous_release.create_database("first")  # The store keeps format 3.
     lose_leaf_in_both_stores(deployment)
     version = str(deployment.query_json("inspect", "acme")["version"])
     for _ in range(66):

@@ -1,4 +1,4 @@
-"""A time must always select the same version, also while a node of a23bdae writes."""
+"""A time must always select the same version, also while a node of 0.3.0 writes."""
 
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor

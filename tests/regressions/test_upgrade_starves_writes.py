@@ -1,4 +1,4 @@
-"""Writes must continue during a rolling upgrade from a23bdae."""
+"""Writes must continue during a rolling upgrade from 0.3.0."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,9 +13,10 @@ from support.programs import Programs
 WRITE_SQL = "INSERT INTO items VALUES (1)"
 
 
-def write_during_upgrade(deployment: Deployment, previous_release: Programs,
-                         transaction_client_count: int) -> None:
-    """Each write of a stream with a setting takes the database from the upgraded placement node."""
+@pytest.mark.slow
+def test_streams_of_previous_release_starve_long_queue(deployment: Deployment,
+                                                       previous_release: Programs) -> None:
+    """Streams with a setting stay on the old node, while the upgraded one has a queue of writes."""
     old_node, placement_node = (deployment.start_node(executable=previous_release.executable)
                                 for _ in range(2))
     name = placement_node.find_placed_name()
@@ -34,7 +35,7 @@ def write_during_upgrade(deployment: Deployment, previous_release: Programs,
         return error_code or stream.run_each("COMMIT")
 
     writers = [partial(stream.run_each, WRITE_SQL) for stream in streams]
-    writers += [run_transaction] * transaction_client_count
+    writers += [run_transaction] * 24
     writers += [lambda: new_node.send_sql(name, WRITE_SQL).error_code] * 16
     with ThreadPoolExecutor(len(writers)) as executor:
         error_codes = sum(executor.map(
@@ -42,15 +43,3 @@ def write_during_upgrade(deployment: Deployment, previous_release: Programs,
             writers, [0.3] * 3 + [0.1] * (len(writers) - 3)), [])
     assert set(error_codes) == {None}
     assert new_node.run_sql(name, "SELECT count(*) FROM items") == [(len(error_codes),)]
-
-
-@pytest.mark.slow
-def test_streams_of_previous_release_starve_writes(deployment: Deployment,
-                                                   previous_release: Programs) -> None:
-    write_during_upgrade(deployment, previous_release, transaction_client_count=6)
-
-
-@pytest.mark.slow
-def test_streams_of_previous_release_starve_long_queue(deployment: Deployment,
-                                                       previous_release: Programs) -> None:
-    write_during_upgrade(deployment, previous_release, transaction_client_count=24)

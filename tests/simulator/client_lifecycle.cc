@@ -30,7 +30,7 @@ Status Client::DeleteDatabase() {
 
 Status Client::UndeleteDatabase() {
   // Independent operations would rarely occur in this order.
-  if (!environment_.config.has_previous_format && environment_.random.DrawChance(0.7)) {
+  if (environment_.random.DrawChance(0.7)) {
     std::ignore = DeleteDatabase();
     if (environment_.random.DrawChance(0.3)) std::ignore = CreateDatabase();
     DelayByChance();
@@ -143,7 +143,7 @@ Status Client::SuspectNode() {
   const Result<ObservedLease> lease = ReadLease(engine.scheduler, node_id);
   if (!lease.ok() || !lease->record) return {};
   LeaseRecord record = *lease->record;
-  const bool is_previous_release =
+  const bool waits_for_duration =
       environment_.config.has_previous_format && environment_.random.DrawChance(0.7);
   // A lease lasts longest if the contender's write is late, and the holder is cut off just then.
   if (environment_.has_faults && environment_.random.DrawChance(0.5)) {
@@ -153,7 +153,7 @@ Status Client::SuspectNode() {
         {PartitionKind::kDelayRequests, PartitionScope::kLeaseWrites, start_time});
     const StorePartition partition{
         PartitionKind::kDropRequests,
-        is_previous_release ? PartitionScope::kLeaseWrites : PartitionScope::kLeaseRequests,
+        waits_for_duration ? PartitionScope::kLeaseWrites : PartitionScope::kLeaseRequests,
         start_time + environment_.config.lease_duration * 3 / 2};
     environment_.scheduler.StartTimer(delay,
                                       [&holder = cluster_.GetHostProcess(host_index), partition] {
@@ -161,8 +161,8 @@ Status Client::SuspectNode() {
                                       });
   }
   Status status;
-  if (is_previous_release) {
-    // That release waits for the duration, and then ends the lease at once.
+  if (waits_for_duration) {
+    // Release 0.1.0 waits for the duration, and then ends the lease at once.
     record.state = LeaseState::kEnded;
     engine.runtime.SleepFor(record.duration);
     status = WriteLease(engine.scheduler, node_id, lease->etag,

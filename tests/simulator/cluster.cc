@@ -72,6 +72,7 @@ Process& Cluster::StartProcess(EngineOptions options, const ProcessClock& clock,
 LeaseOptions Cluster::CreateLeaseOptions(size_t host_index) const {
   const ScheduleConfig& config = environment_.config;
   LeaseOptions lease{.node_id = GetHostNodeId(host_index), .duration = config.lease_duration};
+  if (config.has_previous_format) lease.declared_duration = config.lease_duration;
   if (config.process_kinds[host_index] == ProcessKind::kNode) {
     lease.url = std::to_string(host_index);
     // Every node preloads every database, so most files are stale.

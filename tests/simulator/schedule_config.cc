@@ -75,7 +75,7 @@ ProcessClock DrawProcessClock(Random& random, bool has_bounded_drift) {
 
 EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
   EngineOptions options;
-  if (config.has_previous_format) options.store_format = kPreviousStoreFormat;
+  if (config.has_previous_format) options.store_format = kOldestWritableStoreFormat;
   options.cache.memory_bytes = random.DrawOneOf({8 * kKiB, kMiB, kMiB});
   options.fetch.max_copy_count = random.DrawOneOf({1, 1, 3});
   options.pack_limits = {.max_inline_commit_bytes = random.DrawOneOf<uint64_t>({300, 1000, 8000}),

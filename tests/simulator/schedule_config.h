@@ -40,7 +40,9 @@ struct ScheduleConfig {
 
   Duration store_latency{0};
   Duration lease_duration{0};
-  bool has_previous_format = false;  // Then some contenders act as the previous release does.
+  // The store is not finalized. Leases then declare `lease_duration`, and some contenders only wait
+  // for it, as release 0.1.0 does.
+  bool has_previous_format = false;
   Duration max_fault_duration{0};
   StoreFaultRates store_faults;
   SchedulingFaults scheduling_faults;

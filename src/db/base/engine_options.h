@@ -24,8 +24,9 @@ struct LeaseOptions {
   std::string node_id;
   std::string url;
   Duration revocation_delay = std::chrono::milliseconds(500);  // At most kMaxRevocationDelay.
-  // LeaseRecord::duration while the store has kPreviousStoreFormat.
+  // The holder stops serving if its polls, or a renewal, fail for this long.
   Duration duration = std::chrono::milliseconds(3500);
+  Duration declared_duration = kMaxLeaseDuration;  // LeaseRecord::duration. Only tests lower it.
   // Returns whether this node takes the database over for reads, stores its learned hints and
   // collects its garbage. Must not block. Default: always.
   std::function<bool(const std::string& database_name)> is_placement_node;
@@ -38,8 +39,6 @@ struct LeaseOptions {
   std::function<OwnerLocation(EngineContext&, const Owner&)> locate_owner;
   // Returns the ids of the nodes that placement uses. Must not block. Needed for index preload.
   std::function<std::vector<std::string>()> list_member_ids;
-  // An error refuses every manifest write by this node. Must not block. Optional.
-  std::function<Status()> check_member_formats;
 };
 
 struct RetentionOptions {

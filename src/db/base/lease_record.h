@@ -34,7 +34,7 @@ struct ReleaseRequest {
 };
 
 struct LeaseRecord {
-  // False for a holder of the previous release, which only renews its lease.
+  // False for a holder of release 0.1.0, which only renews its lease.
   bool IsPolled() const { return revocation_delay > Duration::zero(); }
   // Returns false only if the holder is known to be a command or a program.
   bool CanBeNode() const;
@@ -47,7 +47,7 @@ struct LeaseRecord {
   BuildInfo build;
   Duration revocation_delay{0};  // They also end within this time of a revocation.
   std::vector<ReleaseRequest> release_requests;
-  // Whether the holder is a node, which clears `url` when it ends. Earlier releases omit it.
+  // Whether the holder is a node, which clears `url` when it ends. Omitted before 0.3.0.
   std::optional<bool> had_url;
 };
 

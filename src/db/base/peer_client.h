@@ -40,11 +40,6 @@ class PeerClient {
                                 const std::string& /*database_name*/, Duration /*timeout*/) {
     return {StatusCode::kUnsupported, "this peer client sends no erasure requests"};
   }
-  // Returns true if the node at `node_url` replies within `timeout` as one that reads only store
-  // format 1.
-  virtual bool IsObsoleteNode(const std::string& /*node_url*/, Duration /*timeout*/) {
-    return false;
-  }
 };
 
 }  // namespace coldpage

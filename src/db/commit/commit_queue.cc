@@ -429,11 +429,6 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   if (group.snapshot) *next.mutable_content() = group.snapshot->GetContent();
   for (const auto& edit : group.edits) edit(next);
   RecordDeletionTime(next);
-  // A build of format 2 would commit a saved key again. It refuses a manifest that has settings.
-  if (!next.request_log().key_records().empty() &&
-      engine_.store_format.GetFeatures().records_requests) {
-    next.mutable_settings();
-  }
   // Either clock can be wrong, so retention starts by the later one and ends by the earlier one.
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
   RecordSaveTime(next, clocks.GetLatest());

@@ -79,8 +79,11 @@ Status ResolveOutcome(const Manifest& sent, const Manifest& current) {
                    sent.database_name(), current.epoch());
 }
 
-Result<StoreRequest> CreateManifestRequest(const StoredManifest& base, const Manifest& next) {
-  ASSIGN_OR_RETURN(std::string bytes, EncodeManifest(next));
+Result<StoreRequest> CreateManifestRequest(const StoredManifest& base, const Manifest& next,
+                                           StoreFeatures features) {
+  const uint32_t format_version =
+      std::max(base.format_version, GetRequiredManifestVersion(features));
+  ASSIGN_OR_RETURN(std::string bytes, EncodeManifest(next, format_version));
   return StoreRequest{.method = StoreMethod::kPut,
                       .key = GetManifestKey(next.database_name()),
                       .if_match = base.etag,
@@ -94,6 +97,7 @@ ManifestPointer DescribeSavedManifest(const EngineContext& engine, Manifest save
       StoredManifest{.manifest = std::move(saved),
                      .etag = response.etag,
                      .size = request.body.size(),
+                     .format_version = GetManifestFormatVersion(request.body.view()),
                      .save_time = ReadClocks(engine.scheduler).store_time});
 }
 
@@ -106,7 +110,7 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
       GetLogger().error("{}", status.message());
       return status;
     }
-    ASSIGN_OR_RETURN(request, CreateManifestRequest(base, next));
+    ASSIGN_OR_RETURN(request, CreateManifestRequest(base, next, engine.store_format.GetFeatures()));
     return {};
   });
   if (!preparation.ok()) return {std::move(preparation)};

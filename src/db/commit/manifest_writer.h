@@ -24,8 +24,14 @@ struct WriteOutcome {
 // Returns the outcome of the write `sent`, given a manifest that replaced the one it was based on.
 Status ResolveOutcome(const Manifest& sent, const Manifest& current);
 
-// Returns the conditional write that replaces `base` with `next`.
-Result<StoreRequest> CreateManifestRequest(const StoredManifest& base, const Manifest& next);
+constexpr uint32_t GetRequiredManifestVersion(StoreFeatures features) {
+  return features.fences_old_releases ? kNewestManifestFormatVersion : kManifestFormatVersion;
+}
+
+// Returns the conditional write that replaces `base` with `next`. It never lowers the format
+// version, so a process that has not yet seen the store's format cannot remove the fence.
+Result<StoreRequest> CreateManifestRequest(const StoredManifest& base, const Manifest& next,
+                                           StoreFeatures features = {});
 // Requires that `response` to that request has just arrived.
 ManifestPointer DescribeSavedManifest(const EngineContext& engine, Manifest saved,
                                       const StoreRequest& request, const StoreResponse& response);

@@ -4,14 +4,13 @@
 // only the manifest shows whether the release happened.
 //
 // A node is first asked through PeerClient, which is faster. Otherwise the request travels in the
-// holder's lease, or for the previous release in the key releases/<node_id>.
+// holder's lease.
 
 #include "db/commit/engine_context.h"
 
 namespace coldpage {
 
-// In a lease, this precedes the database name of a request with ReleaseCondition::kPreempt. Earlier
-// releases refuse that as an invalid name.
+// In a lease, this precedes the database name of a request with ReleaseCondition::kPreempt.
 inline constexpr char kPreemptionPrefix = '!';
 
 // Succeeds once the holder has the request, or has ended. Revokes a holder that is not running.
@@ -19,10 +18,5 @@ inline constexpr char kPreemptionPrefix = '!';
 Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
                       const std::string& database_name, ReleaseCondition condition,
                       const std::function<bool()>& should_stop = nullptr);
-
-// Calls `release_database` for each request of the previous release to this process, which has no
-// URL. Returns at shutdown, or when the upgrade is finalized.
-void PollPreviousReleaseRequests(EngineContext& engine,
-                                 const std::function<void(const std::string&)>& release_database);
 
 }  // namespace coldpage

@@ -1,7 +1,7 @@
 #include "db/commit/time_barrier.h"
 
 #include "db/commit/manifest_writer.h"
-#include "db/lifecycle/upgrade.h"
+#include "db/lease/old_holders.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/version_selector.h"
 #include "fetch/retry_policy.h"
@@ -33,7 +33,8 @@ Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest
   CorrectTimes(next, base.save_time, clocks);
   next.set_version(next.version() + 1);
   next.set_write_time(std::max(GetSettledTime(next), clocks.ChooseTime(GetSettledTime(next))));
-  ASSIGN_OR_RETURN(const StoreRequest request, CreateManifestRequest(base, next));
+  ASSIGN_OR_RETURN(const StoreRequest request,
+                   CreateManifestRequest(base, next, engine.store_format.GetFeatures()));
   ASSIGN_OR_RETURN(const StoreResponse response,
                    engine.scheduler.Execute(
                        request, {.context = {.priority = Priority::kControl, .reason = "barrier"},

@@ -78,11 +78,7 @@ void DeletionPurger::AppendPendingNamesIfDue() {
   const TimePoint now = engine_.runtime.GetTime();
   if (now >= frequent_listing_end_time_ && now < next_listing_time_) return;
   next_listing_time_ = now + kPendingListingInterval;
-  // Until an upgrade is finalized, the placement node can run a release without pending objects.
-  if (engine_.store_format.GetFeatures().retains_deleted_databases &&
-      !engine_.IsPlacementNode("deletions")) {
-    return;
-  }
+  if (!engine_.IsPlacementNode("deletions")) return;
   if (!engine_.deletion_log.AppendPendingNames().ok()) next_listing_time_ = now;
 }
 

@@ -23,7 +23,6 @@ constexpr Duration kProgramChangeInterval = std::chrono::seconds(10);
 constexpr Duration kDroppedPreloadDuration = std::chrono::minutes(10);
 constexpr Duration kDropEvictionTimeout = std::chrono::milliseconds(200);
 constexpr Duration kDropEvictionInterval = std::chrono::milliseconds(10);
-constexpr Duration kStoreFormatInterval = std::chrono::seconds(5);
 constexpr Duration kRetryCheckInterval = std::chrono::milliseconds(50);
 // Longer than the interval between a node's calls of RecordIdleWriter.
 constexpr Duration kIdleWriterRecordLifetime = std::chrono::milliseconds(300);
@@ -92,6 +91,7 @@ void Engine::OpenPreloadStore() {
 }
 
 Status Engine::Start() {
+  context_.probe.SetRevoker(context_.revoker);
   OpenPreloadStore();
   if (context_.lease) context_.probe.Start();
   if (context_.options.loads_fleet_state) {
@@ -123,7 +123,10 @@ Status Engine::Start() {
     RETURN_IF_ERROR(context_.lease->Start(context_.tasks, [this](const std::string& name) {
       context_.tasks.Spawn([this, name] { ReleaseOnRequest(name); });
     }));
-    StartNodeTasks(*context_.options.lease);
+    if (GetWritableFormat() < kNewestStoreFormat) {
+      StartPeriodicTask("store format", kStoreFormatPollInterval,
+                        [this] { return context_.store_format.RefreshFormat(); });
+    }
   }
   if (!context_.IsNode() && !context_.options.cache.disk_directory.empty()) {
     const auto purge_cache = [this] {
@@ -177,18 +180,6 @@ Status Engine::Start() {
     return Status();
   });
   return {};
-}
-
-void Engine::StartNodeTasks(const LeaseOptions& lease) {
-  if (GetWritableFormat() < kNewestStoreFormat) {
-    StartPeriodicTask("store format", kStoreFormatInterval,
-                      [this] { return context_.store_format.RefreshFormat(); });
-  }
-  if (lease.url.empty()) {
-    context_.tasks.Spawn([this] {
-      PollPreviousReleaseRequests(context_, std::bind_front(&Engine::ReleaseOnRequest, this));
-    });
-  }
 }
 
 void Engine::ReleaseOnRequest(const std::string& database_name) {

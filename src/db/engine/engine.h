@@ -72,7 +72,6 @@ class Engine {
   // Runs `task` every `interval` until shutdown.
   void StartPeriodicTask(std::string_view name, Duration interval, std::function<Status()> task);
   void OpenPreloadStore();
-  void StartNodeTasks(const LeaseOptions& lease);
   void ReleaseOnRequest(const std::string& database_name);
   // Returns whether this node runs the due cleanup of the database.
   bool IsCleanupNode(const std::string& database_name);

@@ -14,13 +14,6 @@ Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& datab
   if (!change.max_bytes && !change.blocks_writes && !change.revokes_tokens)
     return stored->manifest.settings();
   EngineContext& context = database->GetEngine();
-  RETURN_IF_ERROR(context.probe.WaitForResult());
-  RETURN_IF_ERROR(context.store_format.RefreshFormat());
-  if (!engine.GetStoreFeatures().enforces_settings) {
-    return Status(
-        StatusCode::kUnsupported,
-        "the previous release would ignore this setting; run `coldpage upgrade --finalize` first");
-  }
   const auto apply_change = [change, &context](Manifest& next) {
     DatabaseSettings& settings = *next.mutable_settings();
     if (change.max_bytes) settings.set_max_bytes(*change.max_bytes);

@@ -35,11 +35,11 @@ class LeaseRevoker {
   Result<std::optional<LeaseRecord>> ReadOwnerLease(const Owner& owner);
 
   // These do not block. The result is success if `owner` has ended, and kBusy if it is running.
-  // Revokes the lease, unless its holder is of the previous release and renews it. A failed write
+  // Revokes the lease, unless it is not polled and its holder renews it. A failed write
   // is not repeated, since the caller's reason may no longer hold when the store recovers.
   Future<Status> StartRevocation(const Owner& owner);
   // Appends a release request to the lease, and revokes it unless the holder removes the request.
-  // For a holder of the previous release, it only checks that the lease is renewed.
+  // For a lease that is damaged or not polled, it only checks that the holder renews it.
   Future<Status> StartRequest(const Owner& owner, const std::string& database_name);
 
  private:

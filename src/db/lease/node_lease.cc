@@ -8,8 +8,6 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
-// Until every node has seen the finalized format, some still find their members by the renewals.
-constexpr Duration kFormatAdoptionTime = std::chrono::seconds(30);
 // Every node has had a reply to a poll or a renewal this long after the end of an outage.
 constexpr Duration kOutageRecoveryTime = std::chrono::seconds(1);
 constexpr int kMaxFailedRenewalCount = 4;
@@ -33,13 +31,12 @@ Duration GetRenewalInterval(Duration duration) { return duration * 2 / 7; }
 }  // namespace
 
 NodeLease::NodeLease(const EngineOptions& options, FetchScheduler& scheduler,
-                     const StoreFormatTracker& store_format, LeaseRevoker& revoker,
+                     const StoreFormatTracker& /*store_format*/, LeaseRevoker& revoker,
                      const StopSignal& shutdown)
     : options_(*options.lease),
       build_{options.build_version, kNewestStoreFormat},
       scheduler_(scheduler),
       runtime_(scheduler.GetRuntime()),
-      store_format_(store_format),
       revoker_(revoker),
       shutdown_(shutdown),
       state_changed_(runtime_.CreateCondition()),
@@ -277,7 +274,7 @@ Status NodeLease::EndOwnLease() {
   if (incarnation == 0) return {};
   LeaseRecord record = CreateRecord(incarnation);
   record.state = LeaseState::kEnded;
-  record.url.clear();  // To the previous release, this shows a graceful exit.
+  record.url.clear();
   const Bytes body = EncodeLeaseRecord(record, runtime_.GenerateRandom());
   ObservedLease lease = GetKnownLease();
   for (int failure_count = 0;;) {
@@ -292,16 +289,11 @@ Status NodeLease::EndOwnLease() {
   }
 }
 
-LeaseRecord NodeLease::CreateRecord(uint64_t incarnation) {
-  const TimePoint now = runtime_.GetTime();
-  // The previous release can end a lease only by waiting for its duration.
-  if (!store_format_.GetFeatures().polls_leases) {
-    short_duration_end_time_ = now + kFormatAdoptionTime;
-  }
+LeaseRecord NodeLease::CreateRecord(uint64_t incarnation) const {
   return {.node_id = options_.node_id,
           .url = options_.url,
           .incarnation = incarnation,
-          .duration = now < short_duration_end_time_ ? options_.duration : kMaxLeaseDuration,
+          .duration = options_.declared_duration,
           .build = build_,
           .revocation_delay = options_.revocation_delay,
           .had_url = !options_.url.empty()};

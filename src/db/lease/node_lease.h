@@ -69,7 +69,7 @@ class NodeLease {
   Status AdoptLease(uint64_t incarnation, const ObservedLease& lease);
   // Writes the lease, without requests, until the outcome is known. Returns kFenced if it is lost.
   Status RenewLease(uint64_t incarnation);
-  LeaseRecord CreateRecord(uint64_t incarnation);
+  LeaseRecord CreateRecord(uint64_t incarnation) const;
   ObservedLease GetKnownLease() const;
   void SetIncarnation(uint64_t incarnation);
 
@@ -77,7 +77,6 @@ class NodeLease {
   const BuildInfo build_;
   FetchScheduler& scheduler_;
   Runtime& runtime_;
-  const StoreFormatTracker& store_format_;
   LeaseRevoker& revoker_;
   const StopSignal& shutdown_;
   std::function<void(const std::string&)> start_release_;
@@ -101,7 +100,6 @@ class NodeLease {
   // These belong to RunIncarnations until it has finished.
   TimePoint send_time_;
   TimePoint change_time_ = TimePoint::min();  // When the last write of the lease became known.
-  TimePoint short_duration_end_time_ = TimePoint::min();
 };
 
 }  // namespace coldpage

@@ -141,9 +141,10 @@ TEST_F(PolledLeaseTest, RunningNodeReplacesItsDamagedLease) {
   EXPECT_TRUE(owner.Open()->CanReadUnderLease());
 }
 
-TEST_F(PolledLeaseTest, PreviousFormatAlsoCountsFromTheFirstSendOfARenewal) {
-  options_.store_format = kPreviousStoreFormat;
-  TestProcess& owner = StartOwner();
+TEST_F(PolledLeaseTest, DeclaredDurationCountsFromTheFirstSendOfARenewal) {
+  TestProcess& owner = StartProcess(
+      LeaseOptions{.node_id = "owner", .url = "node://owner", .declared_duration = 3500ms});
+  ASSERT_OK(owner.Increment());
   // One renewal applies at once, the node learns that 2 s later, and every later renewal fails.
   TimePoint send_time;
   Bytes body;
@@ -161,12 +162,9 @@ TEST_F(PolledLeaseTest, PreviousFormatAlsoCountsFromTheFirstSendOfARenewal) {
   owner.Reconnect();
 }
 
-TEST_F(PolledLeaseTest, FinalizationEndsTheFrequentRenewals) {
-  store_.PutObject("format", "damaged");
+TEST_F(PolledLeaseTest, HolderRenewsRarelyBeforeFinalization) {
+  options_.store_format = kOldestWritableStoreFormat;
   const TestProcess& owner = StartOwner();
-  EXPECT_EQ(GetLease().duration, 3500ms);
-  ASSERT_OK(FinalizeUpgrade(*StartProcess().engine));
-  runtime_.SleepFor(40s);
   owner.store->ResetCounters();
   runtime_.SleepFor(1min);
   EXPECT_EQ(owner.CountRequests(StoreMethod::kPut, "nodes/owner"), 0);

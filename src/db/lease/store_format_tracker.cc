@@ -3,8 +3,7 @@
 #include <algorithm>
 
 #include "db/base/confirmed_read.h"
-#include "db/lifecycle/upgrade.h"
-#include "fetch/retry_policy.h"
+#include "db/lease/old_holders.h"
 #include "format/keys.h"
 #include "util/checksummed_payload.h"
 #include "util/log.h"
@@ -15,10 +14,12 @@ namespace {
 constexpr const char* kFormatKey = "format";
 constexpr uint64_t kFormatChecksumSeed = 1;
 constexpr uint32_t kRootListingKeyCount = 100;
+// Nodes that start together must not each read every lease.
+constexpr size_t kMaxStartCheckLeaseCount = 32;
 
 struct FormatObject {
   std::string etag;  // Empty if the object does not exist.
-  StoreFormat format = kPreviousStoreFormat;
+  StoreFormat format = kUnrecordedStoreFormat;
   uint64_t restore_window = 0;  // As Manifest::extended_restore_window.
   bool is_damaged = false;
 };
@@ -39,8 +40,9 @@ Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
   const uint64_t restore_window = reader.IsAtEnd() ? 0 : reader.ReadFixed<uint64_t>();
   if (reader.ok()) return FormatObject{response->etag, format, restore_window};
   GetLogger().warn("the object \"{}\" is damaged; assuming store format {}", kFormatKey,
-                   kPreviousStoreFormat);
-  return FormatObject{.etag = response->etag, .is_damaged = true};
+                   kOldestWritableStoreFormat);
+  return FormatObject{
+      .etag = response->etag, .format = kOldestWritableStoreFormat, .is_damaged = true};
 }
 
 // Replaces the object with the ETag of `object`, or creates it if that is empty. Returns the stored
@@ -77,7 +79,7 @@ Result<StoreFormat> InferStoreFormat(FetchScheduler& scheduler) {
           MakeFormatFetchOptions()));
   if (!page.continuation_token.empty() ||
       std::ranges::count(page.common_prefixes, kLeasePrefix) > 0) {
-    return kPreviousStoreFormat;
+    return kUnrecordedStoreFormat;
   }
   // A prefix alone can be this process's first import, which uploads objects during this call.
   for (const std::string& prefix : page.common_prefixes) {
@@ -85,7 +87,7 @@ Result<StoreFormat> InferStoreFormat(FetchScheduler& scheduler) {
     if (!database_name) continue;
     const Result<StoreResponse> manifest =
         scheduler.Execute({.key = GetManifestKey(*database_name)}, MakeFormatFetchOptions());
-    if (manifest.ok()) return kPreviousStoreFormat;
+    if (manifest.ok()) return kUnrecordedStoreFormat;
     if (manifest.status().code() != StatusCode::kNotFound) return manifest.status();
   }
   return kNewestStoreFormat;
@@ -101,14 +103,14 @@ Status CheckIsKnownFormat(StoreFormat format) {
 
 }  // namespace
 
-Status CopyFormatObject(FetchScheduler& source, FetchScheduler& destination) {
+Result<StoreFormat> CopyFormatObject(FetchScheduler& source, FetchScheduler& destination) {
   ASSIGN_OR_RETURN(const FormatObject original, ReadFormatObject(source));
   ASSIGN_OR_RETURN(const FormatObject copy, ReadFormatObject(destination));
   const StoreFormat format = std::max(original.format, copy.format);
   RETURN_IF_ERROR(CheckIsKnownFormat(format));
   const bool is_current = !copy.etag.empty() && !copy.is_damaged && copy.format == format &&
                           copy.restore_window == original.restore_window;
-  if (original.etag.empty() || original.is_damaged || is_current) return {};
+  if (original.etag.empty() || original.is_damaged || is_current) return format;
   ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(destination, SIZE_MAX));
   for (const LeaseRecord& lease : leases) {
     if (lease.build.max_format >= format || copy.format == format) continue;
@@ -117,26 +119,37 @@ Status CopyFormatObject(FetchScheduler& source, FetchScheduler& destination) {
                      "and run `coldpage upgrade --finalize` there",
                      lease.node_id, format);
   }
-  return WriteFormatObject(destination, {copy.etag, format, original.restore_window}).status();
+  RETURN_IF_ERROR(WriteFormatObject(destination, {copy.etag, format, original.restore_window}));
+  return format;
 }
 
 Status StoreFormatTracker::PrepareForWrites() {
   if (options_.store_format) return {};
   ASSIGN_OR_RETURN(const StoreFormat format, ReadOrCreateObject());
   RETURN_IF_ERROR(AdoptFormat(format));
-  is_prepared_ = true;
-  // A node checks its members continuously, through CheckMemberFormats.
-  if (GetFeatures().polls_leases || HasNodeUrl(options_) || !options_.peer_client) return {};
-  return CheckForObsoleteNodes(scheduler_, *options_.peer_client);
+  prepared_format_ = format;
+  return {};
 }
 
-Status StoreFormatTracker::CheckMemberFormats() const {
-  if (!options_.lease || !options_.lease->check_member_formats) return {};
-  return options_.lease->check_member_formats();
+Status StoreFormatTracker::ExcludeOldReleases(LeaseRevoker& revoker) {
+  if (options_.store_format || GetFeatures().fences_old_releases) return {};
+  const bool raises_format = prepared_format_ < kOldestWritableStoreFormat;
+  if (!raises_format && !HasNodeUrl(options_)) return {};
+  const Status holders =
+      EndOldHolders(scheduler_, revoker, raises_format ? SIZE_MAX : kMaxStartCheckLeaseCount,
+                    [](const LeaseRecord& lease) { return !lease.had_url.has_value(); });
+  if (holders.code() == StatusCode::kBusy) {
+    return MakeError(StatusCode::kUnavailable,
+                     "these processes run a release before 0.3.0, which this release cannot run "
+                     "beside: {}. Stop them, or first upgrade them to 0.3.0; see docs/upgrades.md",
+                     holders.message());
+  }
+  RETURN_IF_ERROR(holders);
+  return raises_format ? RaiseFormat(kOldestWritableStoreFormat) : Status();
 }
 
 Status StoreFormatTracker::RefreshFormat() {
-  if (!is_prepared_ || format_ == kNewestStoreFormat) return {};
+  if (prepared_format_ == 0 || format_ == kNewestStoreFormat) return {};
   ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler_));
   if (!object.is_damaged) return AdoptFormat(object.format);
   return MakeError(
@@ -151,18 +164,13 @@ Result<StoreFormat> StoreFormatTracker::ReadStoreFormat() {
   return object.format;
 }
 
-Status StoreFormatTracker::StoreNewestFormat() {
-  ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler_));
-  if (object.format >= kNewestStoreFormat) return AdoptFormat(object.format);
-  const Result<FormatObject> stored =
-      WriteFormatObject(scheduler_, {object.etag, kNewestStoreFormat, object.restore_window});
-  if (IsTransientError(stored.status().code())) {
-    return MakeError(StatusCode::kCommitUnknown,
-                     "the store may or may not be finalized; finalize again: {}",
-                     stored.status().message());
+Status StoreFormatTracker::RaiseFormat(StoreFormat format) {
+  ASSIGN_OR_RETURN(FormatObject object, ReadFormatObject(scheduler_));
+  if (object.format < format) {
+    ASSIGN_OR_RETURN(object,
+                     WriteFormatObject(scheduler_, {object.etag, format, object.restore_window}));
   }
-  RETURN_IF_ERROR(stored);
-  if (stored->format >= kNewestStoreFormat) return AdoptFormat(stored->format);
+  if (object.format >= format) return AdoptFormat(object.format);
   return MakeError(StatusCode::kBusy, "another process wrote the object {:?}", kFormatKey);
 }
 

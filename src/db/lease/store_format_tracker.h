@@ -7,6 +7,7 @@
 //  1. The stored format never decreases, so a process that has read an older value, or none, writes
 //     only what every member reads.
 //  2. The object is created before a process of this build writes its first lease or manifest.
+//  3. It then has at least kOldestWritableStoreFormat, unless it is damaged.
 
 #include <atomic>
 
@@ -14,11 +15,15 @@
 
 namespace coldpage {
 
+class LeaseRevoker;
 class Manifest;
 
-// Gives the backup `destination` the format of `source`, unless it has a newer one. Returns an
-// error if a process there cannot read that format. Blocks.
-Status CopyFormatObject(FetchScheduler& source, FetchScheduler& destination);
+// A lease holder calls RefreshFormat this often.
+inline constexpr Duration kStoreFormatPollInterval = std::chrono::seconds(5);
+
+// Gives the backup `destination` the format of `source`, unless it has a newer one, and returns the
+// result. Returns an error if a process there cannot read that format. Blocks.
+Result<StoreFormat> CopyFormatObject(FetchScheduler& source, FetchScheduler& destination);
 
 // Thread-safe.
 class StoreFormatTracker {
@@ -26,7 +31,7 @@ class StoreFormatTracker {
   StoreFormatTracker(const EngineOptions& options, FetchScheduler& scheduler)
       : options_(options),
         scheduler_(scheduler),
-        format_(options.store_format.value_or(kPreviousStoreFormat)) {}
+        format_(options.store_format.value_or(kOldestWritableStoreFormat)) {}
 
   // Returns the format that this process may write. Takes no lock and makes no request.
   StoreFormat GetWritableFormat() const { return format_; }
@@ -38,16 +43,19 @@ class StoreFormatTracker {
   // Reads the object, or creates it: with kNewestStoreFormat if the store is unused. Returns an
   // error if this process must not write to the store. Blocks.
   Status PrepareForWrites();
-  // Returns the result of LeaseOptions::check_member_formats.
-  Status CheckMemberFormats() const;
+  // Requires PrepareForWrites, and a store with working conditional writes. Raises an earlier
+  // format to kOldestWritableStoreFormat. In that case, and on a node until the manifests fence
+  // them, returns an error while a release before 0.3.0 holds a lease. Blocks.
+  Status ExcludeOldReleases(LeaseRevoker& revoker);
   // Reads the object, if PrepareForWrites has found a format that can still increase. Blocks.
   Status RefreshFormat();
   // Reads the object for ExtendRestoreWindow. Blocks.
   Status RefreshRestoreWindow();
   // Returns the store's format, and writes nothing. Blocks.
   Result<StoreFormat> ReadStoreFormat();
-  // Stores kNewestStoreFormat. Requires that every live member reads it. Blocks.
-  Status StoreNewestFormat();
+  // Stores `format`, unless the store has a later one. Requires that every lease holder reads it.
+  // Blocks.
+  Status RaiseFormat(StoreFormat format);
 
  private:
   Result<StoreFormat> ReadOrCreateObject();
@@ -57,7 +65,7 @@ class StoreFormatTracker {
   FetchScheduler& scheduler_;
   std::atomic<StoreFormat> format_;
   std::atomic<uint64_t> restore_window_ = 0;
-  std::atomic<bool> is_prepared_ = false;
+  std::atomic<StoreFormat> prepared_format_ = 0;  // As PrepareForWrites found it, or zero.
 };
 
 }  // namespace coldpage

@@ -15,6 +15,9 @@ class StoreProbe {
   StoreProbe(FetchScheduler& scheduler, StoreFormatTracker& store_format, TaskGroup& tasks)
       : scheduler_(scheduler), store_format_(store_format), tasks_(tasks) {}
 
+  // Must precede Start.
+  void SetRevoker(LeaseRevoker& revoker) { revoker_ = &revoker; }
+
   // Does not block. No manifest or lease is written before the future reports success.
   Future<Status> Start() {
     const MutexLock lock(mutex_);
@@ -27,10 +30,7 @@ class StoreProbe {
     return *result_;
   }
 
-  Status WaitForResult() {
-    RETURN_IF_ERROR(Status(Start().WaitForValue()));
-    return store_format_.CheckMemberFormats();
-  }
+  Status WaitForResult() { return Start().WaitForValue(); }
 
  private:
   Status RunChecks() {
@@ -42,11 +42,14 @@ class StoreProbe {
       if (index == 2) race_status = ProbeRacingWrites(scheduler_);
       return Status();  // If several fail, the first probe's error names the cause.
     }));
-    return race_status.ok() ? format_status : race_status;
+    RETURN_IF_ERROR(race_status);
+    RETURN_IF_ERROR(format_status);
+    return store_format_.ExcludeOldReleases(*revoker_);
   }
 
   FetchScheduler& scheduler_;
   StoreFormatTracker& store_format_;
+  LeaseRevoker* revoker_ = nullptr;
   TaskGroup& tasks_;
   Mutex mutex_;
   std::optional<Future<Status>> result_ GUARDED_BY(mutex_);

@@ -3,7 +3,7 @@
 // Invariants:
 //  1. A deleted database keeps a tombstone with its version, epoch and history, which a later
 //     database of that name continues.
-//  2. In store format 3, `deleted_databases` names a complete copy of its last manifest. The entry
+//  2. `deleted_databases` names a complete copy of its last manifest. The entry
 //     references everything that the copy does, so cleanup's rule needs no exception (P4).
 //  3. No version selector reads that list, so a later database of the name cannot reach the copy.
 //  4. An undelete publishes a new version. Numbers and times since the delete select nothing.
@@ -38,10 +38,6 @@ void RetainDeletedDatabase(const Manifest& source, const ObjectName& copy, Manif
 // Returns why a delete of `manifest` could not be undone, or an empty string.
 std::string ExplainIrreversibility(const EngineContext& engine, Manifest manifest) {
   if (manifest.state() != Manifest::LIVE) return "";
-  // The previous release's cleanup would delete the objects.
-  if (!engine.store_format.GetFeatures().retains_deleted_databases) {
-    return "the store's upgrade is not finalized";
-  }
   engine.store_format.ExtendRestoreWindow(manifest);
   if (GetRestoreWindow(manifest, engine.options.retention) == 0) return "the restore window is 0";
   ExpireRetainedVersions(manifest, engine.options.retention,
@@ -122,8 +118,7 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name,
                       const DeleteOptions& options) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   EngineContext& context = database->GetEngine();
-  RETURN_IF_ERROR(context.probe.WaitForResult());  // RefreshFormat does nothing before that.
-  RETURN_IF_ERROR(context.store_format.RefreshFormat());
+  RETURN_IF_ERROR(context.probe.WaitForResult());  // It reads the nodes' restore window.
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
     if (manifest.state() != Manifest::CREATING) RETURN_IF_ERROR(CheckIsLive(manifest));
     if (options.is_forced) return {};
@@ -132,7 +127,6 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name,
   };
   std::string irreversibility_reason;
   const auto publish_tombstone = [&](WriteAccess& access) -> Status {
-    RETURN_IF_ERROR(context.probe.WaitForResult());  // It reads the store's format.
     const ManifestPointer base = access.queue->GetBase();
     const bool is_live = base->manifest.state() == Manifest::LIVE;
     irreversibility_reason = ExplainIrreversibility(context, base->manifest);

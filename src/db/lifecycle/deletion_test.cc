@@ -123,26 +123,6 @@ TEST_F(DeletionTest, RepeatedDeletesKeepTheOldestDatabase) {
   ExpectOriginalDatabase();
 }
 
-TEST_F(DeletionTest, PreviousReleaseRefusesOnlyManifestsWithDeletedDatabases) {
-  const auto get_format_version = [&] {
-    return GetManifestFormatVersion(
-        store_.GetObject(GetManifestKey(kTenant)).value_or(Bytes()).view());
-  };
-  ASSERT_OK(DeleteTenant());
-  EXPECT_EQ(get_format_version(), 3);
-  ASSERT_OK(UndeleteDatabase(engine_, kTenant));
-  EXPECT_EQ(get_format_version(), 2);
-
-  options_.store_format = kPreviousStoreFormat;
-  std::string warning;
-  ASSERT_OK(DeleteDatabase(*StartProcess().engine, kTenant,
-                           {true, [&](const std::string& text) { warning = text; }}));
-  EXPECT_THAT(warning, testing::HasSubstr("cannot be undone"));
-  EXPECT_EQ(get_format_version(), 2);
-  CollectGarbageAfter(0s);
-  ExpectOnlyTombstone();
-}
-
 TEST_F(DeletionTest, PurgeResumesAndErasesUnpublishedUploads) {
   ASSERT_OK(DeleteTenant());
   tool_->store->SetFaultHook([](const StoreRequest& request) {

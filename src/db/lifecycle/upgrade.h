@@ -12,19 +12,12 @@ struct UpgradeStatus {
   std::vector<LeaseRecord> leases;
 };
 
-// Returns the unrevoked ones among the `max_count` most recently written leases, in that order. A
-// damaged lease counts as one of the previous release.
-Result<std::vector<LeaseRecord>> ReadUnrevokedLeases(FetchScheduler& scheduler, size_t max_count);
-
 // Writes nothing.
 Result<UpgradeStatus> ReadUpgradeStatus(Engine& engine);
 
-// Gives the store kNewestStoreFormat, irreversibly. Refuses while a process that cannot read it
-// renews a lease, and revokes the leases of such processes that have stopped.
+// Gives the store kNewestStoreFormat, irreversibly, and then each manifest its version. Refuses
+// while a process that cannot read that format holds a lease, and revokes the leases of such
+// processes that have stopped. Another call continues after an error or an interruption.
 Status FinalizeUpgrade(Engine& engine);
-
-// Returns MakeObsoleteNodeError if one of the most recently renewed leases belongs to a node that
-// replies, and cannot read kPreviousStoreFormat.
-Status CheckForObsoleteNodes(FetchScheduler& scheduler, PeerClient& peer_client);
 
 }  // namespace coldpage

@@ -1,5 +1,7 @@
 #include "db/lifecycle/upgrade.h"
 
+#include "db/engine/settings.h"
+#include "db/lifecycle/deletion.h"
 #include "tests/support/engine_fixture.h"
 #include "util/checksummed_payload.h"
 
@@ -8,7 +10,13 @@ namespace {
 
 class UpgradeTest : public EngineFixture {
  protected:
-  UpgradeTest() { SetStoredFormat(2); }
+  // Replaces the new store of EngineFixture by one of format 3.
+  UpgradeTest() {
+    SetStoredFormat(3);
+    DeleteObject(GetManifestKey(kTenant));
+    tool_ = &StartProcess();
+    EXPECT_OK(CreateDatabase(*tool_->engine, kTenant));
+  }
 
   void PutObject(const std::string& key, std::string bytes) {
     EXPECT_OK(tool_->engine->GetScheduler().Execute(
@@ -26,6 +34,10 @@ class UpgradeTest : public EngineFixture {
   StoreFormat ReadStoredFormat() {
     return GetValueOrThrow(ReadUpgradeStatus(*tool_->engine)).store_format;
   }
+  uint32_t GetManifestVersion(const std::string& name = kTenant) {
+    return GetManifestFormatVersion(
+        store_.GetObject(GetManifestKey(name)).value_or(Bytes()).view());
+  }
 
   // Writes a lease as builds of store formats 1 and 2 do.
   void RenewOldLease() {
@@ -38,122 +50,209 @@ class UpgradeTest : public EngineFixture {
     AppendLengthPrefixed(payload, "node://old");
     PutObject("nodes/old", PrependChecksum(payload, 0));
   }
-};
-
-class ObsoletePeerClient final : public PeerClient {
- public:
-  Status RequestRelease(const std::string& /*node_url*/, const std::string& /*database_name*/,
-                        ReleaseCondition /*condition*/, Duration /*timeout*/) override {
-    return {};
+  Status RunBesideOldNode(const std::function<Status()>& operation) {
+    RenewOldLease();
+    const Future<Status> result = StartTask(operation);
+    while (!result.WaitUntil(runtime_.GetTime() + 1s)) RenewOldLease();
+    return result.WaitForValue();
   }
-  bool IsObsoleteNode(const std::string& node_url, Duration /*timeout*/) override {
-    return node_url == "node://old" && is_running;
-  }
-
-  bool is_running = true;
 };
 
 TEST_F(UpgradeTest, NewStoreHasTheNewestFormat) {
-  EXPECT_EQ(tool_->engine->GetWritableFormat(), 3);
+  DeleteObject("format");
+  DeleteObject(GetManifestKey(kTenant));
+  ASSERT_OK(CreateDatabase(*StartProcess().engine, kTenant));
+  EXPECT_EQ(ReadStoredFormat(), 4);
+  EXPECT_EQ(GetManifestVersion(), 4);
 }
 
 TEST_F(UpgradeTest, UploadsOfTheFirstImportDoNotMakeAStoreOld) {
   DeleteObject("format");
   DeleteObject(GetManifestKey(kTenant));
   PutObject(GetObjectKey(kTenant, {}), "frames");
-  EXPECT_EQ(StartNode("a").engine->GetWritableFormat(), 3);
+  EXPECT_EQ(StartNode("a").engine->GetWritableFormat(), 4);
 }
 
-TEST_F(UpgradeTest, StoreWithOnlyAnOldLeaseKeepsItsFormat) {
+TEST_F(UpgradeTest, StoreWithOnlyAnOldLeaseIsNotFinalized) {
   DeleteObject("format");
   DeleteObject(GetManifestKey(kTenant));
   RenewOldLease();
-  EXPECT_EQ(StartNode("a").engine->GetWritableFormat(), 2);
+  EXPECT_EQ(StartNode("a").engine->GetWritableFormat(), 3);
+  EXPECT_EQ(ReadStoredFormat(), 3);
+}
+
+TEST_F(UpgradeTest, Format3HasSettingsAndReversibleDeletesInManifestsThatItsReleasesRead) {
+  Engine& engine = *StartNode("a").engine;
+  ASSERT_OK(ChangeSettings(engine, kTenant, {.max_bytes = kGiB}));
+  ASSERT_OK(DeleteDatabase(engine, kTenant));
+  EXPECT_EQ(GetManifestVersion(), 3);
+  ASSERT_OK(UndeleteDatabase(engine, kTenant));
+  EXPECT_EQ(GetManifest().settings().max_bytes(), kGiB);
+  EXPECT_EQ(GetManifestVersion(), 3);
+  EXPECT_EQ(ReadStoredFormat(), 3);
 }
 
 TEST_F(UpgradeTest, RunningProcessesChangeFormatOnlyAfterFinalization) {
-  DeleteObject("format");
   TestProcess& node = StartNode("a");
   TestProcess& program = StartProcess();
   EXPECT_OK(program.Increment());
   EXPECT_OK(node.Increment());
   runtime_.SleepFor(6min);
-  EXPECT_EQ(node.engine->GetWritableFormat(), 2);
-  EXPECT_EQ(program.engine->GetWritableFormat(), 2);
+  EXPECT_EQ(node.engine->GetWritableFormat(), 3);
+  EXPECT_EQ(program.engine->GetWritableFormat(), 3);
 
   EXPECT_OK(FinalizeUpgrade(*StartProcess().engine));
-  runtime_.SleepFor(6s);
-  EXPECT_EQ(node.engine->GetWritableFormat(), 3);
+  EXPECT_EQ(node.engine->GetWritableFormat(), 4);
   const size_t read_count = node.CountRequests(StoreMethod::kGet, "format");
   runtime_.SleepFor(6min);
-  EXPECT_EQ(program.engine->GetWritableFormat(), 3);
+  EXPECT_EQ(program.engine->GetWritableFormat(), 4);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "format"), read_count);
-  EXPECT_OK(FinalizeUpgrade(*StartProcess().engine));
+}
+
+TEST_F(UpgradeTest, WriterWithAnOutdatedFormatKeepsTheManifestVersion) {
+  ASSERT_OK(FinalizeUpgrade(*StartProcess().engine));
+  ASSERT_EQ(tool_->engine->GetWritableFormat(), 3);
+  ASSERT_OK(tool_->Increment());
+  EXPECT_EQ(GetManifestVersion(), 4);
+  ASSERT_OK(RestoreDatabase(*tool_->engine, kTenant, std::to_string(GetVersions()[0].version)));
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  ASSERT_OK(UndeleteDatabase(*tool_->engine, kTenant));
+  ASSERT_OK(PurgeDatabase(*tool_->engine, kTenant, true));
+  ASSERT_OK(CreateDatabase(*tool_->engine, kTenant));
+  EXPECT_EQ(GetManifestVersion(), 4);
+}
+
+TEST_F(UpgradeTest, FinalizationContinuesAfterAFailureOfEachRequest) {
+  for (int failure_index = 0;; ++failure_index) {
+    SCOPED_TRACE(failure_index);
+    for (const char* name : {"live", "deleted"}) DeleteObject(GetManifestKey(name));
+    SetStoredFormat(3);
+    TestProcess& writer = StartProcess();
+    for (const char* name : {"live", "deleted"}) {
+      ASSERT_OK(CreateDatabase(*writer.engine, name));
+      ASSERT_OK(writer.Increment(0, name));
+    }
+    ASSERT_OK(DeleteDatabase(*writer.engine, "deleted"));
+    ASSERT_EQ(GetManifestVersion("deleted"), 3);
+
+    // The process loses the store from that request on, as if it were killed.
+    TestProcess& interrupted = StartProcess();
+    int request_count = 0;
+    interrupted.store->SetFaultHook([&](const StoreRequest&) {
+      return request_count++ < failure_index ? StoreFault()
+                                             : StoreFault::Fail(StatusCode::kPermissionDenied);
+    });
+    const Status status = FinalizeUpgrade(*interrupted.engine);
+    interrupted.Reconnect();
+    Engine& engine = *StartProcess().engine;
+    if (!status.ok()) {
+      ASSERT_OK(FinalizeUpgrade(engine));
+    }
+    EXPECT_EQ(GetManifestVersion("live"), 4);
+    EXPECT_EQ(GetManifestVersion("deleted"), 4);
+    ASSERT_OK(UndeleteDatabase(engine, "deleted"));
+    EXPECT_EQ(ReadCold("live"), 1);
+    EXPECT_EQ(ReadCold("deleted"), 1);
+    if (status.ok()) break;
+  }
+}
+
+TEST_F(UpgradeTest, RepeatedFinalizationWritesNoManifest) {
+  ASSERT_OK(FinalizeUpgrade(*tool_->engine));
+  const TestProcess& command = StartProcess();
+  ASSERT_OK(FinalizeUpgrade(*command.engine));
+  EXPECT_EQ(command.CountRequests(StoreMethod::kPut, "/manifest"), 0);
+}
+
+TEST_F(UpgradeTest, FinalizationFencesEachNameOfABusyNodeAndFailsNoWrite) {
+  TestProcess& node = StartNode("a");
+  const Future<Status> result = StartTask([&] { return FinalizeUpgrade(*tool_->engine); });
+  uint64_t commit_count = 0;
+  while (!result.WaitUntil(runtime_.GetTime() + 200ms)) {
+    ASSERT_OK(node.Increment());
+    ASSERT_OK(CreateDatabase(*node.engine, fmt::format("signup{}", commit_count++)));
+  }
+  EXPECT_OK(result.WaitForValue());
+  EXPECT_EQ(ReadCold(), commit_count);
+  EXPECT_EQ(GetManifestVersion(), 4);
+  for (uint64_t index = 0; index < commit_count; ++index) {
+    EXPECT_EQ(GetManifestVersion(fmt::format("signup{}", index)), 4) << index;
+  }
 }
 
 TEST_F(UpgradeTest, OnlyTheFirstWriteOfAProcessReadsTheFormat) {
-  SetStoredFormat(3);
   TestProcess& process = StartProcess();
   EXPECT_VALUE(process.Read(), 0);
   EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "format"), 0);
   EXPECT_OK(process.Increment());
   EXPECT_OK(process.Increment());
   EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "format"), 1);
-  EXPECT_EQ(process.engine->GetWritableFormat(), 3);
+  EXPECT_EQ(process.CountRequests(StoreMethod::kList, "nodes/"), 0);
 }
 
 TEST_F(UpgradeTest, FinalizationIsRefusedUntilTheOldNodeStops) {
-  RenewOldLease();
-  const Future<Status> result = StartTask([&] { return FinalizeUpgrade(*tool_->engine); });
-  while (!result.WaitUntil(runtime_.GetTime() + 1s)) RenewOldLease();
-  EXPECT_STATUS(result.WaitForValue(), kBusy);
-  EXPECT_THAT(result.WaitForValue().message(), testing::HasSubstr("old (0.1.0)"));
-  EXPECT_EQ(ReadStoredFormat(), 2);
+  const Status status = RunBesideOldNode([&] { return FinalizeUpgrade(*tool_->engine); });
+  EXPECT_STATUS(status, kBusy);
+  EXPECT_THAT(status.message(), testing::HasSubstr("old (0.1.0)"));
+  EXPECT_EQ(ReadStoredFormat(), 3);
+  EXPECT_EQ(GetManifestVersion(), 3);
 
   EXPECT_OK(FinalizeUpgrade(*tool_->engine));
+  EXPECT_EQ(ReadStoredFormat(), 4);
+}
+
+TEST_F(UpgradeTest, FirstWriterRaisesFormat2OnceTheOldNodeHasStopped) {
+  SetStoredFormat(2);
+  TestProcess& command = StartProcess();
+  EXPECT_VALUE(command.Read(), 0);
+  const Status status = RunBesideOldNode([&] { return command.Increment().status(); });
+  EXPECT_STATUS(status, kUnavailable);
+  EXPECT_THAT(status.message(), testing::HasSubstr("old (0.1.0). Stop them"));
+  EXPECT_EQ(command.CountRequests(StoreMethod::kPut, "/manifest"), 0);
+  EXPECT_EQ(ReadStoredFormat(), 2);
+
+  EXPECT_OK(command.Increment());
   EXPECT_EQ(ReadStoredFormat(), 3);
 }
 
-TEST_F(UpgradeTest, CommandDoesNotWriteBesideAnObsoleteNode) {
-  const auto peer_client = std::make_shared<ObsoletePeerClient>();
-  options_.peer_client = peer_client;
-  RenewOldLease();
-  TestProcess& command = StartProcess();
-  EXPECT_VALUE(command.Read(), 0);
-  EXPECT_THAT(command.Increment().status().message(), testing::HasSubstr("docs/upgrades.md"));
-  EXPECT_STATUS(CreateDatabase(*command.engine, "signup"), kUnavailable);
-  EXPECT_EQ(command.CountRequests(StoreMethod::kPut, "/manifest"), 0);
-
-  peer_client->is_running = false;
-  EXPECT_OK(command.Increment());
+TEST_F(UpgradeTest, NodeStartsBesideAnOldNodeOnlyIfTheManifestsFenceIt) {
+  const auto start_node = [&] {
+    EngineOptions options = options_;
+    options.store = store_.CreateClient(runtime_);
+    options.lease = LeaseOptions{.node_id = "a", .url = "node://a"};
+    ASSIGN_OR_RETURN(const auto engine, Engine::Create(std::move(options)));
+    return engine->Shutdown();
+  };
+  EXPECT_STATUS(RunBesideOldNode(start_node), kUnavailable);
+  ASSERT_OK(FinalizeUpgrade(*tool_->engine));
+  EXPECT_OK(RunBesideOldNode(start_node));
 }
 
 TEST_F(UpgradeTest, StoreOfALaterFormatIsNotWritten) {
-  SetStoredFormat(4);
+  SetStoredFormat(5);
   EXPECT_STATUS(StartProcess().Increment(), kUnsupported);
   EXPECT_STATUS(FinalizeUpgrade(*tool_->engine), kUnsupported);
-  EXPECT_EQ(ReadStoredFormat(), 4);
+  EXPECT_EQ(ReadStoredFormat(), 5);
 }
 
 TEST_F(UpgradeTest, FinalizationReplacesADamagedObject) {
   PutObject("format", "damaged");
-  EXPECT_EQ(StartNode("a").engine->GetWritableFormat(), 2);
+  EXPECT_EQ(StartNode("a").engine->GetWritableFormat(), 3);
   EXPECT_OK(FinalizeUpgrade(*tool_->engine));
-  EXPECT_EQ(ReadStoredFormat(), 3);
+  EXPECT_EQ(ReadStoredFormat(), 4);
 }
 
-TEST_F(UpgradeTest, DamagedObjectFailsADelete) {
-  ASSERT_OK(CreateDatabase(*tool_->engine, "kept"));
+TEST_F(UpgradeTest, DeleteIsReversibleDespiteADamagedObject) {
   PutObject("format", "damaged");
   const TestProcess& node = StartNode("a");
-  EXPECT_STATUS(DeleteDatabase(*node.engine, "kept"), kUnavailable);
-  EXPECT_OK(InspectDatabase(*node.engine, "kept"));
+  ASSERT_OK(DeleteDatabase(*node.engine, kTenant));
+  EXPECT_OK(UndeleteDatabase(*node.engine, kTenant));
 }
 
 TEST_F(UpgradeTest, OptionSetsTheFormatWithoutARequest) {
-  options_.store_format = 3;
+  options_.store_format = 4;
   const TestProcess& node = StartNode("a");
-  EXPECT_EQ(node.engine->GetWritableFormat(), 3);
+  EXPECT_EQ(node.engine->GetWritableFormat(), 4);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "format"), 0);
 }
 

@@ -204,7 +204,9 @@ Status Backup::Prepare() {
   RETURN_IF_ERROR(ProbeConditionalWrites(stores_.destination));
   RETURN_IF_ERROR(ProbeRacingWrites(stores_.destination));
   RETURN_IF_ERROR(CheckSourceIdentity());
-  RETURN_IF_ERROR(CopyFormatObject(stores_.source.scheduler, stores_.destination));
+  ASSIGN_OR_RETURN(const StoreFormat format,
+                   CopyFormatObject(stores_.source.scheduler, stores_.destination));
+  destination_features_ = GetStoreFeatures(format);
   return stores_.source.scheduler.ListAll(
       {.key = "fleet/"}, MakeBackupFetchOptions(), [&](const StoreResponse& page) {
         return RunInParallel(stores_.source.runtime, page.objects.size(),
@@ -236,9 +238,20 @@ Result<bool> Backup::CopyDatabase(const std::string& database_name) {
   }
 }
 
-Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_repeated) {
-  ASSIGN_OR_RETURN(const ManifestPointer previous,
+// Even a copy that is current, or that the run then refuses to replace, gets the fence.
+Result<ManifestPointer> Backup::ReadAndFenceCopy(const std::string& database_name) const {
+  ASSIGN_OR_RETURN(ManifestPointer stored,
                    ReadReplaceableManifest(stores_.destination, database_name));
+  const Manifest& copy = stored->manifest;
+  if (!destination_features_.fences_old_releases || copy.owner().id() != kBackupOwnerId ||
+      stored->format_version >= GetRequiredManifestVersion(destination_features_)) {
+    return stored;
+  }
+  return WriteManifestCopy(*stored, copy, copy.is_backup_unfinished());
+}
+
+Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_repeated) {
+  ASSIGN_OR_RETURN(const ManifestPointer previous, ReadAndFenceCopy(database_name));
   ASSIGN_OR_RETURN(const ManifestPointer current,
                    ReadManifest(stores_.source.scheduler, database_name, Priority::kLarge));
   const Manifest& copy = previous->manifest;
@@ -346,11 +359,14 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
 Result<ManifestPointer> Backup::WriteManifestCopy(const StoredManifest& previous, Manifest manifest,
                                                   bool is_unfinished) const {
   manifest.set_is_backup_unfinished(is_unfinished);
-  ASSIGN_OR_RETURN(StoreRequest request, CreateManifestRequest(previous, manifest));
+  ASSIGN_OR_RETURN(StoreRequest request,
+                   CreateManifestRequest(previous, manifest, destination_features_));
+  const uint32_t format_version = GetManifestFormatVersion(request.body.view());
   ASSIGN_OR_RETURN(StoreResponse response,
                    stores_.destination.Execute(std::move(request), MakeBackupFetchOptions()));
-  return std::make_shared<StoredManifest>(
-      StoredManifest{std::move(manifest), std::move(response.etag)});
+  return std::make_shared<StoredManifest>(StoredManifest{.manifest = std::move(manifest),
+                                                         .etag = std::move(response.etag),
+                                                         .format_version = format_version});
 }
 
 }  // namespace coldpage

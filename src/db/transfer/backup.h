@@ -36,11 +36,13 @@ class Backup {
 
  private:
   Status CheckSourceIdentity();
+  Result<ManifestPointer> ReadAndFenceCopy(const std::string& database_name) const;
   Result<bool> TryCopyDatabase(const std::string& database_name, bool is_repeated);
   Result<ManifestPointer> WriteManifestCopy(const StoredManifest& previous, Manifest manifest,
                                             bool is_unfinished) const;
 
   BackupStores stores_;
+  StoreFeatures destination_features_;  // Set by Prepare.
 };
 
 }  // namespace coldpage

@@ -38,28 +38,19 @@ class HttpPeerClient final : public PeerClient {
     if (condition == ReleaseCondition::kForReader) {
       path += fmt::format("?{}=true", kForReaderParameter);
     }
-    return SendPost(node_url, path, timeout).status();
+    return SendPost(node_url, path, timeout);
   }
 
   Status RequestErasure(const std::string& node_url, const std::string& node_id,
                         const std::string& database_name, Duration timeout) override {
     const std::string path = fmt::format("{}{}/{}", kErasePathPrefix, node_id, database_name);
-    return SendPost(node_url, path, timeout).status();
-  }
-
-  bool IsObsoleteNode(const std::string& node_url, Duration timeout) override {
-    const Result<CurlHandle> handle = SendPost(node_url, "/internal/probe", timeout);
-    curl_header* header = nullptr;
-    return handle.ok() && curl_easy_header(handle->get(), "Coldpage-Uptime", 0, CURLH_HEADER, -1,
-                                           &header) == CURLHE_MISSING;
+    return SendPost(node_url, path, timeout);
   }
 
  private:
   using CurlHandle = std::unique_ptr<CURL, void (*)(CURL*)>;
 
-  // Returns the handle that holds the header fields of a 2xx reply.
-  Result<CurlHandle> SendPost(const std::string& node_url, const std::string& path,
-                              Duration timeout) const {
+  Status SendPost(const std::string& node_url, const std::string& path, Duration timeout) const {
     const std::string url = node_url.substr(0, node_url.find_last_not_of('/') + 1) + path;
     RETURN_IF_ERROR(InitializeOpenSsl());
     ReserveStandardDescriptors();  // For the sockets of libcurl.
@@ -71,8 +62,7 @@ class HttpPeerClient final : public PeerClient {
     }
     long http_status = 0;
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &http_status);
-    RETURN_IF_ERROR(CheckHttpStatus(url, http_status));
-    return handle;
+    return CheckHttpStatus(url, http_status);
   }
 
   void SetOptions(CURL* handle, const std::string& url, Duration timeout) const {

@@ -58,12 +58,9 @@ class RecoveryCheck {
   }
 
   void RunFault(size_t host_index, uint64_t initial_epoch) {
-    // A running owner is revoked only in a finalized store.
-    if (case_.fault == OwnerFault::kPeerPartition && config_.has_previous_format) return;
     const Duration request_time = 2 * config_.store_latency;
-    // Without a third node or request records, the slower rules apply.
-    const Duration extra_time = (cluster_.GetHostCount() == 2 ? 2500ms + 6 * request_time : 0s) +
-                                (config_.has_previous_format ? 9s : 0s);
+    // Without a third node, the slower rules apply.
+    const Duration extra_time = cluster_.GetHostCount() == 2 ? 2500ms + 6 * request_time : 0s;
     environment_.recorder.LogEvent("isolated fault of host {}: {}", host_index, case_.name);
     environment_.recorder.CountEvent(fmt::format("recovery: {}", case_.name));
     environment_.has_isolated_fault = true;
