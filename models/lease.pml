@@ -9,7 +9,8 @@
  *
  * By default the node polls its lease, and LEASE_TICKS is the revocation delay. With
  * VARIANT_PREVIOUS_RELEASE it is the lease duration: only renewals bound the node's lease reads,
- * and the contender can also wait first and then write the lease as ended.
+ * and the contender can also wait first and then write the lease as ended. That is how a lease of
+ * release 0.1.0 ends (LeaseRevoker::RevokeUnlessRenewed).
  */
 #if defined(MUTATE_COUNT_FROM_RESEND) || defined(MUTATE_REPEATED_LEASE_ETAG) || \
     defined(MUTATE_POLL_REPLACES_RENEWAL) || defined(MUTATE_IGNORE_DECLARED_DELAY)
