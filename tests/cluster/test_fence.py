@@ -73,7 +73,7 @@ def test_finalization_fences_a_running_program(deployment: Deployment,
     """The program holds no lease and has already read the format, so only the manifest stops it."""
     create_live_and_deleted_databases(previous_release)
     program = deployment.start_process(previous_release.make_python_command(f"""
-connection = connect("acme", isolation_level=None)
+connection = connect("acme")
 connection.execute("{INSERT_SQL}")
 print("ready", flush=True)
 input()
