@@ -78,7 +78,8 @@ describes the present.
 - [deleted-databases.md](deleted-databases.md): Tokens and cached rows of a deleted database
 - [undelete.md](undelete.md): Undelete and purge
 - [backup.md](backup.md): Backup to a second store
-- [upgrades.md](upgrades.md): Upgrades
+- [upgrades.md](upgrades.md): Upgrades (running beside 0.1.0 is superseded by the next entry)
+- [manifest-fence.md](manifest-fence.md): Fencing earlier releases through the manifest
 
 ## Load and isolation
 
