@@ -3,10 +3,13 @@
 import random
 import sqlite3
 from contextlib import closing
+from urllib.parse import quote
 
 import pytest
 
 from support.deployment import Deployment
+from support.hrana import send_request
+from support.tokens import TOKEN_ENVIRONMENT
 
 # The index omits the second row, and a function computes its content.
 PARTIAL_INDEX_SQL = """
@@ -127,3 +130,18 @@ def test_update_applies_stored_choices(deployment: Deployment) -> None:
     assert deployment.run_sql("acme", COUNT_BOTH_SQL) == "15"
     deployment.run_process(["sqlite3", path], f"DROP TABLE [{ODD_NAME}]")
     deployment.run_command("import", "--update", path, "acme")
+
+
+def test_upload_takes_choices(deployment: Deployment) -> None:
+    deployment.environment |= TOKEN_ENVIRONMENT
+    body = deployment.create_file("source.db", TWO_INDEXES_SQL).read_bytes()
+    node = deployment.start_node()
+    assert "rebuild_full_text" in str(node.call_admin("PUT", "acme/file", body, 400))
+    query = f"rebuild_full_text=f&rebuild_full_text={quote(ODD_NAME)}"
+    node.call_admin("PUT", f"acme/file?{query}", body)
+    assert deployment.run_sql("acme", COUNT_BOTH_SQL) == "22"
+    token = deployment.run_command("token", "--create-only").stdout.strip()
+    url = f"{node.url}/admin/databases/new/file?keep_full_text=f&keep_full_text={quote(ODD_NAME)}"
+    assert send_request("PUT", f"{url}&force=true", body, token).status == 403
+    assert send_request("PUT", url, body, token).status == 200
+    assert deployment.run_sql("new", COUNT_BOTH_SQL) == "11"

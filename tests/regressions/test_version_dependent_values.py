@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.deployment import Deployment
+from support.full_text import import_full_text
 from support.host_process import open_database, run_in_host_process, try_statements
 from support.programs import Programs
 from support.rig import BACKUP_URL, STORE_URL
@@ -148,7 +149,7 @@ def test_export_breaks_original_sqlite(deployment: Deployment, tmp_path: Path,
 @needs_old_sqlite
 def test_fts_real_numbers_unchecked(deployment: Deployment) -> None:
     """SQLite 3.40.1 indexes 0.1 + 0.2 as "0.3", and 3.54.1 as "0.30000000000000004"."""
-    deployment.import_database("acme", """
+    import_full_text(deployment, """
         CREATE TABLE invoices(id INTEGER PRIMARY KEY, amount REAL);
         CREATE VIRTUAL TABLE search USING fts5(amount, content=invoices, content_rowid=id);
         CREATE TRIGGER index_invoice AFTER UPDATE ON invoices BEGIN
@@ -156,7 +157,7 @@ def test_fts_real_numbers_unchecked(deployment: Deployment) -> None:
           INSERT INTO search(rowid, amount) VALUES (new.id, new.amount);
         END;
         INSERT INTO invoices VALUES (1, 0.1 + 0.2);
-        INSERT INTO search(search) VALUES ('rebuild')""")
+        INSERT INTO search(search) VALUES ('rebuild')""", "rebuild", "search")
     node = deployment.start_node()
     error = node.send_sql("acme", "UPDATE invoices SET amount = 7.5").error
     assert node.run_sql("acme", "SELECT rowid FROM search('3')") == ([(1,)] if error else [])

@@ -97,8 +97,10 @@ class FileCopy {
 }  // namespace
 
 bool AdminEndpoint::IsCreation(const HttpExchange& exchange) {
-  // The target includes the query, so no parameter is allowed.
-  std::string_view name = exchange.GetHead().target;
+  constexpr std::array<std::string_view, 2> kParameterNames = {"rebuild_full_text",
+                                                               "keep_full_text"};
+  if (!exchange.CheckQueryParameters(kParameterNames).ok()) return false;
+  std::string_view name = exchange.GetPath();
   if (exchange.GetHead().method != "PUT" || !name.starts_with(fmt::format("{}/", kPathPrefix)))
     return false;
   name.remove_prefix(kPathPrefix.size() + 1);
@@ -260,6 +262,8 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
   }
   RETURN_IF_ERROR(file.Finish());
   TransferOptions import_options = options;
+  import_options.full_text = {exchange.GetQueryValues("rebuild_full_text"),
+                              exchange.GetQueryValues("keep_full_text")};
   import_options.verify_file = [&file] { return file.Verify(); };
   nlohmann::json reply = nlohmann::json::object();
   import_options.report_warning = [&](const std::string& text) {

@@ -29,16 +29,22 @@ std::string_view HttpExchange::GetPath() const {
 }
 
 std::string HttpExchange::GetQueryParameter(std::string_view name) const {
+  const std::vector<std::string> values = GetQueryValues(name);
+  return values.empty() ? "" : values.front();
+}
+
+std::vector<std::string> HttpExchange::GetQueryValues(std::string_view name) const {
+  std::vector<std::string> values;
   std::string_view query = std::string_view(head_.target).substr(GetPath().size());
   while (!query.empty()) {
     query.remove_prefix(1);
     const std::string_view parameter = query.substr(0, query.find('&'));
     if (parameter.starts_with(name) && parameter.substr(name.size()).starts_with('=')) {
-      return DecodePercentEscapes(std::string(parameter.substr(name.size() + 1)));
+      values.push_back(DecodePercentEscapes(std::string(parameter.substr(name.size() + 1))));
     }
     query.remove_prefix(parameter.size());
   }
-  return {};
+  return values;
 }
 
 Result<bool> HttpExchange::GetQueryFlag(std::string_view name) const {

@@ -22,6 +22,8 @@ class HttpExchange {
   std::string_view GetPath() const;
   // Returns the decoded value of a query parameter, or an empty string.
   std::string GetQueryParameter(std::string_view name) const;
+  // Returns the value of each repetition of the parameter.
+  std::vector<std::string> GetQueryValues(std::string_view name) const;
   // Returns false for a missing parameter, and an error unless its value is true or false.
   Result<bool> GetQueryFlag(std::string_view name) const;
   // Returns an error unless each query parameter is one of `names`, and has a value.

@@ -11,7 +11,7 @@ constexpr std::string_view kAdminDatabasePrefix = "/admin/databases/";
 
 // `route` has the form "POST NAME/fork".
 std::vector<std::string_view> GetDatabaseRouteParameters(std::string_view route) {
-  if (route == "PUT NAME/file") return {"force"};
+  if (route == "PUT NAME/file") return {"force", "rebuild_full_text", "keep_full_text"};
   if (route == "DELETE NAME") return {"force", "purge"};
   if (route == "POST NAME/undelete") return {"version", "force"};
   if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};
