@@ -28,6 +28,7 @@ Status CopyDefinitions(sqlite3* source, sqlite3* target) {
   // A shadow table follows its owner, and its statement fails if the owner has created it.
   const auto shadow_tables = FindShadowTables(schema);
   std::vector<const SchemaEntry*> entries;
+  entries.reserve(schema.size());
   for (const SchemaEntry& entry : schema) entries.push_back(&entry);
   std::ranges::stable_sort(entries, {}, [&](const SchemaEntry* entry) {
     return std::pair(entry->type != "table", shadow_tables.contains(entry->name));
