@@ -126,6 +126,8 @@ void AddImportCommand(CommandLine& command_line) {
   command.add_flag("--force", arguments->options.should_overwrite, "Replace an existing database");
   command.add_flag("--update", arguments->directory.should_update,
                    "Upload only the pages that changed since the last import");
+  command.add_flag("--keep-indexes", arguments->options.keeps_indexes,
+                   "Rebuild no index, because the application replaces a built-in function");
   command
       .add_option("--rebuild-full-text", arguments->options.full_text.rebuilt_tables,
                   "Rebuild a full-text index from its content, also in later updates. Repeatable")

@@ -167,7 +167,7 @@ ROUND_SCRIPT = """CREATE TABLE t(a); CREATE INDEX i ON t(round(a)); INSERT INTO 
 
 
 @pytest.mark.parametrize("has_bundled_sqlite", [False, True])
-@pytest.mark.parametrize("writer", ["host"])
+@pytest.mark.parametrize("writer", ["host", "import"])
 def test_node_keeps_index_of_replaced_round(deployment: Deployment, writer: str,
                                             has_bundled_sqlite: bool) -> None:
     """Python rounds 2.5 to 2, and SQLite to 3."""

@@ -18,6 +18,7 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
   RETURN_IF_ERROR(ValidateFullTextChoices(options.full_text));
   ImportFile file;
   AddFullTextChoices(options.full_text, file.source);
+  file.keeps_indexes = options.keeps_indexes;
   SqliteFileOptions file_options{.can_block_writers = can_block_writers,
                                  .concurrency = engine.options.transfer_concurrency};
   std::error_code error;
@@ -56,7 +57,8 @@ Status ImportFile::PrepareIndexes(EngineContext& engine) {
   }
   // A node limits SQLite's memory for the request's own thread only.
   ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), full_text, warnings,
-                                                  engine.options.is_short_lived ? concurrency : 1));
+                                                  engine.options.is_short_lived ? concurrency : 1,
+                                                  keeps_indexes));
   if (warnings.empty()) return {};
   ASSIGN_OR_RETURN(page_checksums, ComputePageChecksums(engine.runtime, *pages, concurrency));
   return {};

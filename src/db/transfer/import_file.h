@@ -22,6 +22,7 @@ struct ImportFile {
   MemoryPool::Grant memory;
   std::unique_ptr<PageSource> pages;
   PageChecksums page_checksums;
+  bool keeps_indexes = false;
   ImportSource source;  // Describes the file before PrepareIndexes.
   std::vector<std::string> warnings;
 };
