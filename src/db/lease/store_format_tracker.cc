@@ -4,6 +4,7 @@
 
 #include "db/base/confirmed_read.h"
 #include "db/lease/old_holders.h"
+#include "db/manifest/retention.h"
 #include "format/keys.h"
 #include "util/checksummed_payload.h"
 #include "util/log.h"
