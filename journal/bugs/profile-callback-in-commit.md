@@ -32,3 +32,9 @@ of `test_profile_callback_runs_sql` moved to the expected failure `test_profile_
 
 A model testing the last version found `profile_callback_fails_attached_write`: a callback that logs to the local main file fails the first write even without a computed index.
 68d8f78 commits it. No fix was tried, and its test is an expected failure. That review also restored six success assertions that the move had dropped.
+
+## Closed for profile callbacks
+
+[Local VFS hooks](../local-vfs-hooks.md) suppress the profile callback beside a local main database too, and a lock now runs no
+trace callback. That ended the loss and the refusals above, and their tests pass. A trace callback beside an index on a replaced
+function still refuses the commit.

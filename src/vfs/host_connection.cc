@@ -53,15 +53,29 @@ int HostConnection::SetPragma(const char* assignment) const {
   return result_code;
 }
 
-std::string HostConnection::QueryPragma(const char* sql) const {
+// These pragmas compile their result into an instruction that precedes ResultRow. Unlike an
+// execution, its EXPLAIN calls no trace callback and no progress handler.
+std::string HostConnection::QueryPragma(const std::string& sql) const {
+  constexpr int kOpcodeColumn = 1;
+  constexpr int kP1Column = 2;
+  constexpr int kP4Column = 5;
   std::string value;
   CallKeepingBusyCount(FindSchemaIndex(), [&] {
     sqlite3_stmt* statement = nullptr;
-    sqlite3_prepare_v2(GetHandle(), sql, -1, &statement, nullptr);
+    sqlite3_prepare_v2(GetHandle(), ("EXPLAIN " + sql).c_str(), -1, &statement, nullptr);
     const StatementHandle handle(statement);
-    if (statement == nullptr || StepHostStatement(statement) != SQLITE_ROW) return;
-    if (const auto* text = sqlite3_column_text(statement, 0)) {
-      value = reinterpret_cast<const char*>(text);
+    // SQLite profiles no statement without text, such as one of a schema load.
+    if (statement == nullptr ||
+        (sqlite3_sql(statement) != nullptr && !SuppressesProfileCallback(statement))) {
+      return;
+    }
+    const auto get_text = [statement](int column) -> std::string {
+      const auto* text = sqlite3_column_text(statement, column);
+      return text == nullptr ? "" : reinterpret_cast<const char*>(text);
+    };
+    for (std::string operand; value.empty() && StepHostStatement(statement) == SQLITE_ROW;) {
+      if (get_text(kOpcodeColumn) == "ResultRow") value = operand;
+      operand = get_text(get_text(kP4Column).empty() ? kP1Column : kP4Column);
     }
   });
   return value;
@@ -78,7 +92,7 @@ int HostConnection::ResetLockingMode() const {
 bool HostConnection::DisablePageCache() const {
   if (SetPragma("cache_size=-1") != SQLITE_OK) return false;
   // Any other value is the application's. An assignment would also undo its cache_spill=OFF.
-  if (QueryPragma(FormatPragma("cache_spill").c_str()) == "1") SetPragma("cache_spill=-32768");
+  if (QueryPragma(FormatPragma("cache_spill")) == "1") SetPragma("cache_spill=-32768");
   return true;
 }
 
@@ -203,7 +217,7 @@ bool HostConnection::IsLoadingSchema() const {
 }
 
 std::optional<int> HostConnection::GetAutoVacuumMode() const {
-  const std::string text = QueryPragma(FormatPragma("auto_vacuum").c_str());
+  const std::string text = QueryPragma(FormatPragma("auto_vacuum"));
   return text.empty() ? std::nullopt : std::optional(std::atoi(text.c_str()));
 }
 

@@ -92,8 +92,9 @@ class HostConnection {
   std::string FormatPragma(const char* text) const;
   // Prepares `assignment` for this file's schema, and returns the result code. It needs no step.
   int SetPragma(const char* assignment) const;
-  // Returns the first value of `sql`, or an empty string.
-  std::string QueryPragma(const char* sql) const;
+  // Returns the value of the pragma `sql`, and calls no callback that may run SQL. Returns an empty
+  // string after an error, and if the main database's VFS has its own clock.
+  std::string QueryPragma(const std::string& sql) const;
   bool IsLocalFile(const char* schema_name) const;
   bool HasLocalFile() const;
   // Returns the index for sqlite3_db_name, or -1 while the file is being attached.

@@ -121,14 +121,10 @@ auto Forward(sqlite3_vfs* base, Arguments... arguments) {
   return (default_vfs->*Member)(default_vfs, arguments...);
 }
 
-// SQLite reads a statement's start time before it marks it busy, and calls no profile callback if
-// that time is zero.
 int GetCurrentTime(sqlite3_vfs* vfs, sqlite3_int64* time) {
-  if (GetHostStatement() != nullptr && sqlite3_stmt_busy(GetHostStatement()) == 0) {
-    *time = 0;
-    return SQLITE_OK;
-  }
-  return Forward<&sqlite3_vfs::xCurrentTimeInt64, sqlite3_int64*>(vfs, time);
+  *time = 0;
+  return IsStartingHostStatement() ? SQLITE_OK
+                                   : Forward<&sqlite3_vfs::xCurrentTimeInt64>(vfs, time);
 }
 
 }  // namespace

@@ -51,19 +51,8 @@ def test_cached_lookup_calls_no_authorizer(deployment: Deployment) -> None:
 def test_profile_callback_runs_sql(deployment: Deployment, is_attached: bool, is_prepared: bool,
                                    write_sql: str, callback_sql: str) -> None:
     result_code = run_profiled_write(deployment, is_attached, is_prepared, write_sql, callback_sql)
-    assert result_code == 0 or is_attached
-    assert deployment.run_sql("acme", "SELECT count(*) FROM t; PRAGMA integrity_check") == (
-        "2\nok" if result_code == 0 else "1\nok")
-
-
-@pytest.mark.parametrize("is_prepared", [True, False], ids=["prepared", "exec"])
-@pytest.mark.parametrize("callback_sql", ["SELECT count(*) FROM log", "INSERT INTO log VALUES (1)"],
-                         ids=["select", "insert"])
-@pytest.mark.parametrize("write_sql", ["BEGIN; {}; COMMIT", "{}"], ids=["explicit", "autocommit"])
-def test_profile_statement_fails_attached_commit(deployment: Deployment, is_prepared: bool,
-                                                 write_sql: str, callback_sql: str) -> None:
-    assert run_profiled_write(deployment, is_attached=True, is_prepared=is_prepared,
-                              write_sql=write_sql, callback_sql=callback_sql) == 0
+    assert result_code == 0
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t; PRAGMA integrity_check") == "2\nok"
 
 
 def run_profiled_write(deployment: Deployment, is_attached: bool, is_prepared: bool,

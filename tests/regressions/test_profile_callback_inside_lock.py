@@ -1,7 +1,6 @@
 """A profile callback must not run inside xLock of a database that is attached to a local one."""
 
 import json
-import sqlite3
 
 import pytest
 
@@ -46,14 +45,8 @@ def run_blocked_write(deployment: Deployment, main_uri: str, callback_sql: str,
     return {result_code, *callback_codes}
 
 
-def test_callback_in_lock_loses_no_write(deployment: Deployment, callback_sql: str,
-                                         uses_bundled_sqlite: bool) -> None:
-    result_codes = run_blocked_write(deployment, ":memory:", callback_sql, uses_bundled_sqlite)
-    assert result_codes <= {sqlite3.SQLITE_OK, sqlite3.SQLITE_IOERR}
-
-
-def test_callback_in_lock_fails_attached_write(deployment: Deployment, callback_sql: str,
-                                               uses_bundled_sqlite: bool) -> None:
+def test_local_main_calls_no_callback_in_lock(deployment: Deployment, callback_sql: str,
+                                              uses_bundled_sqlite: bool) -> None:
     assert run_blocked_write(deployment, ":memory:", callback_sql, uses_bundled_sqlite) == {0}
 
 

@@ -2,6 +2,7 @@
 #include "util/mutex.h"
 #include "vfs/application/application_file.h"
 #include "vfs/extension/engine_registry.h"
+#include "vfs/extension/local_vfs_hooks.h"
 #include "vfs/files/last_error.h"
 #include "vfs/sql_functions.h"
 #include "vfs/vfs.h"
@@ -51,6 +52,7 @@ const char* RegisterWithHost(const sqlite3_api_routines* api) {
     sqlite3_api = api;
     EnableErrorLogging();
     PrepareProcessExit();
+    InstallLocalVfsHooks();
     RegisterVfs({.name = "coldpage", .open_database = OpenDatabaseFile});
   }
   if (sqlite3_api != api) return "Coldpage is loaded into another copy of SQLite in this process";
