@@ -62,6 +62,8 @@ class Session {
   Duration GetUpgradeLockTimeout() const {
     return request_ ? request_->upgrade_lock_timeout : Duration();
   }
+  // See WriteTransaction. Does nothing without the writer lock.
+  Status ReserveDatabase() { return writer_ ? writer_->ReserveDatabase() : Status(); }
   // Releases the writer lock. After a success, the transaction reads the new version.
   Status Commit(PageChanges& changes);
   // Releases the writer lock, if it is held. The transaction can still read.

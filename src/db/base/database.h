@@ -99,6 +99,9 @@ class WriteTransaction {
   // Returns whether a success of Commit proves that the base of `earlier`, a transaction of the
   // same database that ended before this one began, is published.
   virtual bool DependsOnBaseOf(const WriteTransaction& earlier) const = 0;
+  // For an unleased process. Writes a manifest that delays takeovers until the transaction ends, or
+  // for 1.5 s. Returns kFenced if one has preceded it.
+  virtual Status ReserveDatabase() = 0;
   // Ends the transaction without changes, and lets the next writer start.
   virtual void ReleaseLock() = 0;
   // Queues `changes` and releases the writer lock. After an error, the commit never appears.

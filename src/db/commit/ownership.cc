@@ -28,6 +28,10 @@ bool CanPreempt(const AccessRequest& request) {
 
 }  // namespace
 
+void SetReservation(Manifest& next) {
+  next.set_reserved_until(next.write_time() + ToWholeMilliseconds(kReservationDuration));
+}
+
 bool HasRecentWrite(const EngineContext& engine, const Manifest& manifest) {
   constexpr Duration kRecentWriteAge = std::chrono::seconds(10);  // See journal/fault-test.md.
   return engine.GetUnixMilliseconds() <
@@ -108,8 +112,7 @@ OwnershipState Ownership::UpdateState() {
 bool Ownership::IsReserved(const Manifest& manifest) const {
   const uint64_t now = engine_.GetUnixMilliseconds();
   // A later end is the result of a wrong clock.
-  return manifest.owner().id() == 0 && manifest.epoch() != requested_epoch_ &&
-         now < manifest.reserved_until() &&
+  return manifest.epoch() != requested_epoch_ && now < manifest.reserved_until() &&
          manifest.reserved_until() <= now + 2 * ToWholeMilliseconds(kReservationDuration);
 }
 
@@ -449,7 +452,7 @@ Status Ownership::Release(bool is_requested, bool has_waiting_writer) {
     ASSIGN_OR_RETURN(access, AcquireForRelease());
     const auto reserve_database = [is_requested](Manifest& next) {
       if (!is_requested) return;
-      next.set_reserved_until(next.write_time() + ToWholeMilliseconds(kReservationDuration));
+      SetReservation(next);
       next.set_read_takeover_time(next.write_time() +
                                   ToWholeMilliseconds(kReadReservationDuration));
     };

@@ -65,6 +65,10 @@ struct WriteAccess {
   std::shared_ptr<CommitQueue> queue;
 };
 
+// Makes other writers leave the database to its unleased owner, or to the process that requested
+// its release, until the next write of the manifest or a short timeout.
+void SetReservation(Manifest& next);
+
 // Returns whether the writer of `manifest` is likely to write again, or to have done so.
 bool HasRecentWrite(const EngineContext& engine, const Manifest& manifest);
 
@@ -114,7 +118,7 @@ class Ownership {
   Result<WriterLock> LockWriterUnlessReleased(const AccessRequest& request);
   // Has no effect unless the state is kNotOwner.
   void StartAcquiring(const Manifest& manifest);
-  // Returns whether another process, which requested the last release, may still be taking over.
+  // Returns whether SetReservation applies to a process that is not the owner.
   bool IsReserved(const Manifest& manifest) const;
   Result<Owner> GetIdentity(TimePoint deadline) const;
   // Returns null if the current owner has to release the database or be revoked first.

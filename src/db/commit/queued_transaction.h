@@ -21,7 +21,15 @@ class QueuedTransaction final : public WriteTransaction {
   const DatabaseVersion& GetBase() const override { return base_.version; }
   Status WaitUntilBaseIsPublished() override;
   bool DependsOnBaseOf(const WriteTransaction& earlier) const override;
-  void ReleaseLock() override { access_.writer_lock.Release(); }
+  Status ReserveDatabase() override {
+    is_reserved_ = true;
+    return access_.queue->Publish({.edit = SetReservation}).status();
+  }
+  void ReleaseLock() override {
+    // Otherwise a loop of statements that change nothing would starve the other writers.
+    if (std::exchange(is_reserved_, false) && !commit_time_) access_.queue->Enqueue({});
+    access_.writer_lock.Release();
+  }
   Result<QueuedCommit> QueueCommit(PageChanges& changes, const FetchContext& context) override;
   bool MayHaveQueuedCommit() const override { return commit_time_.has_value(); }
   Result<DatabaseVersion> Commit(PageChanges& changes) override;
@@ -38,6 +46,7 @@ class QueuedTransaction final : public WriteTransaction {
   const FetchContext context_;
   WriterSession& session_;
   std::optional<TimePoint> commit_time_;  // When its commit was queued.
+  bool is_reserved_ = false;
 };
 
 }  // namespace coldpage

@@ -507,7 +507,9 @@ Status ApplicationFile::BeginWrite(Duration lock_timeout) {
   RETURN_IF_ERROR(machine_lock_.WaitForReadTakeover(deadline));
   RETURN_IF_ERROR(DatabaseFile::BeginWrite(lock_timeout));
   RecordWriteBase();
-  return {};
+  Status status = commit_precheck_.PreventTakeover();
+  if (!status.ok()) GetSession().EndTransaction();
+  return status;
 }
 
 Status ApplicationFile::UpgradeToWrite() {
@@ -532,7 +534,7 @@ Status ApplicationFile::UpgradeToWrite() {
   }
   RETURN_IF_ERROR(DatabaseFile::UpgradeToWrite());
   RecordWriteBase();
-  return {};
+  return commit_precheck_.PreventTakeover();
 }
 
 void ApplicationFile::RecordWriteBase() {

@@ -1,8 +1,11 @@
 #include "vfs/application/commit_precheck.h"
 
+#include <map>
+
 #include "db/commit/database_handle.h"
 #include "db/engine/settings.h"
 #include "sql/tokenizer.h"
+#include "util/fork_safety.h"
 #include "vfs/running_statement.h"
 
 namespace coldpage {
@@ -25,6 +28,44 @@ bool ReturnsBeforeCommit(sqlite3_stmt* statement) {
           TokenizeFirstStatement(sql).ReadToken().Matches("PRAGMA"));
 }
 
+// Returns whether a lease was ever written to the store, as by a node, or that is unknown.
+bool MayHaveLeaseHolder(Engine& engine) {
+  constexpr Duration kRecheckInterval = std::chrono::minutes(1);
+  struct Listing {
+    bool is_empty = false;
+    TimePoint expiry_time = TimePoint::min();
+  };
+  struct Listings {
+    Mutex mutex;
+    std::map<const Engine*, Listing> by_engine GUARDED_BY(mutex);
+  };
+  Listings& listings = GetProcessInstance<Listings>();
+  const TimePoint now = engine.GetRuntime().GetTime();
+  MutexLock lock(listings.mutex);
+  if (const Listing& known = listings.by_engine[&engine]; now < known.expiry_time) {
+    return !known.is_empty;
+  }
+  lock.unlock();
+  const Result<StoreResponse> page = engine.GetScheduler().Execute(
+      {.method = StoreMethod::kList, .key = std::string(kLeasePrefix), .max_key_count = 1},
+      {.context = {.priority = Priority::kControl, .reason = "lease"},
+       .timeout = std::chrono::seconds(1)});
+  const bool is_empty = page.ok() && page->objects.empty() && page->continuation_token.empty();
+  lock.lock();
+  listings.by_engine[&engine] = {is_empty,
+                                 page.ok() && !is_empty ? kNoDeadline : now + kRecheckInterval};
+  return !is_empty;
+}
+
+// A node takes a database from an unleased writer at once. Without nodes, that write is spared.
+Status ReserveBesideNodes(Session& session) {
+  Engine& engine = session.GetEngine();
+  if (engine.GetContext().lease || !MayHaveLeaseHolder(engine)) return {};
+  Status status = session.ReserveDatabase();
+  if (status.code() != StatusCode::kCommitUnknown) return status;
+  return MakeError(StatusCode::kUnavailable, "the reservation is unresolved: {}", status.message());
+}
+
 }  // namespace
 
 void CommitPrecheck::BeginWrite() {
@@ -35,12 +76,23 @@ void CommitPrecheck::BeginWrite() {
   }
 }
 
+bool CommitPrecheck::CanDiscardCommitResult() const {
+  return sqlite3_get_autocommit(host_.GetHandle()) != 0 &&
+         std::ranges::any_of(ListBusyStatements(host_.GetHandle()), ReturnsBeforeCommit);
+}
+
+Status CommitPrecheck::PreventTakeover() {
+  Status status = CanDiscardCommitResult() ? ReserveBesideNodes(session_) : Status();
+  if (status.ok()) return {};
+  session_.EndWrite();
+  // No row has been returned, so SQLite's busy handler can repeat the statement.
+  return status.code() == StatusCode::kFenced ? Status(StatusCode::kBusy, status.message())
+                                              : status;
+}
+
 Status CommitPrecheck::CheckPageChange() const {
-  if (write_block_error_.ok() || sqlite3_get_autocommit(host_.GetHandle()) == 0) return {};
   // Other statements fail at their commit, since a virtual table drops the extended result code.
-  return std::ranges::any_of(ListBusyStatements(host_.GetHandle()), ReturnsBeforeCommit)
-             ? write_block_error_
-             : Status();
+  return !write_block_error_.ok() && CanDiscardCommitResult() ? write_block_error_ : Status();
 }
 
 Status CommitPrecheck::CheckCommit(uint64_t base_epoch) {
@@ -51,7 +103,7 @@ Status CommitPrecheck::CheckCommit(uint64_t base_epoch) {
   if (current.state_id == session_.GetVersion().state_id && latest &&
       (latest->manifest.epoch() == base_epoch ||
        database.GetOwnership().IsOwner(latest->manifest))) {
-    return {};
+    return ReserveBesideNodes(session_);
   }
   return MakeError(StatusCode::kFenced, "another writer took database {} over", database.GetName());
 }

@@ -1,0 +1,102 @@
+"""Beside a node, the extension reserves a database before a commit whose refusal comes too late."""
+
+import sqlite3
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.host_process import open_database, run_in_host_process
+
+SCHEMA = "CREATE TABLE notes AS SELECT 'old' AS body; CREATE TABLE events(id)"
+NODE_WRITE_SQL = "INSERT INTO events VALUES (1)"
+
+
+def share_database(deployment: Deployment) -> tuple[Node, sqlite3.Connection]:
+    """The node has never used the database."""
+    deployment.create_database("acme", SCHEMA)
+    node = deployment.start_node()
+    return node, open_database("acme")
+
+
+def read_manifest(deployment: Deployment) -> dict[str, bytes]:
+    return deployment.rig.read_objects("acme/manifest")
+
+
+@pytest.mark.load
+@pytest.mark.parametrize("uses_blob", [False, True], ids=["cursor", "blob"])
+@run_in_host_process
+def test_node_waits_for_ignored_commit(deployment: Deployment, uses_blob: bool) -> None:
+    node, connection = share_database(deployment)
+    handle: sqlite3.Blob | sqlite3.Cursor
+    if uses_blob:
+        handle = connection.blobopen("notes", "body", 1)
+        handle.write(b"new")
+    else:
+        handle = connection.execute("INSERT INTO notes VALUES ('new'), ('new') RETURNING body")
+    with ThreadPoolExecutor() as executor:
+        node_write = executor.submit(node.run_sql, "acme", NODE_WRITE_SQL)
+        time.sleep(0.3)
+        handle.close()
+        node_write.result()
+    assert deployment.run_sql("acme", "SELECT min(body) FROM notes, events") == "new"
+
+
+@pytest.mark.load
+@run_in_host_process
+def test_node_waits_for_commit_after_earlier_file(deployment: Deployment) -> None:
+    node, _ = share_database(deployment)
+    path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
+    connection = sqlite3.connect(f"file:{path}", uri=True, isolation_level=None)
+    connection.executescript("""ATTACH 'file:acme?vfs=coldpage' AS tenant; BEGIN;
+        UPDATE notes SET body = randomblob(3000000); INSERT INTO sent VALUES (1)""")
+    # The commit uploads its pages after the local file's commit, and before the manifest.
+    deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=600)
+
+    def write_after_local_commit() -> None:
+        reader = sqlite3.connect(path)
+        deadline = time.monotonic() + 30
+        while not reader.execute("SELECT * FROM sent").fetchall() and time.monotonic() < deadline:
+            time.sleep(0.005)
+        node.run_sql("acme", NODE_WRITE_SQL)
+
+    with ThreadPoolExecutor() as executor:
+        node_write = executor.submit(write_after_local_commit)
+        assert connection.execute("COMMIT").fetchall() == []
+        node_write.result()
+    assert deployment.run_sql("acme", "SELECT length(body) FROM notes, events") == "3000000"
+
+
+@run_in_host_process
+def test_reservation_of_open_cursor_expires(deployment: Deployment) -> None:
+    node, connection = share_database(deployment)
+    cursor = connection.execute("INSERT INTO notes VALUES (1), (2) RETURNING body")
+    node.run_sql("acme", NODE_WRITE_SQL)
+    with pytest.raises(sqlite3.OperationalError):
+        cursor.fetchall()
+
+
+@run_in_host_process
+def test_statements_without_changes_starve_no_node(deployment: Deployment) -> None:
+    node, connection = share_database(deployment)
+    with ThreadPoolExecutor() as executor:
+        node_write = executor.submit(lambda: [node.run_sql("acme", NODE_WRITE_SQL)
+                                              for _ in range(3)])
+        while not node_write.done():
+            connection.execute("DELETE FROM notes WHERE 0 RETURNING body").fetchall()
+            time.sleep(0.02)
+        node_write.result()
+    assert deployment.run_sql("acme", "SELECT count(*) FROM events") == "3"
+
+
+@run_in_host_process
+def test_store_without_node_writes_no_reservation(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    connection = open_database("acme")
+    manifest = read_manifest(deployment)
+    cursor = connection.execute("INSERT INTO notes VALUES (1), (2) RETURNING body")
+    assert manifest and read_manifest(deployment) == manifest
+    cursor.close()
+    assert read_manifest(deployment) != manifest
