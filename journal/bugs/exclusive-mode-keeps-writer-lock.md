@@ -19,5 +19,5 @@ The pragma reaches only the main database's VFS. In exclusive mode and without a
 once the transaction had ended. The test passed. But a model that tested it found `write_monitor_deadlocks_fork`, and a
 connection without a mutex cannot be polled. A deadlock of the host is worse than this bug, so it was undone.
 
-**Tests.** `test_exclusive_mode_keeps_writer_lock` and `test_exclusive_mode_keeps_writer_lock_without_mutex`, both expected to
-fail; `test_write_monitor_deadlocks_fork`.
+**Tests.** `test_local_file_equivalence.py` shows the same result on a local file. Also
+`test_write_monitor_deadlocks_fork`.

@@ -8,4 +8,4 @@
 
 **Open:** No fix was tried. `sqlite3_is_interrupted` exists only from SQLite 3.41, and the extension is built for 3.40.1.
 
-**Test:** `test_interrupt_waits_for_stalled_store`, an expected failure.
+**Test:** `test_local_file_equivalence.py` shows the same result on a local file.

@@ -60,5 +60,6 @@ Once that lock is held, `vdbeCommit` calls only virtual tables and the applicati
 a virtual table [would reset `changes()`](exclusive-mode-keeps-writer-lock.md), so that was not built.
 
 **Tests.** `test_returning_reports_tenant_limit`, `test_python_hides_refused_commit`,
-`test_refused_commit_saves_earlier_wal_file`. Its case `exclusive`, `test_shell_import_hides_refused_commit[autocommit]` and
-`test_returning_hides_failed_commit` are expected to fail.
+`test_refused_commit_saves_earlier_wal_file`. Its case `exclusive` and the size limit's case of the first test are expected to fail.
+A [reservation](../commit-reservation.md) now prevents most takeovers. For a store error,
+`test_local_file_equivalence.py` shows the same result on a local file.

@@ -28,7 +28,7 @@ SQLite 3.40.1, 200 on 3.54.1).
 `coldpage_last_error()` is `PARTIALLY_SAVED`. Before, any refused commit split a transaction with a WAL file.
 
 **Not fixed.** After an I/O error of `RELEASE`, `OP_Savepoint` turns autocommit mode off after the VFS's last call, as on a
-local file (`test_failed_release_restores_autocommit`, expected to fail). In `vdbe.c` of 3.40.1 and 3.54.1, it calls
+local file (`test_failed_release_leaves_autocommit_off`). In `vdbe.c` of 3.40.1 and 3.54.1, it calls
 `sqlite3VdbeHalt`, which commits and rolls back, and then clears `autoCommit` for every result but success. Both releases
 show that on a local file whose write exceeds `RLIMIT_FSIZE`. Failing the next write instead would also fail correct programs,
 since their `ROLLBACK` and `BEGIN` make no call of the VFS. For `RETURNING` and for earlier local files, see

@@ -24,6 +24,6 @@ and its `PRAGMA schema_version` is too high. After the failed read, its open cur
 
 **Not covered.** The application's authorizer or progress handler can fail that query, and so can an interrupt outside the lock.
 The VFS sees none of them. With the authorizer, a local file loses the row too.
-`test_rtree_saves_rows_after_denied_statistics` is an expected failure.
+`test_local_file_equivalence.py` shows the same result on a local file.
 
 **Tests.** `test_rtree_saves_rows_after_failed_lock`, `test_rtree_saves_rows_after_failed_read`.

@@ -15,7 +15,7 @@ transaction's version. The R-tree's page is still refused, so the result is `SQL
 **Cost.** A stack walk for each refused read. That schema load can send store requests.
 
 **Not covered.** If the transaction has renamed the R-tree, its name does not exist after the rollback, and the result is still
-`SQLITE_CORRUPT_VTAB`. `test_renamed_rtree_read_error_keeps_its_code` is an expected failure. By the code, the same holds if a schema page is
+`SQLITE_CORRUPT_VTAB`. `test_local_file_equivalence.py` shows the same result on a local file. By the code, the same holds if a schema page is
 unavailable too.
 
 **Test.** `test_rtree_read_error_keeps_its_code`.

@@ -25,5 +25,5 @@ own error with no write transaction.
 transaction, so SQLite skipped the busy handler (`write_beside_cursor_ignores_busy_timeout`). A schema load inside the lock
 crashed SQLite 3.40.1 (`write_beside_cursor_crashes_after_vacuum`). Both have tests of those names.
 
-**Tests.** `test_stale_statement_undoes_write_in_host` and one case of `test_stale_statement_keeps_write_transaction` are
-expected to fail.
+**Tests.** `test_stale_statement_keeps_write_transaction`. For the loss in a host,
+`test_local_file_equivalence.py` shows the same result on a local file.

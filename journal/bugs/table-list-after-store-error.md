@@ -26,7 +26,7 @@ schema name to an attached file. There, an error that lasts only for the prepare
 
 A model testing the fix found `table_list_cold`, with an FTS5 setting of 900 kB; ordinary ones were always cached. If a page read fails while the table connects,
 `pragma_table_list`, or the pragma beside a cursor or on an attached database with `lease=on`, reports 0 columns for a view. The check runs only when a
-`PRAGMA` statement takes a lock. No fix was tried. `test_table_list_function_counts_columns[store_error]` is an expected failure.
+`PRAGMA` statement takes a lock. No fix was tried. `test_local_file_equivalence.py` shows the same result on a local file.
 
 ## Later reports
 
@@ -36,4 +36,4 @@ A model testing the fix found `table_list_cold`, with an FTS5 setting of 900 kB;
 | A model testing applications on 0bb3bcc | The ignored error had rolled the transaction back, so only its second half was saved | The first fix, since the pragma then locks again and fails | `test_table_list_reports_rollback` |
 
 **Remaining.** After a failure beside a cursor, a cached repetition in a transaction that has already read takes no lock, and counts 0 columns once.
-The case `pragma_in_transaction` is an expected failure.
+`test_local_file_equivalence.py` shows the same result on a local file.

@@ -24,7 +24,7 @@ so that even a cached pragma is announced to the VFS. That ends the old transact
 validates it (`test_stale_pragma_after_rtree_error`).
 
 **Not fixed.** If the R-tree is in another file and the statement only reads the Coldpage database, SQLite makes
-no call of this VFS at the rollback (`test_stale_read_after_rtree_error_in_other_file`, expected to fail). An authorizer that denies the pragma also keeps the old behavior.
+no call of this VFS at the rollback (`test_local_file_equivalence.py` shows the same result on a local file). An authorizer that denies the pragma also keeps the old behavior.
 
 No VFS can fix that case. SQLite 3.40.1 and 3.54.1 return the same stale rows from a local WAL file. A trace shows no call
 between the failed statement's last read and the `xUnlock` after the stale statement's last row. With the page cache off

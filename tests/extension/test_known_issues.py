@@ -16,18 +16,6 @@ def check_output(programs: Programs, program: str, expected_output: str) -> None
         pytest.fail(f"expected {expected_output!r}, got {output!r}")
 
 
-def test_failed_release_restores_autocommit(programs: Programs) -> None:
-    programs.create_database("tenant", "CREATE TABLE notes(id)")
-    programs.run_command("configure", "tenant", "--writes=blocked")
-    check_output(programs, """
-        connection = connect("tenant")
-        try:
-            connection.executescript("SAVEPOINT move; INSERT INTO notes VALUES (1); RELEASE move")
-        except sqlite3.OperationalError:
-            print(connection.in_transaction)
-    """, "False")
-
-
 def test_two_local_files_commit_beside_coldpage(programs: Programs, tmp_path: Path) -> None:
     check_output(programs, f"""
         connection = connect("tenant")

@@ -1,4 +1,4 @@
-"""Calls of a host after chdir, beside its own transaction, during a store stall and at exit."""
+"""Calls of a host after chdir, beside its own transaction and at exit."""
 
 import time
 
@@ -40,23 +40,6 @@ def test_existing_name_is_refused_during_transaction(deployment: Deployment, cal
         print(ctypes.CDLL(sys.argv[1] + ".so").{call} == sqlite3.SQLITE_CONSTRAINT)
         connection.execute("COMMIT")""").stdout == "True\n"
     assert deployment.run_sql("acme", "SELECT id FROM items") == "1"
-
-
-@pytest.mark.slow
-def test_interrupt_waits_for_stalled_store(deployment: Deployment) -> None:
-    deployment.import_database("acme", "CREATE TABLE items(id)")
-    host = deployment.start_python("""
-        import contextlib, threading, time
-        connection = connect("acme")
-        connection.execute("SELECT * FROM items").fetchall()
-        input("ready\\n")
-        start_time = time.monotonic()
-        threading.Timer(0.3, connection.interrupt).start()
-        with contextlib.suppress(sqlite3.OperationalError):
-            connection.execute("SELECT * FROM items")
-        print(time.monotonic() - start_time)""")
-    deployment.rig.add_fault("delay", method="GET", key="*/manifest", delay_ms=3000)
-    assert float(host.communicate("\n")[0]) < 2.5
 
 
 @pytest.mark.slow

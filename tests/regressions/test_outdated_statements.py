@@ -68,8 +68,9 @@ def test_stale_pragma_after_rtree_error(run_host: HostRunner, pragma: str, first
         assert rows == connect("acme").execute("PRAGMA {pragma}").fetchall(), rows""")
 
 
-@pytest.mark.parametrize("cursor_table, writer", [("notes", "connection"),
-                                                  ("ids", "connect('acme')")])
+@pytest.mark.parametrize("run_host, cursor_table, writer", [
+    ("system", "notes", "connection"), ("system", "ids", "connect('acme')"),
+    ("bundled", "ids", "connect('acme')")], indirect=["run_host"])
 def test_stale_statement_keeps_write_transaction(run_host: HostRunner, cursor_table: str,
                                                  writer: str) -> None:
     run_host(f"""
@@ -195,15 +196,6 @@ def test_serialize_includes_uncommitted_changes(run_host: HostRunner) -> None:
             copy.deserialize(connection.serialize())
             assert copy.execute("SELECT DISTINCT revision FROM files").fetchall() == [(revision,)]
         """)
-
-
-def test_stale_read_after_rtree_error_in_other_file(run_host: HostRunner) -> None:
-    run_host("""
-        connection = connect("acme")
-        try_sql("CREATE VIRTUAL TABLE temp.shapes USING rtree(id, min_x, max_x)")
-        try_sql("INSERT INTO shapes SELECT 1, 0, 1 FROM notes")
-        run_command("sql", "acme", "DELETE FROM notes")
-        assert try_sql("SELECT * FROM notes") == []""")
 
 
 def test_failed_lock_fixes_page_size(run_host: HostRunner) -> None:

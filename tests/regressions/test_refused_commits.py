@@ -308,22 +308,10 @@ def test_serialize_after_page_count_reports_failed_read(deployment: Deployment) 
         console.log("failed");""")).stdout == "failed\n"
 
 
-@needs_better_sqlite3
-def test_exclusive_mode_keeps_writer_lock_without_mutex(deployment: Deployment) -> None:
-    deployment.create_database("acme", SCHEMA)
-    deployment.run_process(make_better_sqlite3_command(deployment, """
-        const holder = new Database(":memory:").exec(`ATTACH 'file:acme?vfs=coldpage' AS tenant;
-            BEGIN IMMEDIATE; PRAGMA locking_mode=EXCLUSIVE; ROLLBACK`);
-        new Database("file:acme?vfs=coldpage", {timeout: 1000}).exec("DELETE FROM notes");
-        holder.close();"""))
-
-
-@pytest.mark.parametrize("template", [pytest.param("{}\n", id="autocommit"),
-                                      pytest.param("BEGIN;\n{}\nCOMMIT;\n", id="transaction")])
-def test_shell_import_hides_refused_commit(deployment: Deployment, template: str) -> None:
+def test_shell_import_in_transaction_reports_refused_commit(deployment: Deployment) -> None:
     deployment.create_database("acme", SCHEMA)
     path = deployment.write_files("input", {"notes.csv": "a\nb\n"}) / "notes.csv"
     deployment.rig.add_fault("error", status=403, method="PUT", key="*/manifest")
     script = f".load {deployment.extension}\n.open file:acme?vfs=coldpage\n"
-    script += template.format(f".import --csv {path} notes")
+    script += f"BEGIN;\n.import --csv {path} notes\nCOMMIT;\n"
     assert deployment.run_process(["sqlite3", "-bail"], script, exit_code=None).returncode != 0

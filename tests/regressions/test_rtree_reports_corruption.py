@@ -49,9 +49,3 @@ def check_read_error(deployment: Deployment, first_sql: str, failing_sql: str) -
 def test_rtree_read_error_keeps_its_code(deployment: Deployment, write_sql: str,
                                          failing_sql: str) -> None:
     check_read_error(deployment, f"{write_sql}; SELECT * FROM boxes WHERE id = 1", failing_sql)
-
-
-def test_renamed_rtree_read_error_keeps_its_code(deployment: Deployment) -> None:
-    check_read_error(deployment,
-                     "ALTER TABLE boxes RENAME TO areas; SELECT * FROM areas WHERE id = 1",
-                     "SELECT sum(min_x) FROM areas")

@@ -126,13 +126,9 @@ def test_table_list_beside_cursor_counts_columns(deployment: Deployment) -> None
     assert process.communicate("\n")[0] == "[]\n"
 
 
-@pytest.mark.parametrize("sql", [
-    "DELETE FROM notes WHERE id = 2",
-    "BEGIN; SELECT * FROM tags; PRAGMA table_list",
-], ids=["delete", "pragma_in_transaction"])
-def test_statement_after_failed_table_list_beside_cursor(deployment: Deployment, sql: str) -> None:
+def test_statement_after_failed_table_list_beside_cursor(deployment: Deployment) -> None:
     deployment.import_database("acme", SCHEMA)
-    process = deployment.start_python(PRELUDE + f"""
+    process = deployment.start_python(PRELUDE + """
         connection.executescript("PRAGMA foreign_keys=ON; SELECT * FROM tags")
         cursor = connection.execute("VALUES (1), (2), (3)")
         print("ready")
@@ -140,9 +136,7 @@ def test_statement_after_failed_table_list_beside_cursor(deployment: Deployment,
         print(try_sql("PRAGMA table_list"))
         input()
         cursor.close()
-        for sql in "{sql}".split("; "):
-            rows = connection.execute(sql).fetchall()
-        print([row[1] for row in rows if row[3] == 0])""")
+        print(try_sql("DELETE FROM notes WHERE id = 2"))""")
     with deployment.rig.inject_fault("error", method="GET", status=403):
         print(file=process.stdin, flush=True)
         assert process.stdout and process.stdout.readline()

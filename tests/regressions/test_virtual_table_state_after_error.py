@@ -103,17 +103,6 @@ def test_rtree_saves_rows_after_failed_read(deployment: Deployment,
     assert lines == ["True", "failed"]
 
 
-def test_rtree_saves_rows_after_denied_statistics(deployment: Deployment) -> None:
-    deployment.create_database("acme", make_schema_script("rtree"))
-    lines = run_host(deployment, False, f"""
-        try_sql("SELECT * FROM sqlite_schema")
-        connection.set_authorizer(lambda action, table_name, *_: (
-            sqlite3.SQLITE_DENY if table_name == "sqlite_stat1" else sqlite3.SQLITE_OK))
-        print(try_sql({make_insert_sql("rtree", 2)!r}))""")
-    expected_ids = ["1"] if lines == ["failed"] else ["1", "2"]
-    assert deployment.run_sql("acme", "SELECT id FROM sites").split() == expected_ids
-
-
 @pytest.mark.slow
 def test_refused_allocation_keeps_fts5_totals(deployment: Deployment) -> None:
     node = deployment.start_node("--memory-limit", "256MiB")

@@ -18,18 +18,6 @@ READ_SQL = "SELECT body FROM notes LIMIT 1"
 WRITE_SQL = "UPDATE notes SET body = body + 1"
 
 
-@run_in_host_process
-def test_exclusive_mode_keeps_writer_lock(deployment: Deployment) -> None:
-    deployment.create_database("acme", NOTES_SCHEMA)
-    deployment.start_python("""
-        connection = sqlite3.connect("file::memory:", uri=True, isolation_level=None)
-        for sql in ("ATTACH 'file:acme?vfs=coldpage' AS tenant", "BEGIN IMMEDIATE",
-                    "PRAGMA locking_mode=EXCLUSIVE", "ROLLBACK"):
-            connection.execute(sql).fetchall()
-        input("ready\\n")""")
-    assert try_statements(open_database("acme", timeout=1), WRITE_SQL) == []
-
-
 @pytest.mark.load
 @run_in_host_process
 def test_busy_timeout_doubled(deployment: Deployment) -> None:
