@@ -99,6 +99,8 @@ describes the present.
 - [bundled-sqlite.md](bundled-sqlite.md): Bundling a current SQLite
 - [sqlite-versions.md](sqlite-versions.md): Sharing a database between versions of SQLite
 - [vfs-commit-hook.md](vfs-commit-hook.md): Where the VFS commits, and the modes that bypass it
+- [local-vfs-hooks.md](local-vfs-hooks.md): Hooks in the host's local VFS
+- [commit-reservation.md](commit-reservation.md): Reserving a database before a commit whose refusal comes too late
 - [extension-processes.md](extension-processes.md): Several processes on the extension
 - [sqlite-cache-invalidation.md](sqlite-cache-invalidation.md): Invalidating SQLite's page cache and schema
 - [deferred-transactions.md](deferred-transactions.md): Deferred transactions that read before they write

@@ -202,6 +202,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [stale-statement-undoes-write.md](stale-statement-undoes-write.md): A failed cached statement undoes a later write (open in the extension)
 - [thread-exit-use-after-free.md](thread-exit-use-after-free.md): A commit in a host's destructor used freed memory
 - [unended-read-transaction.md](unended-read-transaction.md): SQLite kept a read transaction without a statement
+- [uri-opens-local-file.md](uri-opens-local-file.md): A Coldpage URI opened a local file
 - [vacuum-into-existing-database.md](vacuum-into-existing-database.md): `VACUUM INTO` wrote into an existing database
 - [wal-mode-skips-attached-file.md](wal-mode-skips-attached-file.md): `PRAGMA journal_mode=WAL` does not reach an attached local file
 
