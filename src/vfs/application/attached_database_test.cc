@@ -1,12 +1,14 @@
 // A pragma without a schema name reaches an attached database without passing through its VFS.
 
 #include "tests/support/vfs_fixture.h"
+#include "vfs/application/local_vfs_hooks.h"
 
 namespace coldpage {
 namespace {
 
 class AttachedDatabaseTest : public VfsTest {
  protected:
+  static void SetUpTestSuite() { InstallLocalVfsHooks(); }
   void SetUp() override { RunSql(other_.get(), kCreateSql + MakeInsertSql(100)); }
 
   void Attach() {

@@ -1,6 +1,6 @@
 # libcoldpage.so. It is not linked to SQLite: every call goes to the host program's copy.
 add_library(coldpage_library SHARED
-  engine_registry.cc entry_point.cc local_vfs_hooks.cc open_parameters.cc public_api.cc)
+  engine_registry.cc entry_point.cc open_parameters.cc public_api.cc)
 target_link_libraries(coldpage_library PRIVATE coldpage_vfs coldpage_version)
 # SQLite unloads an extension with the connection that loaded it, but the VFS must stay.
 target_link_options(coldpage_library PRIVATE

@@ -6,7 +6,7 @@ namespace coldpage {
 // calls. A newly registered default VFS would miss the connections that are already open.
 //  - xFullPathname refuses a Coldpage URI that SQLite has taken for a file name.
 //  - xCurrentTimeInt64 suppresses the profile callback of Coldpage's own statements.
-// Call it once. See journal/local-vfs-hooks.md.
+// A repeated call does nothing. See journal/local-vfs-hooks.md.
 void InstallLocalVfsHooks();
 
 }  // namespace coldpage

@@ -1,4 +1,4 @@
-#include "vfs/extension/local_vfs_hooks.h"
+#include "vfs/application/local_vfs_hooks.h"
 
 #include "util/host_statement.h"
 #include "vfs/files/last_error.h"
@@ -33,7 +33,7 @@ int GetLocalTime(sqlite3_vfs* vfs, sqlite3_int64* time) {
 
 void InstallLocalVfsHooks() {
   const sqlite3_vfs* const unix_vfs = sqlite3_vfs_find("unix");
-  if (unix_vfs == nullptr) return;
+  if (unix_vfs == nullptr || original_vfs.zName != nullptr) return;
   original_vfs = *unix_vfs;
   for (sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr); vfs != nullptr; vfs = vfs->pNext) {
     if (vfs->xFullPathname == original_vfs.xFullPathname) vfs->xFullPathname = GetFullLocalPath;
