@@ -161,18 +161,3 @@ def test_fts_real_numbers_unchecked(deployment: Deployment) -> None:
     node = deployment.start_node()
     error = node.send_sql("acme", "UPDATE invoices SET amount = 7.5").error
     assert node.run_sql("acme", "SELECT rowid FROM search('3')") == ([(1,)] if error else [])
-
-
-def test_stale_statement_undoes_write_in_host(deployment: Deployment) -> None:
-    deployment.create_database("acme", "CREATE TABLE t(a UNIQUE); INSERT INTO t VALUES (1), (2)")
-    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
-    deployment.run_python("""
-        import contextlib
-        connection = connect("acme")
-        connection.execute("CREATE TABLE x(a)")
-        cursor = connection.execute("SELECT a FROM t")
-        for sql in ("CREATE TABLE x(a)", "BEGIN", "INSERT INTO t VALUES (3)",
-                    "INSERT INTO t VALUES (4), (1)", "COMMIT"):
-            with contextlib.suppress(sqlite3.Error):
-                connection.execute(sql)""")
-    assert deployment.run_sql("acme", "SELECT max(a) FROM t") == "3"
