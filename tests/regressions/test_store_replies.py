@@ -199,8 +199,8 @@ def test_damaged_format_allows_unknown_format(deployment: Deployment) -> None:
     deployment.create_database("acme", NOTES_SCHEMA)
     # The XXH3 checksum, with seed 1, of the format number, followed by that number.
     deployment.rig.send_request("PUT", "bucket/prefix/format",
-                                bytes.fromhex("1fb3a96244a9bc3604000000"))
-    assert "has format 4" in deployment.try_command("create", "other").stderr
+                                bytes.fromhex("83eb5136bbc0668c05000000"))
+    assert "has format 5" in deployment.try_command("create", "other").stderr
     deployment.rig.add_fault("damaged_body", method="GET", key="*/format", count=1)
     deployment.try_command("sql", "acme", "DELETE FROM notes")
     assert deployment.run_sql("acme", "SELECT count(*) FROM notes") == "1"

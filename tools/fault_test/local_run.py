@@ -96,13 +96,14 @@ class LocalRun:
                       self.start_load("--role", "local", "--lease-node-id", "embedded")]
         with run_migrations(self.testbed, arguments.build_directory, self.recorder,
                             self.tenants.get_migrated()):
-            self.start_roles("keyed", "websocket", "deletions", "extension", "extension")
+            self.start_roles("websocket", "deletions", "extension", "extension")
             self.start_load("--role", "backup", "--backup-store", f"s3://{BUCKET}/backup")
             names = [f"{arguments.prefix}-savepoints-{index}"
                      for index in range(SAVEPOINT_TENANT_COUNT)]
             with run_savepoint_clients(self.cli, self.testbed.get_urls(), names) as violations:
                 if arguments.previous_build_directory:
                     self.run_upgrade(injector)
+                self.start_roles("keyed")  # In release 0.3.0, the failure of a key is not final.
                 injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
