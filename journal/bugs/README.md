@@ -209,6 +209,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 ## A token, limit or quota was not enforced
 
 - [bound-value-cpu-time.md](bound-value-cpu-time.md): A cold statement with a large bound value takes seconds of CPU time
+- [concurrent-commit-memory.md](concurrent-commit-memory.md): Ordinary commits took a node to four times its memory limit
 - [credential-refresh.md](credential-refresh.md): A process crashed if it exited during a credential refresh
 - [early-token-survives-revocation.md](early-token-survives-revocation.md): A token from a fast clock survived its revocation
 - [effects-before-token-check.md](effects-before-token-check.md): A token had effects before it was checked

@@ -120,6 +120,16 @@ void MemoryCache::EraseDatabase(uint64_t database_id) {
   }
 }
 
+void MemoryCache::EvictBytes(uint64_t byte_count) {
+  EntryList removed;
+  const MutexLock lock(mutex_);
+  const uint64_t kept_bytes =
+      entries_.GetUnpinnedBytes() - std::min(byte_count, entries_.GetUnpinnedBytes());
+  while (entries_.GetUnpinnedBytes() > kept_bytes) {
+    RemoveEntry(entries_.ChooseEvictedEntry().key, removed);
+  }
+}
+
 void MemoryCache::Clear() {
   EntryList removed;
   const MutexLock lock(mutex_);

@@ -57,6 +57,8 @@ class MemoryCache {
   bool Contains(const CacheKey& key) const;
   void Erase(const CacheKey& key);
   void EraseDatabase(uint64_t database_id);
+  // Evicts `byte_count`, or else all entries that are not pinned.
+  void EvictBytes(uint64_t byte_count);
   void Clear();
   uint64_t GetUsedBytes() const;
 

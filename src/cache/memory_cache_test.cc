@@ -26,5 +26,20 @@ TEST(MemoryCacheAllocationTest, FailedInsertLeavesNoEntry) {
   }
 }
 
+TEST(MemoryCacheEvictionTest, EvictBytesKeepsNewestAndPinnedEntries) {
+  constexpr uint64_t kEntryBytes = 1000 + kCacheEntryOverheadBytes;
+  MemoryCache cache(1 << 20);
+  for (uint64_t database_id = 0; database_id < 4; ++database_id) {
+    cache.Insert({database_id}, std::make_shared<const int>(1), 1000,
+                 database_id == 0 ? RetentionClass::kPinned : RetentionClass::kData);
+  }
+  cache.EvictBytes(kEntryBytes + 1);
+  EXPECT_EQ(cache.GetUsedBytes(), 2 * kEntryBytes);
+  EXPECT_TRUE(cache.Contains({3}));
+  cache.EvictBytes(UINT64_MAX);
+  EXPECT_EQ(cache.GetUsedBytes(), kEntryBytes);
+  EXPECT_TRUE(cache.Contains({0}));
+}
+
 }  // namespace
 }  // namespace coldpage

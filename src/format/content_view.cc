@@ -86,6 +86,7 @@ class LayeredView final : public ContentView {
 
   const Content& GetContent() const override { return content_; }
   LogSize GetLogSize() const override { return state_.log_size; }
+  size_t GetLoggedPageCount() const override { return state_.log.GetEntries().size(); }
 
   Result<std::optional<FrameLocation>> FindFrame(PageNumber page_number) const override {
     RETURN_IF_ERROR(CheckPageNumber(page_number));

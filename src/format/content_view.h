@@ -63,6 +63,8 @@ class ContentView {
 
   virtual const Content& GetContent() const = 0;
   virtual LogSize GetLogSize() const = 0;
+  // Returns the number of distinct pages in inline records. The view can keep an image of each.
+  virtual size_t GetLoggedPageCount() const = 0;
   // Returns the frame that ReadPage needs, or nullopt if it needs none. A page that the log
   // changed needs none once it has been read.
   virtual Result<std::optional<FrameLocation>> FindFrame(PageNumber page_number) const = 0;

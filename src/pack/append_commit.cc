@@ -193,6 +193,7 @@ Result<Content> EncodeCommit(Snapshot& base, PageChanges& changes, const PackLim
   if (ChangesSchema(pages, header)) record.set_needs_compaction(true);
   std::vector<PageNumber> page_numbers(pages.size());
   std::ranges::transform(pages, page_numbers.begin(), &ChangedPage::page_number);
+  pages.clear();  // The upload waits for the store, and does not need these images.
   RETURN_IF_ERROR(
       UploadPages(base, source, std::move(page_numbers), std::move(patch), context, content));
   return content;

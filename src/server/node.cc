@@ -21,6 +21,7 @@ constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kLeaseAcquisitionTime = std::chrono::seconds(6);
 constexpr Duration kMinPauseTime = std::chrono::seconds(2);
 constexpr double kMemoryPressureFraction = 0.85;
+constexpr double kEvictionTargetFraction = 0.8;  // The page cache gives up the excess above it.
 // Freed memory stays resident in each arena, and no budget counts it. It is returned once the node
 // uses half of its limit, and again after each further step.
 constexpr double kFirstTrimFraction = 0.5;
@@ -300,6 +301,11 @@ void Node::ReclaimMemory() {
   if (has_pressure) {
     runner_.GetSessions().CloseAllSessions();
     has_pressure = trim_and_check_pressure();
+  }
+  if (has_pressure) {
+    engine_->GetCache().GetMemory().EvictBytes(
+        resident_bytes_ -
+        static_cast<uint64_t>(kEvictionTargetFraction * options_.memory_limit_bytes));
   }
   runner_.SetMemoryPressure(has_pressure);
 }

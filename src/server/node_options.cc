@@ -83,9 +83,9 @@ Status CompleteNodeOptions(NodeOptions& options) {
 
   // 4/16 for open databases, 5/16 for requests, 2/16 for bulk work, and 1/16 each for large
   // commits, history, HTTP connections and threads. They are rarely full together, so the page
-  // cache gets a quarter too, and is cleared if the node nears its limit. Idle SQLite connections
+  // cache gets a quarter too, and shrinks if the node nears its limit. Idle SQLite connections
   // count as requests. Each keeps its database open, so a larger share for them would exceed that
-  // of the databases. The engine adds 1/32 for background flushes.
+  // of the databases. The engine adds 1/32 each for background flushes and small uploads.
   options.engine.cache.memory_bytes = memory_bytes / 4;
   options.engine.fetch.first_reply_timeout = kFirstReplyTimeout;
   options.engine.cache.disk_bytes =

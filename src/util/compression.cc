@@ -1,32 +1,58 @@
 #include "util/compression.h"
 
+#include <sched.h>
 #include <zstd.h>
 #include <zstd_errors.h>
 
-#include <memory>
-
-#include "util/thread_instance.h"
+#include <array>
+#include <atomic>
 
 namespace coldpage {
 namespace {
 
-struct ContextDeleter {
-  void operator()(ZSTD_CCtx* context) const { ZSTD_freeCCtx(context); }
-  void operator()(ZSTD_DCtx* context) const { ZSTD_freeDCtx(context); }
-};
+constexpr size_t kContextSlotCount = 64;
+// Only an input above 16 KiB needs a larger context, and its compression takes much longer than
+// the allocation.
+constexpr size_t kMaxIdleContextBytes = 512 * 1024;
 
-template <typename Context>
-Context* GetThreadContext(Context* (*create_context)()) {
-  auto& context = GetThreadInstance<std::unique_ptr<Context, ContextDeleter>>();
-  if (!context) context.reset(create_context());
-  if (!context) throw std::bad_alloc();
-  return context.get();
-}
+// Borrows the idle context of the current CPU, or creates one. A node has far more threads than
+// CPUs, so a context for each thread would exceed its memory limit. The slots need no lock, so
+// they stay usable after a fork and during the exit.
+template <typename Context, Context* (*CreateContext)(), size_t (*FreeContext)(Context*),
+          size_t (*GetContextBytes)(const Context*)>
+class BorrowedContext {
+ public:
+  BorrowedContext() : context_(GetSlot().exchange(nullptr)) {
+    if (context_ == nullptr) context_ = CreateContext();
+    if (context_ == nullptr) throw std::bad_alloc();
+  }
+  BorrowedContext(const BorrowedContext&) = delete;
+  BorrowedContext& operator=(const BorrowedContext&) = delete;
+  ~BorrowedContext() {
+    const bool is_kept = GetContextBytes(context_) <= kMaxIdleContextBytes;
+    FreeContext(is_kept ? GetSlot().exchange(context_) : context_);
+  }
+
+  Context* GetPointer() const { return context_; }
+
+ private:
+  struct alignas(64) Slot {
+    std::atomic<Context*> context = nullptr;
+  };
+
+  static std::atomic<Context*>& GetSlot() {
+    static constinit std::array<Slot, kContextSlotCount> slots;
+    return slots[static_cast<size_t>(sched_getcpu()) % kContextSlotCount].context;
+  }
+
+  Context* context_;
+};
 
 }  // namespace
 
 std::string Compress(std::string_view input, int level, std::string_view prefix) {
-  ZSTD_CCtx* const context = GetThreadContext(ZSTD_createCCtx);
+  const BorrowedContext<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx, ZSTD_sizeof_CCtx> borrowed;
+  ZSTD_CCtx* const context = borrowed.GetPointer();
   ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, level);
   if (!prefix.empty()) ZSTD_CCtx_refPrefix(context, prefix.data(), prefix.size());
@@ -40,7 +66,8 @@ std::string Compress(std::string_view input, int level, std::string_view prefix)
 }
 
 Result<std::string> Decompress(std::string_view frame, size_t max_bytes, std::string_view prefix) {
-  ZSTD_DCtx* const context = GetThreadContext(ZSTD_createDCtx);
+  const BorrowedContext<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx, ZSTD_sizeof_DCtx> borrowed;
+  ZSTD_DCtx* const context = borrowed.GetPointer();
   // The error values of ZSTD_getFrameContentSize are the two largest integers.
   const uint64_t content_size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (content_size >= ZSTD_CONTENTSIZE_ERROR || content_size > max_bytes) {

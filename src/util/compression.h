@@ -8,7 +8,7 @@
 namespace coldpage {
 
 // Returns one zstd frame that records its content size. The frame can refer to `prefix`, which
-// Decompress then needs unchanged. Both functions reuse one context for each thread.
+// Decompress then needs unchanged. Both functions reuse one context for each CPU.
 std::string Compress(std::string_view input, int level, std::string_view prefix = {});
 
 // Returns kCorrupt if `frame` is malformed or its content is larger than `max_bytes`.

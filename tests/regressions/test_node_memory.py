@@ -2,6 +2,7 @@
 
 import select
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import Iterator
 
@@ -9,8 +10,9 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
-from support.hrana import make_execute_request
-from support.node_limits import MIB, MemoryMonitor, make_series
+from support.hrana import HranaError, make_execute_request
+from support.node_limits import MIB, MemoryMonitor, make_series, run_concurrently
+from support.processes import wait_until
 from support.sockets import encode_request, open_socket, start_request
 from support.streams import CLOSE_REQUEST, encode_pipeline
 
@@ -84,3 +86,36 @@ def test_request_head_limit_bypassed(deployment: Deployment) -> None:
             if select.select([connection], [], [], 0.02)[0]:
                 break
         assert not connection.recv(4096).startswith(b"HTTP/1.1 200")
+
+
+@pytest.mark.load
+@pytest.mark.parametrize("write_sql", [
+    "REPLACE INTO notes VALUES (1, 0, hex(randomblob(100000)))",
+    "REPLACE INTO notes VALUES (1, 0, randomblob(30000))",
+    "UPDATE notes SET revision = revision + 1"], ids=["long_text", "short_blob", "many_pages"])
+def test_concurrent_commit_memory(deployment: Deployment, write_sql: str) -> None:
+    """Each tenant has one client, and together they commit faster than flushes finish."""
+    tenant_count, write_count = MEMORY_LIMIT_MIB * 3 // 4, 4
+    path = deployment.create_file("template.db", f"""
+        CREATE TABLE notes(id INTEGER PRIMARY KEY, revision, body);
+        {make_series(200)} INSERT INTO notes SELECT n, 1000, zeroblob(3500) FROM series""")
+    deployment.restart_rig("--profile", "reference")
+
+    def write_notes(index: int) -> None:
+        def try_write() -> bool:
+            try:
+                node.run_sql(f"tenant-{index}", write_sql)
+            except HranaError as error:
+                assert error.code == "OVERLOADED"
+                time.sleep(0.5)
+                return False
+            return True
+
+        for _ in range(write_count):
+            wait_until(try_write, timeout_seconds=60)
+
+    with run_limited_node(deployment, max_ratio=1) as node:
+        with ThreadPoolExecutor(32) as executor:
+            list(executor.map(lambda index: node.call_admin(
+                "PUT", f"tenant-{index}/file", path.read_bytes()), range(tenant_count)))
+        run_concurrently(write_notes, tenant_count)

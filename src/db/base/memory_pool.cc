@@ -9,8 +9,6 @@ namespace coldpage {
 namespace {
 
 constexpr std::string_view kPoolResourceName = "memory that other large operations use";
-// An operation up to this size never waits. The limits on requests and flushes bound their number.
-constexpr uint64_t kMaxUnreservedBytes = kMiB;
 // The page inventory, the page map and the join index take about 128 bytes for a page of 4 KiB.
 constexpr uint64_t kPageBytesPerMetadataByte = 32;
 
@@ -24,7 +22,7 @@ uint64_t EstimatePeakBytes(uint64_t page_bytes, size_t concurrency) {
 }  // namespace
 
 Result<MemoryPool::Grant> MemoryPool::Reserve(uint64_t page_bytes, size_t max_concurrency) {
-  if (limit_bytes_ == 0 || page_bytes <= kMaxUnreservedBytes) return Grant{max_concurrency};
+  if (limit_bytes_ == 0 || page_bytes <= max_unreserved_bytes_) return Grant{max_concurrency};
   const uint64_t max_bytes = GetMaxGrantBytes();
   size_t concurrency = max_concurrency;
   while (concurrency > 1 && EstimatePeakBytes(page_bytes, concurrency) > max_bytes) --concurrency;
@@ -34,7 +32,7 @@ Result<MemoryPool::Grant> MemoryPool::Reserve(uint64_t page_bytes, size_t max_co
 }
 
 Result<MemoryPool::Grant> MemoryPool::ReserveBytes(uint64_t byte_count) {
-  if (limit_bytes_ == 0 || byte_count <= kMaxUnreservedBytes) return Grant();
+  if (limit_bytes_ == 0 || byte_count <= max_unreserved_bytes_) return Grant();
   byte_count = std::min(byte_count, GetMaxGrantBytes());
   ASSIGN_OR_RETURN(const auto turn, queue_.AcquireUnlessCancelled(kPoolResourceName));
   MutexLock lock(mutex_);
@@ -49,7 +47,7 @@ Result<MemoryPool::Grant> MemoryPool::ReserveBytes(uint64_t byte_count) {
 
 Result<MemoryPool::Grant> MemoryPool::ReserveWithLowPriority(uint64_t page_bytes,
                                                              size_t max_concurrency) {
-  if (page_bytes <= kMaxUnreservedBytes) return Grant{max_concurrency};
+  if (page_bytes <= max_unreserved_bytes_) return Grant{max_concurrency};
   ASSIGN_OR_RETURN(const auto turn, low_priority_queue_.AcquireUnlessCancelled(kPoolResourceName));
   return Reserve(page_bytes, max_concurrency);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "util/bytes.h"
 #include "util/fifo_semaphore.h"
 
 namespace coldpage {
@@ -21,10 +22,15 @@ class MemoryPool {
     std::unique_ptr<MemoryPool, Releaser> reservation;
   };
 
-  // Zero `limit_bytes` means no limit.
-  MemoryPool(Runtime& runtime, uint64_t limit_bytes)
+  static constexpr uint64_t kMaxSmallOperationBytes = kMiB;
+
+  // Zero `limit_bytes` means no limit. An operation of up to `max_unreserved_bytes` never waits, so
+  // another limit must bound the number of those.
+  MemoryPool(Runtime& runtime, uint64_t limit_bytes,
+             uint64_t max_unreserved_bytes = kMaxSmallOperationBytes)
       : runtime_(runtime),
         limit_bytes_(limit_bytes),
+        max_unreserved_bytes_(max_unreserved_bytes),
         queue_(runtime, 1),
         low_priority_queue_(runtime, 1),
         memory_released_(runtime.CreateCondition()) {}
@@ -44,6 +50,7 @@ class MemoryPool {
 
   Runtime& runtime_;
   const uint64_t limit_bytes_;
+  const uint64_t max_unreserved_bytes_;
   FifoSemaphore queue_;  // Its holder is the next to get memory.
   FifoSemaphore low_priority_queue_;
   Mutex mutex_;

@@ -44,6 +44,8 @@ Status SendMarkerRequest(EngineContext& engine, StoreMethod method, const Marker
                          Duration timeout = FetchOptions().timeout) {
   FetchOptions options = GetMarkerFetchOptions();
   options.timeout = timeout;
+  // A commit can wait for a marker, and under load a background request can wait for seconds.
+  if (method == StoreMethod::kPut) options.context.priority = Priority::kLarge;
   return engine.scheduler.Execute({.method = method, .key = GetMarkerKey(marker)}, options)
       .status();
 }

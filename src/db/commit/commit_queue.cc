@@ -79,6 +79,7 @@ void CommitQueue::ReleaseHeadSnapshot() {
   std::shared_ptr<Snapshot> released;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
   if (!is_publishing_ && !next_group_ && close_reason_.ok()) released.swap(head_.version.snapshot);
+  if (released) log_memory_.ShrinkReservation(nullptr);
 }
 
 Result<QueueHead> CommitQueue::LoadHead(const FetchContext& context) {
@@ -154,7 +155,10 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
                                           ? DescribeDimensions(change.snapshot->GetContent())
                                           : RetainedVersion()});
     }
-    if (change.snapshot) head_.version.snapshot = std::move(change.snapshot);
+    if (change.snapshot) {
+      log_memory_.ShrinkReservation(&change.snapshot->GetView());
+      head_.version.snapshot = std::move(change.snapshot);
+    }
     group.snapshot = head_.version.snapshot;
     group.state_id = head_.version.state_id;
     if (change.edit) group.edits.push_back(std::move(change.edit));

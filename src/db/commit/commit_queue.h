@@ -73,6 +73,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   void ReleaseHeadSnapshot();
   std::shared_ptr<UploadBatch> StartUploads(FetchContext context, Task before_upload = nullptr);
 
+  LogMemory& GetLogMemory() { return log_memory_; }
+
   // See db/engine/request_tracking.h.
   void AdmitRequest(TrackedRequest& request);
   // Does not block.
@@ -140,6 +142,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   const Owner owner_;
   const uint64_t epoch_;
   const std::shared_ptr<UploadSequencer> sequencer_;
+  LogMemory log_memory_{engine_.log_memory, database_name_};  // Of the head.
 
   mutable Mutex mutex_;
   const std::unique_ptr<Condition> publisher_finished_;

@@ -7,6 +7,7 @@
 #include "db/base/clock_calibrator.h"
 #include "db/base/memory_pool.h"
 #include "db/base/name_log.h"
+#include "db/commit/log_memory.h"
 #include "db/lease/node_lease.h"
 #include "db/lease/store_probe.h"
 #include "db/manifest/retention.h"
@@ -93,6 +94,9 @@ struct EngineContext {
   MemoryPool bulk_memory{runtime, options.bulk_memory_bytes};
   MemoryPool flush_memory{runtime, options.commit_memory_bytes / 2};
   MemoryPool commit_memory{runtime, options.commit_memory_bytes};
+  // For small commits that `log_memory` has no room for. They do not wait behind large ones.
+  MemoryPool small_upload_memory{runtime, options.commit_memory_bytes / 2, 0};
+  ResourceBudget log_memory = CreateLogMemoryBudget(options.limits.max_open_database_bytes);
   std::atomic<bool> is_draining = false;  // See StartDraining.
   std::atomic<bool> is_isolated = false;  // See SetIsolated.
   EngineCounters counters;

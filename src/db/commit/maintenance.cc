@@ -310,10 +310,12 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   ASSIGN_OR_RETURN(const auto writer_lock, LockWriter());
   // An import or fork replaces all pages through this queue, and closes it.
   RETURN_IF_ERROR(CheckIsOpen(queue));
-  ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(context));
-  ASSIGN_OR_RETURN(auto rebased,
-                   reader_->GetLoader().LoadSnapshot(
-                       RebaseContent(rewritten, head.version.snapshot->GetContent()), context));
+  // Commits wait for the writer lock, and under load a background request can wait for long.
+  const FetchContext locked_context{.priority = Priority::kLarge, .reason = "rewrite"};
+  ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(locked_context));
+  ASSIGN_OR_RETURN(auto rebased, reader_->GetLoader().LoadSnapshot(
+                                     RebaseContent(rewritten, head.version.snapshot->GetContent()),
+                                     locked_context));
   return queue.Enqueue({.snapshot = std::move(rebased),
                         .edit =
                             [&options = engine_.options, source, archived](Manifest& next) {

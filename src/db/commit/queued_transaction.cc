@@ -153,12 +153,18 @@ Result<std::shared_ptr<Snapshot>> QueuedTransaction::BuildSnapshot(PageChanges& 
                                            changes));
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
+  const uint64_t page_bytes = changes.ListChangedPages().size() * changes.GetPageSize();
+  PackLimits limits = engine.options.pack_limits;
+  const bool may_inline = access_.queue->GetLogMemory().TryReserveCommit(
+      base_.version.snapshot->GetView(), page_bytes, limits.max_inline_commit_bytes);
+  if (!may_inline) limits.max_inline_commit_bytes = 0;
   ASSIGN_OR_RETURN(
       const MemoryPool::Grant memory,
-      engine.commit_memory.Reserve(changes.ListChangedPages().size() * changes.GetPageSize(),
-                                   engine.options.transfer_concurrency));
+      may_inline || page_bytes > MemoryPool::kMaxSmallOperationBytes
+          ? engine.commit_memory.Reserve(page_bytes, engine.options.transfer_concurrency)
+          : engine.small_upload_memory.ReserveBytes(page_bytes));
   ASSIGN_OR_RETURN(Content commit,
-                   EncodeCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
+                   EncodeCommit(*base_.version.snapshot, changes, limits,
                                 {engine.runtime, uploads, loader, memory.concurrency}));
   return loader.ExtendSnapshot(*base_.version.snapshot, std::move(commit), changes, context);
 }

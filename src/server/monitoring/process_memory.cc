@@ -17,7 +17,8 @@ extern "C" {
 // The options of jemalloc. A node has hundreds of threads, and each thread cache and arena keeps
 // its own free memory. Large replies reuse resident pages too (journal/fetch-memory.md).
 [[gnu::visibility("default")]] const char* malloc_conf =
-    "narenas:4,tcache_max:8192,oversize_threshold:0";
+    "narenas:4,tcache_max:8192,tcache_nslots_small_min:2,tcache_nslots_small_max:16,"
+    "oversize_threshold:0";
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 

@@ -1,0 +1,40 @@
+# Ordinary commits took a node to four times its memory limit
+
+A model testing the limits found it. With one client for each of 192 tenants that replace a note of 200 kB, a node with
+`--memory-limit 256MiB` reached 1,006 MiB. With 1,536 tenants and the default 2 GiB it reached 4,313 MiB.
+
+**Causes**, from jemalloc's heap profile at the peak of the small case:
+
+| Holder | MB |
+|---|---|
+| Copies of the inline logs, in views, saved manifests, manifests in flight and their encodings | 260 |
+| Images of the logged pages | 145 |
+| A zstd context in each of about 400 threads | 143 |
+| Thread caches of the allocator, by a run without them | About 90 |
+
+Flushes have 32 permits and take three round trips, so commits arrived faster than logs were flushed. Each log could grow to
+4 MiB, and only the eviction of idle databases counted it.
+
+**Fix.** Each row includes those above it. The peaks are of single runs of the small case, on a busy machine with 32 CPUs.
+
+| Change | Peak MiB |
+|---|---|
+| A zstd context for each CPU. Logs share a budget of 1/8 of the limit, and a commit that does not fit is uploaded instead of inlined | 435 |
+| Those uploads reserve memory in a pool of their own. Near the limit, the page cache evicts the excess | 339 |
+| A thread cache keeps at most 16 blocks of a size | 288 |
+| The budget is 1/16, because a flush and idle connections keep the previous log alive for a while | 252 |
+
+The large case then peaks at 1,739 MiB. Notes of 30 kB and 900 kB peak at 276 and 248 MiB in the small case.
+
+**What failed.** The first complete version saved only 3,795 to 5,107 of the large case's 12,288 commits in 40 s, and
+some got `SQLITE_BUSY`. An uploaded commit waits for its cleanup marker, which had background priority, and a saturated node
+sends almost no background requests. Markers now have the priority of commits, and so do the reads that a flush makes under the
+writer lock. The large case then saved 11,977.
+
+**Not chosen.** A commit could wait for a flush instead, but one commit of many slightly changed pages holds up to 16 MiB of
+images and makes no flush due. Refusing requests by the resident size acts too late, since requests are admitted a round trip before they grow.
+
+**Cost.** While logs fill their budget, a commit takes two round trips and two PUTs. Requests then hold their memory for longer:
+206 of 1,536 got `OVERLOADED` in the small case, against 8 before, and 311 of 12,288 in the large one, against none.
+
+`test_concurrent_commit_memory` has three kinds of writes. On 0.3.0 they peak at 642 to 1,407 MiB under a limit of 512.
