@@ -3,6 +3,7 @@
 #include "db/base/store_id.h"
 #include "db/commit/release_requests.h"
 #include "db/engine/exclusive_write.h"
+#include "db/lease/old_holders.h"
 #include "db/lifecycle/cleanup.h"
 #include "db/lifecycle/upgrade.h"
 #include "db/transfer/import_file.h"
