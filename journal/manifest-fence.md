@@ -53,6 +53,19 @@ Each release imported two databases, labelled and wrote one, deleted the other, 
 No refused command changed a manifest. The last row cannot be closed:
 [no stored object stops 0.1.0 at its start](bugs/old-node-repeats-key.md).
 
+## The upgrade under load
+
+The fault test started on 0.3.0, and then upgraded, rolled back, upgraded and finalized. It ran on 4 busy CPUs, with
+`--nodes 4 --clients 48 --script-clients 8 --isolated-rounds 0 --faults 12 --busy-machine`.
+
+| Run | Commits | Violations |
+|---|---|---|
+| Every role ran during the upgrade | 83,551 | Too few commits; `key_saved_despite_failure` 44 times |
+| The keyed role started after it | 97,082 | Too few commits: the minimum is 100,000 |
+
+All 44 occurred while a node of 0.3.0 was running, and none in the 1,944 keyed operations after finalization. That
+release does not make the failure of a key final, so this rule holds only once every node is upgraded.
+
 ## Fixtures
 
 | Directory in `tests/fixtures` | Written by |
