@@ -122,16 +122,13 @@ std::optional<HttpResponse> Node::RefuseMisdirectedRequest(const HttpHead& head)
 HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   const HttpHead& head = exchange.GetHead();
   const std::string_view path = exchange.GetPath();
-  const bool is_health_check = path == "/health";
-  if (auto response = is_health_check ? std::nullopt : ApplyOriginPolicy(exchange)) {
-    return *std::move(response);
-  }
-  if (const Status status = CheckRequestOptions(exchange); !status.ok()) {
-    return MakeErrorResponse(status);
-  }
-  if (is_health_check) {
+  if (path == "/health") {
     UpdateServingState();  // After a pause, this request can precede the periodic update.
     return MakeHealthResponse(*membership_, *engine_, is_serving_);
+  }
+  if (auto response = ApplyOriginPolicy(exchange)) return *std::move(response);
+  if (const Status status = CheckRequestOptions(exchange); !status.ok()) {
+    return MakeErrorResponse(status);
   }
   if (auto response = HandleTokenlessRequest(exchange)) return *std::move(response);
   Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),

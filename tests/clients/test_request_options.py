@@ -67,7 +67,7 @@ def test_database_endpoints_refuse_option(items_node: Node, query: str, headers:
 
 
 @pytest.mark.parametrize("method, path", [
-    ("GET", "/health"), ("GET", "/metrics"), ("GET", "/admin/members"), ("GET", "/admin/queries"),
+    ("GET", "/metrics"), ("GET", "/admin/members"), ("GET", "/admin/queries"),
     ("GET", "/admin/databases"), ("GET", "/admin/databases/acme/usage"),
     ("DELETE", "/admin/databases/acme"), ("POST", "/internal/release/acme")])
 def test_other_endpoints_refuse_parameter(items_node: Node, method: str, path: str) -> None:
@@ -76,6 +76,8 @@ def test_other_endpoints_refuse_parameter(items_node: Node, method: str, path: s
 
 
 def test_supported_options_are_accepted(items_node: Node) -> None:
+    # A monitor adds such a parameter to bypass caches.
+    assert items_node.send_request("GET", "/health?t=1799522400").status == 200
     assert items_node.send_request("POST", "/internal/release/acme?for_reader=true").status == 200
     assert items_node.send_request("GET", "/db/acme/dump?",
                                    headers={"X-Namespace": "acme"}).status == 200
