@@ -29,16 +29,37 @@ while `inTransaction` is true. A node of 0.3.0 adds no marker and converts no er
 
 **Tests.** `test_failed_transactions.py` also runs the faults with `@libsql/client`, over HTTP and WebSocket. `serverless.test.js` has ordinary use.
 
-## Open: the driver gets no reply from a node
+## Earlier versions of the driver
+
+A model that tested the fix ran the same faults with 1.4.0, 1.2.3 and 1.1.3. Version 1.2.3 still saved statements, because its cursors have no probe, and
+their replies lost the marker. Now each cursor with a marked baton is the driver's. Versions before 1.4 also need a URL without a trailing slash.
+
+**Open.** Version 1.1.3 never requests the autocommit state. Its `BEGIN` is a plain `sequence`, as any client of `/v3` can send, so recognizing it would change
+the documented statuses for those. Version 1.2.3 is not recognized either if it sends `BEGIN` in a cursor. `test_serverless_driver_1_1_is_recognized` is an expected failure.
+
+## The driver gets no reply from a node
 
 After a proxy's error, a lost connection or its `queryTimeout`, the driver's next request equals the first one of a new connection, except for its URL:
-it keeps the last `base_url`. In a trial, a proxy set that to `/db/NAME/txn` during a transaction, and gave an aborted baton to each request for that URL without one.
-After a 502, all three transaction APIs then saved nothing.
+it keeps the last `base_url`, which must be absolute.
 
-It was not built, because `base_url` must be absolute, and a node does not know the URL of its clients. A TCP proxy that terminates TLS adds no header, so a
-guess from `Host` would make the client send its token without TLS. An option for the public URL would work, but would leave the default as it is.
+**Fix.** If a request states the database's URL in `Coldpage-Database-Url`, the entry node sets `base_url` to that URL plus `/transaction` until the transaction
+ends. There, a missing baton counts as the aborted one. The packaged HAProxy adds the header when it terminates TLS. The driver assumes autocommit mode after the loss, so it
+wraps a queued batch in `BEGIN` and `COMMIT`. That reset the aborted baton, so only a `BEGIN` without other statements does that now.
 
-**Test.** `test_serverless_request_is_lost_in_proxy`, an expected failure.
+**Cost.** If the `ROLLBACK` of a shared connection is lost too, its statements fail until the next `ROLLBACK` or `BEGIN`.
+
+**Open.** Without the header, the loss remains. These sources of the URL were rejected by argument:
+
+| Source | Why it is a guess |
+|---|---|
+| `Host` on a plain listener, or `X-Forwarded-Proto: http` | A TCP proxy in front can terminate TLS, and adds no header. The client would send its token without TLS. |
+| `Host` with the node's own TLS or `X-Forwarded-Proto: https` | A proxy can have replaced the host, dropped its port or rewritten the path. Each transaction would then fail, and send its token to another URL. |
+| `Host` of a request without a token | Such a node accepts only its own or a loopback host, so a proxy has to replace it. |
+
+Each would also need a second rule for a rolling upgrade, since a node of 0.3.0 answers the transaction's URL with 404. An option of the node would state the same as the
+header, but for only one URL and path layout.
+
+**Tests.** `test_killed_entry_node_behind_haproxy_saves_nothing` and `test_missing_reply_with_stated_url_saves_nothing`. `test_serverless_request_is_lost_in_proxy` is an expected failure.
 
 ## A statement that is queued after the ROLLBACK
 
@@ -52,4 +73,4 @@ A connection that writes after its `ROLLBACK` on purpose sends the same requests
 | The native package's `ROLLBACK` is lost in a proxy | No node sees a failure, so none issues that baton. The [requests are equal](native-transaction-outlives-entry-node.md) to those of a transaction that continues. |
 | A proxy refuses a request, and the client sends `COMMIT` with the same baton | The same: the node receives exactly the requests of a transaction without that statement. |
 | Malformed framing hides the baton | The node cannot tell which stream the request was for, and [must not end all of them](stream-open-after-http-error.md). This driver's framing is that of `fetch`. |
-| The native package's `PRAGMA foreign_keys=OFF` ends at its next `close` | In a trial, a proxy added a baton to the reply of `close`, and the next request had none. An absolute `base_url` did outlast the `close`, and a relative one failed with "client requires absolute-form URIs". So this has the same obstacle as above, and stays open. |
+| The native package's `PRAGMA foreign_keys=OFF` ends at its next `close` | In a trial, a proxy added a baton to the reply of `close`, and the next request had none. An absolute `base_url` did outlast the `close`, and a relative one failed with "client requires absolute-form URIs". It would need the header, and a second URL that carries the setting, so it stays open. |

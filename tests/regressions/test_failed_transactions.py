@@ -2,15 +2,20 @@
 
 import json
 import signal
+import time
+from contextlib import ExitStack
 from typing import Any
 
 import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
-from support.hrana import Json
+from support.haproxy import run_haproxy
+from support.hrana import Json, make_statement
 from support.http_mock import MockRequest, MockResponse, forward_request
 from support.javascript import needs_npm_packages
+from support.processes import wait_until
+from support.sockets import encode_request, start_request
 from support.streams import make_sequence_request
 from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
 
@@ -29,9 +34,10 @@ import { connect } from "@tursodatabase/serverless";
 import { createClient } from "@tursodatabase/serverless/compat";
 import { createClient as createLibsqlClient } from "@libsql/client";
 import { setTimeout as sleep } from "node:timers/promises";
-const [url, api, authToken] = process.argv.slice(2);
+const [url, api, authToken, statesUrl] = process.argv.slice(2);
 const open = { compat: createClient, libsql: createLibsqlClient }[api] ?? connect;
-const database = open({ url, authToken });
+const requestHeaders = statesUrl ? { "Coldpage-Database-Url": url } : {};
+const database = open({ url, authToken, requestHeaders });
 const insert = label => `INSERT INTO entries VALUES ('${label}')`;
 const wrapCompat = target => ({ run: sql => target.execute(sql), batch: sqls => target.batch(sqls),
                                 exec: sql => target.executeMultiple(sql) });
@@ -53,7 +59,7 @@ await runTransaction(async target => {
   await target.run(insert("first"));
   PAUSE;
   const calls = [CALLS () => target.run(insert("run")), () => target.exec(insert("exec")),
-                 () => target.batch([insert("batch")]), () => target.run("SELECT 1"),
+                 () => target.batch([insert("batch")], "write"), () => target.run("SELECT 1"),
                  () => target.run(insert("last"))];
   // The compatibility layer has no queue, so its program continues after each error.
   const errors = [];
@@ -69,10 +75,10 @@ console.log(JSON.stringify(error));
 
 
 def run_transaction(deployment: Deployment, url: str, api_name: str, pause: str = "",
-                    calls: str = "", token: str = "") -> Any:
-    """Returns the code or message of the transaction's error. The other arguments are code."""
+                    calls: str = "", token: str = "", states_url: bool = False) -> Any:
+    """Returns the code or message of the transaction's error. `pause` and `calls` are code."""
     source = SOURCE.replace("PAUSE", pause).replace("CALLS", calls)
-    return json.loads(deployment.run_javascript(source, url, api_name, token))
+    return json.loads(deployment.run_javascript(source, url, api_name, token, "1" * states_url))
 
 
 def get_labels(node: Node, database_name: str) -> list[Any]:
@@ -199,6 +205,106 @@ def test_other_request_with_marked_baton_gets_http_error(deployment: Deployment)
     assert node.send_sql("acme", "COMMIT", baton=baton).error is None
     reply = node.send_sql("acme", "COMMIT", baton=baton)
     assert (reply.status, reply.error_code) == (400, "STREAM_EXPIRED")
+
+
+class DriverStream:
+    """Begins a transaction with the requests of version 1.2, whose cursors have no probe."""
+
+    def __init__(self, node: Node, database_name: str,
+                 requests_autocommit_state: bool = True) -> None:
+        self.node, self.database_name = node, database_name
+        self.baton = None
+        state_requests = [{"type": "get_autocommit"}] * requests_autocommit_state
+        self.send_request("pipeline",
+                          {"requests": [make_sequence_request("BEGIN"), *state_requests]})
+
+    def send_request(self, endpoint: str, body: Json) -> bytes:
+        response = self.node.send_request(
+            "POST", f"/db/{self.database_name}/v3/{endpoint}",
+            json.dumps({"baton": self.baton, **body}, separators=(",", ":")).encode())
+        assert response.status == 200, response.body
+        self.baton = json.loads(response.body.splitlines()[0])["baton"]
+        return response.body
+
+    def send_cursor(self, sql: str) -> bytes:
+        return self.send_request("cursor", {"batch": {"steps": [{"stmt": make_statement(sql)}]}})
+
+
+def test_cursor_without_probe_continues_marked_transaction(deployment: Deployment) -> None:
+    entry_node, _, name = start_nodes(deployment)
+    stream = DriverStream(entry_node, name)
+    assert b"error" not in stream.send_cursor("INSERT INTO entries VALUES (1)")
+    assert b"INVALID_ARGUMENT" in stream.send_cursor("SELECT \0")
+    assert b"STREAM_EXPIRED" in stream.send_cursor("INSERT INTO entries VALUES (2)")
+    assert get_labels(entry_node, name) == []
+
+
+def test_serverless_driver_1_1_is_recognized(deployment: Deployment) -> None:
+    entry_node, _, name = start_nodes(deployment)
+    stream = DriverStream(entry_node, name, requests_autocommit_state=False)
+    assert b"SQLITE_CONSTRAINT" in stream.send_cursor("INSERT INTO entries VALUES ('rejected')")
+    stream.send_cursor("INSERT INTO entries VALUES (1)")
+    assert get_labels(entry_node, name) == []
+
+
+def test_overload_aborts_transaction(deployment: Deployment) -> None:
+    node = deployment.start_node("--memory-limit", "256MiB", "--transaction-idle-timeout", "1m")
+    node.create_database("acme", SCHEMA_SQL)
+    stream = DriverStream(node, "acme")
+    # Dumps whose body never arrives take the database's share of the running requests.
+    request = encode_request("GET", "/db/acme/dump", framing_field="Content-Length: 1")
+    with ExitStack() as connections:
+        for _ in range(200):
+            connections.enter_context(start_request(node, request))
+        wait_until(lambda: node.send_sql("acme", "SELECT 1").error_code == "OVERLOADED")
+        assert b"OVERLOADED" in stream.send_cursor("INSERT INTO entries VALUES (1)")
+    wait_until(lambda: b"STREAM_EXPIRED" in stream.send_cursor("INSERT INTO entries VALUES (2)"))
+    wait_until(lambda: b"error" not in stream.send_cursor("ROLLBACK"))
+    assert get_labels(node, "acme") == []
+
+
+@pytest.mark.parametrize("api_name", API_NAMES)
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_killed_entry_node_behind_haproxy_saves_nothing(deployment: Deployment, api_name: str,
+                                                        is_killed: bool) -> None:
+    entry_node, owner, name = start_nodes(deployment, "--transaction-idle-timeout", "3s")
+    deployment.environment["NODE_EXTRA_CA_CERTS"] = f"{deployment.work_directory}/certificate.pem"
+    # Round-robin balancing sends one of the next two requests to the paused node.
+    process_id = entry_node.process.pid
+    pause = (f"process.kill({process_id}, 'SIGSTOP');"
+             f"setTimeout(() => process.kill({process_id}, 'SIGKILL'), 500)")
+    with run_haproxy([entry_node, owner], deployment.work_directory, uses_tls=True) as url:
+        error = run_transaction(deployment, f"{url}/db/{name}/", api_name, pause * is_killed)
+    assert (error is not None) == is_killed
+    first_labels = [] if is_killed else ["first", "run", "exec", "batch", "last"]
+    assert get_labels(owner, name) == [*first_labels, "repeated", "autocommit"]
+
+
+@pytest.mark.parametrize("api_name", ["transactionAsync", "transaction"])
+@pytest.mark.parametrize("call, expected_error", [
+    ("target.run(insert('lost_request'))", "HTTP error! status: 502"),
+    ("target.exec(insert('lost_reply'))", "HTTP error! status: 502"),
+    ("target.run(insert('late_reply'), { queryTimeout: 100 })", "TIMEOUT"),
+], ids=["lost_request", "lost_reply", "client_timeout"])
+def test_missing_reply_with_stated_url_saves_nothing(deployment: Deployment, api_name: str,
+                                                     call: str, expected_error: str) -> None:
+    entry_node, _, name = start_nodes(deployment, "--transaction-idle-timeout", "2s")
+
+    def handle_request(request: MockRequest) -> MockResponse:
+        request.target = request.target.replace("/prefix", f"/db/{name}")
+        if b"lost_request" in request.body:
+            return MockResponse(502)
+        response = forward_request(request, entry_node.url)
+        if b"late_reply" in request.body:
+            time.sleep(2)
+        return MockResponse(502) if b"lost_reply" in request.body else response
+
+    # The batch is the first request without a baton, so the driver wraps it in a transaction.
+    calls = f"() => {call}, () => target.batch([insert('wrapped')], 'write'),"
+    url = f"{deployment.start_mock(handle_request).url}/prefix/"
+    assert run_transaction(deployment, url, api_name, calls=calls,
+                           states_url=True) == expected_error
+    assert get_labels(entry_node, name) == ["repeated", "autocommit"]
 
 
 def test_serverless_request_is_lost_in_proxy(deployment: Deployment) -> None:

@@ -8,17 +8,25 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Iterator, Sequence
 
+from support.certificates import create_certificate
 from support.cluster import Node
 
 
 @contextmanager
-def run_haproxy(nodes: Sequence[Node], directory: Path) -> Iterator[str]:
-    """Runs packaging/haproxy.cfg with only its addresses replaced, and returns its URL."""
+def run_haproxy(nodes: Sequence[Node], directory: Path, uses_tls: bool = False) -> Iterator[str]:
+    """Runs packaging/haproxy.cfg with only its addresses replaced, and returns its URL.
+
+    With `uses_tls`, clients must trust certificate.pem in `directory`.
+    """
     executable = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
     assert executable, "haproxy is not installed"
     text = (Path(__file__).parents[2] / "packaging" / "haproxy.cfg").read_text()
     with socket.create_server(("127.0.0.1", 0)) as listener:
         replacements = {"bind :80": f"bind fd@{listener.fileno()}", "/dev/log": "stderr"}
+        if uses_tls:
+            _, certificate, _, key, *_ = create_certificate(directory, "127.0.0.1")
+            shutil.copy(key, f"{certificate}.key")
+            replacements["bind :80"] += f" ssl crt {certificate}"
         for number, node in enumerate(nodes[:2], 1):
             replacements[f"node-{number}.internal:8080"] = node.address
         if len(nodes) == 1:
@@ -31,6 +39,6 @@ def run_haproxy(nodes: Sequence[Node], directory: Path) -> Iterator[str]:
         with subprocess.Popen([executable, "-db", "-n", "100", "-f", directory / "haproxy.cfg"],
                               pass_fds=[listener.fileno()]) as process:
             try:
-                yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+                yield f"{'https' if uses_tls else 'http'}://127.0.0.1:{listener.getsockname()[1]}"
             finally:
                 process.kill()

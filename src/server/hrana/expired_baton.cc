@@ -1,6 +1,7 @@
 #include "server/hrana/expired_baton.h"
 
 #include "server/api/baton_scanner.h"
+#include "server/http/serverless_client.h"
 #include "server/query/pipeline_encoder.h"
 #include "server/sessions/baton.h"
 #include "sql/tokenizer.h"
@@ -23,23 +24,29 @@ bool StartsWithRollback(const Pipeline& pipeline) {
          TokenizeFirstStatement(text).ReadToken().Matches("ROLLBACK");
 }
 
+// Requires a statement. The serverless client's autocommit probe does not count.
+bool HasSingleStatement(const Pipeline& pipeline) {
+  std::string_view sql = pipeline.statements.front().sql;
+  ConsumeStatement(sql);
+  return (pipeline.statements.size() == 1 || HasAutocommitProbe(pipeline)) &&
+         ConsumeStatement(sql).kind == StatementKind::kNone;
+}
+
 bool IsLoneRollback(const Pipeline& pipeline) {
   if (!StartsWithRollback(pipeline)) return false;
   const StreamRequest& request = pipeline.requests.front();
   if (!pipeline.has_serverless_client) {
     return pipeline.statements.size() == 1 && request.type == RequestType::kBatch;
   }
-  std::string_view sql = pipeline.statements.front().sql;
-  ConsumeStatement(sql);
-  return (pipeline.is_cursor || request.statement_count == 1) &&
-         request.type != RequestType::kDescribe &&
-         ConsumeStatement(sql).kind == StatementKind::kNone;
+  return request.type != RequestType::kDescribe && HasSingleStatement(pipeline);
 }
 
 bool AbandonsTransaction(const Pipeline& pipeline) {
   const StatementKind kind = AnalyzeFirstStatement(pipeline).kind;
-  return kind == StatementKind::kBegin || kind == StatementKind::kBeginWithLock ||
-         StartsWithRollback(pipeline);
+  // After a lost reply, the serverless client wraps a queued batch in BEGIN and COMMIT.
+  return (kind == StatementKind::kBegin || kind == StatementKind::kBeginWithLock ||
+          StartsWithRollback(pipeline)) &&
+         (!pipeline.has_serverless_client || HasSingleStatement(pipeline));
 }
 
 // Gives `first_outcome` to the first statement of each request, and skips the others.
@@ -55,8 +62,8 @@ HttpResponse EncodeWithoutRunning(const Pipeline& pipeline, StatementOutcome fir
     if (request.statement_count != 0)
       outcome.statements[request.first_statement_index] = first_outcome;
   }
-  // The second step of that client's cursor runs only in autocommit mode.
-  if (pipeline.has_serverless_client && pipeline.is_cursor && !first_outcome.error) {
+  // The probe runs only in autocommit mode.
+  if (HasAutocommitProbe(pipeline) && !first_outcome.error) {
     outcome.statements.back() = first_outcome;
   }
   return EncodePipelineResponse(pipeline, outcome, baton);

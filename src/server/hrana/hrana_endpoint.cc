@@ -130,6 +130,7 @@ class RoutedQuery {
     }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     DescribeClient(query_.pipeline);
+    ReplaceDroppedBaton(exchange_, query_.pipeline);
     // A refusal repeats the baton, which the load balancer would then accept again.
     if (auto refusal =
             RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name,
@@ -153,6 +154,7 @@ class RoutedQuery {
         }
         response = *std::move(reply);
       }
+      if (response.ok() && query_.pipeline.has_serverless_client) SetBaseUrl(exchange_, *response);
     }
     if (response.ok() && !entry_process_name_.empty()) {
       node_.runner.GetStreams().SetEntryProcess(FindTransactionBaton(*response),
@@ -354,7 +356,7 @@ std::string_view HranaEndpoint::GetDatabaseName(std::string_view path) {
 }
 
 std::string_view HranaEndpoint::GetEndpoint(std::string_view path) {
-  return path.substr(kPathPrefix.size() + GetDatabaseName(path).size());
+  return RemoveTransactionSegment(path.substr(kPathPrefix.size() + GetDatabaseName(path).size()));
 }
 
 HttpResponse MakeOtherDatabaseResponse() {

@@ -1,5 +1,8 @@
 #include "server/http/serverless_client.h"
 
+#include "format/keys.h"
+#include "server/api/json_writer.h"
+
 namespace coldpage {
 namespace {
 
@@ -11,6 +14,10 @@ constexpr char kAbortedMarker = 'x';
 // exclude more of them. Inside a JSON string, the quotation marks would be escaped.
 constexpr std::string_view kAutocommitRequest = R"(},{"type":"get_autocommit"}])";
 
+constexpr std::string_view kDatabaseUrlField = "Coldpage-Database-Url";
+constexpr std::string_view kPathPrefix = "/db/";
+constexpr std::string_view kTransactionSegment = "/transaction";
+
 char GetMarker(std::string_view baton) {
   return IsHeldBaton(baton) ? baton[baton.rfind('_') - 1] : '\0';
 }
@@ -20,27 +27,59 @@ bool HasMarker(std::string_view baton) {
   return marker == kServerlessMarker || marker == kAbortedMarker;
 }
 
-bool HasMarkedBaton(const HttpExchange& exchange) {
-  const std::string_view path = exchange.GetPath();
-  return HasMarker(exchange.GetHeldBaton()) &&
-         (path.ends_with("/v3/pipeline") || path.ends_with("/v3/cursor"));
+struct DriverPath {
+  std::string_view database_name;
+  bool is_transaction_url = false;
+};
+
+// Returns nullopt unless the driver uses the request's endpoint.
+std::optional<DriverPath> ParseDriverPath(const HttpExchange& exchange) {
+  std::string_view path = exchange.GetPath();
+  if (!path.starts_with(kPathPrefix)) return std::nullopt;
+  path.remove_prefix(kPathPrefix.size());
+  const std::string_view database_name = path.substr(0, path.find('/'));
+  path.remove_prefix(database_name.size());
+  const std::string_view endpoint = RemoveTransactionSegment(path);
+  if ((endpoint != "/v3/pipeline" && endpoint != "/v3/cursor") ||
+      !ValidateDatabaseName(database_name).ok()) {
+    return std::nullopt;
+  }
+  return DriverPath{database_name, endpoint != path};
 }
 
-// The result has the form of GenerateRolledBackBaton, so IsTransactionBaton holds for it.
-std::string MakeAbortedBaton(std::string_view baton) {
-  return fmt::format("{}:r{}_0", baton.substr(0, baton.rfind(':')), kAbortedMarker);
+bool UsesTransactionUrl(const HttpExchange& exchange) {
+  const std::optional<DriverPath> path = ParseDriverPath(exchange);
+  return path && path->is_transaction_url;
+}
+
+// Returns the aborted baton if the request's baton or URL is that of the driver's transaction.
+std::optional<std::string> MakeAbortedBaton(const HttpExchange& exchange) {
+  const std::optional<DriverPath> path = ParseDriverPath(exchange);
+  if (!path || (!path->is_transaction_url && !HasMarker(exchange.GetHeldBaton()))) {
+    return std::nullopt;
+  }
+  // This has the form of GenerateRolledBackBaton, so IsTransactionBaton holds for it.
+  return fmt::format("aborted:{}:r{}_0", path->database_name, kAbortedMarker);
+}
+
+bool ContinuesTransaction(const HttpExchange& exchange) {
+  return MakeAbortedBaton(exchange).has_value();
 }
 
 }  // namespace
 
+bool HasAutocommitProbe(const Pipeline& pipeline) {
+  return pipeline.is_cursor && pipeline.statements.size() == 2 &&
+         pipeline.statements[1].sql == "SELECT 1" &&
+         pipeline.settings[1].condition.type == BatchCondition::Type::kIsAutocommit;
+}
+
 bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline) {
-  if (pipeline.is_cursor) {
-    return pipeline.statements.size() == 2 && pipeline.statements[1].sql == "SELECT 1" &&
-           pipeline.settings[1].condition.type == BatchCondition::Type::kIsAutocommit;
-  }
+  // The cursors of version 1.2 have no probe.
+  if (pipeline.is_cursor) return HasAutocommitProbe(pipeline) || ContinuesTransaction(exchange);
   // After an error of a cursor.
   if (pipeline.requests.size() == 1 && pipeline.requests[0].type == RequestType::kGetAutocommit) {
-    return HasMarkedBaton(exchange);
+    return ContinuesTransaction(exchange);
   }
   return pipeline.requests.size() == 2 && pipeline.requests[0].statement_count != 0 &&
          pipeline.requests[0].type != RequestType::kExecute &&
@@ -61,21 +100,45 @@ std::string RemoveServerlessMarker(std::string baton) {
 
 bool IsAbortedBaton(std::string_view baton) { return GetMarker(baton) == kAbortedMarker; }
 
+std::string_view RemoveTransactionSegment(std::string_view endpoint) {
+  const bool has_segment = endpoint.starts_with(kTransactionSegment) &&
+                           endpoint.substr(kTransactionSegment.size()).starts_with("/v3/");
+  return has_segment ? endpoint.substr(kTransactionSegment.size()) : endpoint;
+}
+
+void ReplaceDroppedBaton(const HttpExchange& exchange, Pipeline& pipeline) {
+  if (!pipeline.baton && UsesTransactionUrl(exchange)) pipeline.baton = MakeAbortedBaton(exchange);
+}
+
+void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response) {
+  std::string url(exchange.GetHead().FindField(kDatabaseUrlField));
+  url.erase(url.find_last_not_of('/') + 1);
+  if (url.empty() || response.status_code != 200) return;
+  const bool has_transaction = HasMarker(FindHeldBaton(response.body));
+  if (has_transaction == UsesTransactionUrl(exchange)) return;
+  if (has_transaction) url += kTransactionSegment;
+  constexpr std::string_view kNullMember = R"("base_url":null)";
+  const size_t offset = response.body.find(kNullMember);
+  if (offset == std::string::npos) return;
+  std::string member = R"("base_url":)";
+  AppendNullableJsonString(member, url.c_str());
+  response.body.replace(offset, kNullMember.size(), member);
+}
+
 void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse& response) {
-  if (!HasMarkedBaton(exchange) || exchange.KeepsHttpErrors()) return;
+  const std::optional<std::string> baton = MakeAbortedBaton(exchange);
+  if (!baton || exchange.KeepsHttpErrors()) return;
   const std::string error = std::move(response.body);
   response.status_code = 200;
-  response.body =
-      fmt::format(R"({{"baton":"{}","base_url":null)", MakeAbortedBaton(exchange.GetHeldBaton()));
+  response.body = fmt::format(R"({{"baton":"{}","base_url":null)", *baton);
   if (exchange.GetPath().ends_with("/cursor")) {
     response.content_type = "application/x-ndjson";
     response.body += fmt::format("}}\n{{\"type\":\"error\",\"error\":{}}}\n", error);
     return;
   }
-  // The driver's pipelines have two requests, or only get_autocommit, whose errors it ignores.
-  response.body += R"(,"results":[)";
-  response.body +=
-      fmt::format(R"({0},{0}]}})", fmt::format(R"({{"type":"error","error":{}}})", error));
+  // The driver reads the first result, and then searches all results for the autocommit state.
+  response.body += fmt::format(R"(,"results":[{{"type":"error","error":{}}},)", error);
+  response.body += R"({"type":"ok","response":{"type":"get_autocommit","is_autocommit":false}}]})";
 }
 
 }  // namespace coldpage

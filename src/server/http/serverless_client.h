@@ -6,12 +6,20 @@
 // stream, so every node refuses its statements until ROLLBACK or BEGIN (expired_baton.h).
 //
 // A node can refuse a request without parsing it. So the batons of the driver's transactions have a
-// marker. See journal/bugs/serverless-transaction-partly-saved.md.
+// marker.
+//
+// The driver also drops its baton if it gets no reply, but it keeps the last base_url. So if a
+// request states the database's URL, its transaction continues at that URL plus "/transaction",
+// where a missing baton counts as an aborted one.
+// See journal/bugs/serverless-transaction-partly-saved.md.
 
 #include "server/api/pipeline.h"
 #include "server/http/http_exchange.h"
 
 namespace coldpage {
+
+// Returns whether `pipeline` is a cursor of one statement and the driver's autocommit probe.
+bool HasAutocommitProbe(const Pipeline& pipeline);
 
 // The driver sends no header that identifies it, but it requests the autocommit state in a fixed
 // form after each statement. Requires that `pipeline` was parsed from the body of `exchange`.
@@ -22,7 +30,14 @@ std::string AddServerlessMarker(std::string baton);
 std::string RemoveServerlessMarker(std::string baton);
 bool IsAbortedBaton(std::string_view baton);
 
-// Replaces the HTTP error of a request whose baton has a marker. Its stream must be closed.
+// `endpoint` is the part of a path after "/db/NAME".
+std::string_view RemoveTransactionSegment(std::string_view endpoint);
+// Gives the aborted baton to a request for a transaction's URL that has no baton.
+void ReplaceDroppedBaton(const HttpExchange& exchange, Pipeline& pipeline);
+// Moves the driver to the transaction's URL, or back, if the baton of `response` requires that.
+void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response);
+
+// Replaces the HTTP error of a request in the driver's transaction. Its stream must be closed.
 void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse& response);
 
 }  // namespace coldpage
