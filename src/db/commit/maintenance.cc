@@ -307,11 +307,11 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   admission.memory.reservation.reset();
   admission.permit.reset();
 
+  // Commits wait for the writer lock, and under load a background request can wait for long.
+  const FetchContext locked_context{.priority = Priority::kLarge, .reason = "rewrite"};
   ASSIGN_OR_RETURN(const auto writer_lock, LockWriter());
   // An import or fork replaces all pages through this queue, and closes it.
   RETURN_IF_ERROR(CheckIsOpen(queue));
-  // Commits wait for the writer lock, and under load a background request can wait for long.
-  const FetchContext locked_context{.priority = Priority::kLarge, .reason = "rewrite"};
   ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(locked_context));
   ASSIGN_OR_RETURN(auto rebased, reader_->GetLoader().LoadSnapshot(
                                      RebaseContent(rewritten, head.version.snapshot->GetContent()),
