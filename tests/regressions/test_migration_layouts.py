@@ -172,6 +172,15 @@ def test_applied_migrations_can_share_number(deployment: Deployment) -> None:
     assert deployment.run_sql("acme", "SELECT count(*) FROM c") == "0"
 
 
+def test_migrations_cannot_share_id(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(a)")
+    directory = deployment.write_files("migrations", {
+        "1_a.sql": "SELECT 1", "1_a.up.sql": "SELECT 2", "2_b.sql": "SELECT 3"})
+    command = ["sql", "acme", "--migrations", str(directory), "--baseline", "2_b"]
+    assert "same number" in deployment.try_command(*command).stderr
+    assert deployment.run_sql("acme", "SELECT name FROM sqlite_schema") == "t"
+
+
 def test_section_of_unknown_down_marker_does_not_run(deployment: Deployment) -> None:
     deployment.create_database("acme", "CREATE TABLE t(a); INSERT INTO t VALUES (1)")
     directory = deployment.write_files("migrations", {

@@ -149,8 +149,13 @@ Result<std::vector<MigrationFile>> SelectUpMigrations(const PathSet& paths) {
   // A down file can have a description of its own.
   std::erase_if(files,
                 [](const auto& file) { return SplitMigrationName(file).direction == "down"; });
-  if (files.empty()) return error;
-  for (MigrationFile& file : files) file.ambiguity = error;
+  std::set<std::string> ids;
+  for (MigrationFile& file : files) {
+    ids.insert(file.id);
+    file.ambiguity = error;
+  }
+  // A database has one record for each id.
+  if (files.empty() || ids.size() != files.size()) return error;
   return files;
 }
 
