@@ -18,7 +18,8 @@ constexpr std::string_view kDisabledActionsRemedy =
     "action applies; make the migration delete or update those rows itself";
 constexpr std::string_view kKeptRowsRemedy =
     "to run the actions, DELETE the rows of the table before DROP TABLE; to keep the rows, remove "
-    "their copy and its restoration, or run PRAGMA foreign_keys=OFF before DROP TABLE";
+    "their copy and its restoration; to insert new rows, also run PRAGMA foreign_keys=OFF before "
+    "DROP TABLE";
 
 // Returns whether `status` is OK.
 bool RecordCheckResult(const Status& status, const StatementCallbacks& callbacks,
@@ -166,9 +167,10 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
   is_savepoint_transaction_ |= is_autocommit && keyword.Matches("SAVEPOINT");
   was_turned_off_ |= actions.foreign_keys_value == false;
 
-  if (IsRowChange(keyword) && !keyword.Matches("DELETE")) {
-    const Status status = kept_rows_.CheckWrite(connection_, actions.written_table_names);
-    if (!RecordCheckResult(status, callbacks)) return;
+  if (IsRowChange(keyword) &&
+      !RecordCheckResult(kept_rows_.CheckInsert(connection_, actions.insert_target_names),
+                         callbacks)) {
+    return;
   }
   if ((are_actions_disabled_ || !orphan_checks_.empty()) && !IsEnforced() &&
       CanCreateOrphans(tokenizer)) {
@@ -183,11 +185,17 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
   }
 
   const auto dropped_table = FindDroppedTable(connection_, tokenizer);
+  // D1 runs a migration in a transaction too, and ignores its pragma there.
+  if (dropped_table && is_transaction_implicit_ && !IsEnforced() &&
+      !RecordCheckResult(kept_rows_.AddTables(connection_, *dropped_table, /*was_turned_off=*/true),
+                         callbacks)) {
+    return;
+  }
   if (dropped_table && GetStreamSetting() == ForeignKeySetting::kOn) {
     if (is_autocommit) {
-      RunDropInAutocommit(statement, actions, *dropped_table, remaining_sql, callbacks);
+      RunDropInAutocommit(statement, *dropped_table, remaining_sql, callbacks);
     } else {
-      RunDropInTransaction(statement, actions, *dropped_table, callbacks);
+      RunDropInTransaction(statement, *dropped_table, callbacks);
     }
   } else if (keyword.Matches("RELEASE") && is_savepoint_transaction_) {
     RunRelease(statement, remaining_sql, callbacks);
@@ -284,7 +292,6 @@ void ForeignKeyPolicy::RunRelease(sqlite3_stmt* statement, std::string_view rema
 }
 
 bool ForeignKeyPolicy::RunDropInTransaction(sqlite3_stmt* statement,
-                                            const StatementActions& actions,
                                             const QualifiedTableName& table,
                                             const StatementCallbacks& callbacks) {
   const auto search_result = FindChildTable(connection_, table);
@@ -307,17 +314,12 @@ bool ForeignKeyPolicy::RunDropInTransaction(sqlite3_stmt* statement,
   SetEnforcement(false);
   const bool is_dropped = callbacks.step_statement(statement);
   SetEnforcement(!is_suspended_);
-  if (is_dropped && child->has_delete_action && !was_turned_off_) {
-    // SQLite prepared the statement with its actions, unless its schema was outdated.
-    kept_rows_.AddTables(table, actions.written_table_names);
-    kept_rows_.AddTables(table, {ConvertToLowerCase(child->name)});
-  }
-  return is_dropped;
+  if (!is_dropped || !child->has_delete_action) return is_dropped;
+  return RecordCheckResult(kept_rows_.AddTables(connection_, table, was_turned_off_), callbacks);
 }
 
 // The search for child rows, the statement and the check must see the same version.
-void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const StatementActions& actions,
-                                           const QualifiedTableName& table,
+void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const QualifiedTableName& table,
                                            std::string_view& remaining_sql,
                                            const StatementCallbacks& callbacks) {
   std::string_view transaction_sql = "BEGIN; COMMIT";
@@ -328,7 +330,7 @@ void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const Statem
       has_copy ? IsCopyOfTable(connection_, copy, table, /*needs_all_columns=*/false)
                : Result<bool>(false);
   bool has_succeeded = RecordCheckResult(is_copy_current.status(), callbacks) &&
-                       RunDropInTransaction(statement, actions, table, callbacks);
+                       RunDropInTransaction(statement, table, callbacks);
   if (has_succeeded && may_have_new_orphans_) {
     const auto rename = ParseTableRename(TokenizeFirstStatement(remaining_sql));
     if (rename && rename->new_name == table.table_name) {

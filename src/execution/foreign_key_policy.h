@@ -36,8 +36,7 @@ bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* fir
 // another stream. There are two differences from SQLite (journal/foreign-keys.md):
 //  1. Inside a transaction, OFF applies until ON or the end of the transaction.
 //  2. DROP TABLE runs no ON DELETE action. The commit is refused if the child rows have
-//     no parent row by then. Unless the transaction or script has turned foreign keys off, it
-//     can expect those actions, so KeptRows refuses SQL that would restore the rows.
+//     no parent row by then. KeptRows refuses SQL that would restore those rows.
 class ForeignKeyPolicy {
  public:
   // With `is_transaction_implicit`, the transaction is not the user's, and pragmas act as they do
@@ -79,11 +78,10 @@ class ForeignKeyPolicy {
   Status PrepareUnenforcedChange();
   void RunRelease(sqlite3_stmt* statement, std::string_view remaining_sql,
                   const StatementCallbacks& callbacks);
-  bool RunDropInTransaction(sqlite3_stmt* statement, const StatementActions& actions,
-                            const QualifiedTableName& table, const StatementCallbacks& callbacks);
-  void RunDropInAutocommit(sqlite3_stmt* statement, const StatementActions& actions,
-                           const QualifiedTableName& table, std::string_view& remaining_sql,
-                           const StatementCallbacks& callbacks);
+  bool RunDropInTransaction(sqlite3_stmt* statement, const QualifiedTableName& table,
+                            const StatementCallbacks& callbacks);
+  void RunDropInAutocommit(sqlite3_stmt* statement, const QualifiedTableName& table,
+                           std::string_view& remaining_sql, const StatementCallbacks& callbacks);
   // drizzle-kit's push drops NAME on one stream, and renames its copy __new_NAME on the next. If
   // the child rows need that copy, this makes it their parent in between. `is_copy_current` is
   // whether it had the rows of NAME.

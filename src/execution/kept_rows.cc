@@ -1,5 +1,6 @@
 #include "execution/kept_rows.h"
 
+#include "execution/orphan_check.h"
 #include "sql/analysis.h"
 #include "sql/statement_target.h"
 
@@ -16,11 +17,11 @@ Status MakeKeptRowsError(const QualifiedTableName& parent, std::string_view tabl
 
 }  // namespace
 
-void KeptRows::AddTables(const QualifiedTableName& parent,
-                         const std::set<std::string>& written_names) {
-  for (const std::string& name : written_names) {
-    if (name != parent.table_name && !name.starts_with("sqlite_")) tables_[name] = {parent};
-  }
+Status KeptRows::AddTables(sqlite3* connection, const QualifiedTableName& parent,
+                           bool was_turned_off) {
+  ASSIGN_OR_RETURN(const auto names, ListCascadeTargets(connection, parent));
+  for (const std::string& name : names) tables_[name] = {parent, was_turned_off};
+  return {};
 }
 
 void KeptRows::RecordRename(const std::string& old_name, const std::string& new_name) {
@@ -30,25 +31,28 @@ void KeptRows::RecordRename(const std::string& old_name, const std::string& new_
 }
 
 void KeptRows::RecordRollback() {
-  for (auto& [name, table] : tables_) table.was_empty = false;
+  for (auto& [name, table] : tables_) table.allows_inserts = false;
 }
 
-Status KeptRows::CheckWrite(sqlite3* connection, const std::set<std::string>& written_names) {
+Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& target_names) {
   for (auto& [name, table] : tables_) {
-    if (table.was_empty || !written_names.contains(name)) continue;
+    if (table.allows_inserts || !target_names.contains(name)) continue;
+    RETURN_IF_ERROR(CheckHasNoCopy(connection, name));
     ASSIGN_OR_RETURN(const bool has_rows, HasRows(connection, {table.parent.schema_name, name}));
-    if (has_rows) {
+    if (has_rows && !table.was_turned_off) {
       return MakeKeptRowsError(table.parent, name,
-                               "the same transaction or script cannot insert or update its rows");
+                               "the same transaction or script cannot insert into it");
     }
-    table.was_empty = true;
+    table.allows_inserts = true;
   }
   return {};
 }
 
-Result<std::string> KeptRows::FindCopy(sqlite3* connection, const std::string& table_name) const {
+Status KeptRows::CheckHasNoCopy(sqlite3* connection, const std::string& table_name) const {
   const QualifiedTableName& parent = tables_.at(table_name).parent;
   const QualifiedTableName table{parent.schema_name, table_name};
+  ASSIGN_OR_RETURN(const bool has_rows, HasRows(connection, table));
+  if (!has_rows) return {};
   for (const std::string& schema_name : std::set<std::string>{table.schema_name, "temp"}) {
     if (sqlite3_db_readonly(connection, schema_name.c_str()) == -1) continue;  // It is not open.
     ASSIGN_OR_RETURN(const auto names, ListTableNames(connection, schema_name));
@@ -58,29 +62,27 @@ Result<std::string> KeptRows::FindCopy(sqlite3* connection, const std::string& t
       if (other.table_name == parent.table_name || tables_.contains(other.table_name)) continue;
       ASSIGN_OR_RETURN(const bool is_copy,
                        IsCopyOfTable(connection, other, table, /*needs_all_columns=*/true));
-      if (is_copy) return name;
+      if (!is_copy) continue;
+      return MakeKeptRowsError(parent, table_name,
+                               fmt::format("restoring its copy {} would duplicate them", name));
     }
   }
-  return std::string();
+  return {};
 }
 
 Status KeptRows::CheckCommit(sqlite3* connection, std::string_view remaining_sql) {
   if (tables_.empty()) return {};
-  std::set<std::string> written_names;
+  std::set<std::string> target_names;
   while (HasStatement(remaining_sql)) {
     const SqlTokenizer tokenizer(ConsumeStatement(remaining_sql).text);
-    if (!tokenizer.PeekToken().Matches("DELETE")) {
-      written_names.insert(ReadRowChangeTarget(tokenizer).name);
+    if (!tokenizer.PeekToken().MatchesAny({"DELETE", "UPDATE"})) {
+      target_names.insert(ReadRowChangeTarget(tokenizer).name);
     }
   }
-  RETURN_IF_ERROR(CheckWrite(connection, written_names));
+  RETURN_IF_ERROR(CheckInsert(connection, target_names));
   for (const auto& [name, table] : tables_) {
-    ASSIGN_OR_RETURN(const bool has_rows, HasRows(connection, {table.parent.schema_name, name}));
-    if (table.was_empty || !has_rows) continue;
-    ASSIGN_OR_RETURN(const std::string copy_name, FindCopy(connection, name));
-    if (copy_name.empty()) continue;
-    return MakeKeptRowsError(table.parent, name,
-                             fmt::format("restoring its copy {} would duplicate them", copy_name));
+    if (table.allows_inserts || table.was_turned_off) continue;
+    RETURN_IF_ERROR(CheckHasNoCopy(connection, name));
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "sql/tokenizer.h"
@@ -21,6 +22,7 @@ constexpr size_t kMaxOrphanKeyCount = 250'000;
 struct ForeignKeyDefinition {
   ChildTable child;
   std::string parent_name;        // In lower case.
+  bool is_cascading = false;      // ON DELETE.
   bool has_parent_table = false;  // A view or a virtual table does not count.
   std::vector<std::string> child_columns;
   std::vector<std::string> parent_columns;  // Empty for the primary key.
@@ -53,7 +55,8 @@ class ForeignKeyReader {
         if (sqlite3_column_int(row, kIndexInKey) == 0) {
           const std::string action = GetColumnString(row, kOnDelete);
           keys.push_back({.child = {table_name, action != "NO ACTION" && action != "RESTRICT"},
-                          .parent_name = ConvertToLowerCase(GetColumnString(row, kParentName))});
+                          .parent_name = ConvertToLowerCase(GetColumnString(row, kParentName)),
+                          .is_cascading = action == "CASCADE"});
         }
         keys.back().child_columns.push_back(GetColumnString(row, kChildColumn));
         if (sqlite3_column_type(row, kParentColumn) != SQLITE_NULL) {
@@ -201,6 +204,21 @@ Result<std::optional<ChildTable>> FindChildTable(sqlite3* connection,
     if (has_matching_row) return std::optional(key.child);
   }
   return std::optional<ChildTable>();
+}
+
+Result<std::set<std::string>> ListCascadeTargets(sqlite3* connection,
+                                                 const QualifiedTableName& parent) {
+  ASSIGN_OR_RETURN(const auto keys, ForeignKeyReader(connection, parent.schema_name).ListKeys());
+  std::set<std::string> names{parent.table_name};
+  for (size_t name_count = 0; std::exchange(name_count, names.size()) != names.size();) {
+    for (const ForeignKeyDefinition& key : keys) {
+      if (key.is_cascading && names.contains(key.parent_name)) {
+        names.insert(ConvertToLowerCase(key.child.name));
+      }
+    }
+  }
+  names.erase(parent.table_name);
+  return names;
 }
 
 Status OrphanCheck::AddParent(const std::string& parent_name) {

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -20,6 +21,10 @@ struct ChildTable {
 // Returns a table with a row that references a row of `parent`, preferably one with a delete
 // action. It can be `parent` itself.
 Result<std::optional<ChildTable>> FindChildTable(sqlite3* connection,
+                                                 const QualifiedTableName& parent);
+
+// Returns the other tables, in lower case, that ON DELETE CASCADE can reach from `parent`.
+Result<std::set<std::string>> ListCascadeTargets(sqlite3* connection,
                                                  const QualifiedTableName& parent);
 
 // Detects the orphans that one transaction adds to one schema. Orphans that existed before are

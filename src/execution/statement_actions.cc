@@ -19,9 +19,7 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
       reads_table_without_columns |= second != nullptr && *second == '\0';
       break;
     case SQLITE_INSERT:
-    case SQLITE_UPDATE:
-    case SQLITE_DELETE:
-      written_table_names.insert(ConvertToLowerCase(first));
+      insert_target_names.insert(ConvertToLowerCase(first));
       break;
     case SQLITE_FUNCTION:
       calls_count |= sqlite3_stricmp(second, "count") == 0;

@@ -25,8 +25,8 @@ struct StatementActions {
   std::optional<bool> foreign_keys_value;  // The argument of PRAGMA foreign_keys.
   std::string altered_schema_name;         // Empty except for ALTER TABLE.
   std::string altered_table_name;
-  // In lower case. It includes the tables that triggers and the actions of foreign keys write.
-  std::set<std::string> written_table_names;
+  // In lower case. It includes the tables that triggers insert into.
+  std::set<std::string> insert_target_names;
 };
 
 }  // namespace coldpage

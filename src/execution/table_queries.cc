@@ -1,8 +1,9 @@
 #include "execution/table_queries.h"
 
-#include <set>
+#include <map>
 
 #include "sql/tokenizer.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -11,18 +12,36 @@ std::string QuoteTableName(const QualifiedTableName& table) {
   return QuoteIdentifier(table.schema_name) + '.' + QuoteIdentifier(table.table_name);
 }
 
-// Returns names in lower case, without those of generated columns.
-Result<std::set<std::string>> ListColumnNames(sqlite3* connection,
-                                              const QualifiedTableName& table) {
-  std::set<std::string> names;
+// Returns the declared types by the names in lower case, without generated columns.
+Result<std::map<std::string, std::string>> ListColumnTypes(sqlite3* connection,
+                                                           const QualifiedTableName& table) {
+  std::map<std::string, std::string> types;
   const std::string sql =
       fmt::format("PRAGMA {}.table_info({})", QuoteIdentifier(table.schema_name),
                   QuoteIdentifier(table.table_name));
   RETURN_IF_ERROR(VisitQueryRows(connection, sql, [&](sqlite3_stmt* row) {
-    names.insert(ConvertToLowerCase(GetColumnString(row, 1)));
+    types[ConvertToLowerCase(GetColumnString(row, 1))] = GetColumnString(row, 2);
     return Status();
   }));
-  return names;
+  return types;
+}
+
+// The result is independent of the rows' order. A join would take quadratic time without an index.
+Result<uint64_t> SumRowHashes(sqlite3* connection, const QualifiedTableName& table,
+                              const std::vector<std::string>& expressions) {
+  const std::string sql =
+      fmt::format("SELECT {} FROM {}", fmt::join(expressions, ", "), QuoteTableName(table));
+  uint64_t hash_sum = 0;
+  RETURN_IF_ERROR(VisitQueryRows(connection, sql, [&](sqlite3_stmt* row) {
+    uint64_t row_hash = 0;
+    for (int column = 0; column < sqlite3_column_count(row); ++column) {
+      row_hash += sqlite3_column_type(row, column);
+      row_hash = ComputeChecksum(GetColumnString(row, column), row_hash);
+    }
+    hash_sum += row_hash;
+    return Status();
+  }));
+  return hash_sum;
 }
 
 }  // namespace
@@ -77,22 +96,24 @@ Result<bool> HasRows(sqlite3* connection, const QualifiedTableName& table) {
 
 Result<bool> IsCopyOfTable(sqlite3* connection, const QualifiedTableName& copy,
                            const QualifiedTableName& table, bool needs_all_columns) {
-  ASSIGN_OR_RETURN(const auto copied_names, ListColumnNames(connection, copy));
-  ASSIGN_OR_RETURN(const auto names, ListColumnNames(connection, table));
-  std::vector<std::string> conditions;
-  for (const std::string& name : names) {
-    if (!copied_names.contains(name)) continue;
-    // A unary plus removes its operand's affinity.
-    conditions.push_back(
-        fmt::format("copy.{0} IS +original.{0} COLLATE BINARY", QuoteIdentifier(name)));
+  ASSIGN_OR_RETURN(const auto copy_types, ListColumnTypes(connection, copy));
+  ASSIGN_OR_RETURN(const auto types, ListColumnTypes(connection, table));
+  std::vector<std::string> expressions;
+  for (const auto& [name, type] : types) {
+    if (!copy_types.contains(name)) continue;
+    const std::string column = QuoteIdentifier(name);
+    // An affinity converts between the forms of one number, such as 1, 1.0 and '01'.
+    const std::string number = fmt::format(
+        "CASE {0} WHEN CAST({1} AS INTEGER) THEN CAST({1} AS INTEGER) WHEN {1} THEN {1} ELSE {0} "
+        "END",
+        column, fmt::format("CAST({} AS NUMERIC)", column));
+    expressions.push_back(copy_types.at(name) == type ? column : number);
   }
-  if (conditions.empty() || (needs_all_columns && conditions.size() != names.size())) return false;
-  const std::string sql = fmt::format(
-      "SELECT 1 WHERE (SELECT count(*) FROM {0}) = (SELECT count(*) FROM {1}) AND NOT EXISTS "
-      "(SELECT 1 FROM {1} AS original WHERE NOT EXISTS (SELECT 1 FROM {0} AS copy WHERE {2}))",
-      QuoteTableName(copy), QuoteTableName(table), fmt::join(conditions, " AND "));
-  ASSIGN_OR_RETURN(const auto values, QueryFirstColumn(connection, sql));
-  return !values.empty();
+  if (expressions.empty() || (needs_all_columns && expressions.size() != types.size()))
+    return false;
+  ASSIGN_OR_RETURN(const uint64_t copy_hash, SumRowHashes(connection, copy, expressions));
+  ASSIGN_OR_RETURN(const uint64_t table_hash, SumRowHashes(connection, table, expressions));
+  return copy_hash == table_hash;
 }
 
 }  // namespace coldpage

@@ -30,9 +30,9 @@ Result<std::vector<std::string>> ListTableNames(sqlite3* connection, std::string
 // Returns false if the table does not exist.
 Result<bool> HasRows(sqlite3* connection, const QualifiedTableName& table);
 
-// Returns whether `copy` exists and has the rows of `table`, in the columns that both have. Its
-// affinities apply, and generated columns are not compared. With `needs_all_columns`, `copy` must
-// have each column of `table`, and otherwise at least one.
+// Returns whether `copy` exists and has the rows of `table`, in the columns that both have. Where
+// their types differ, numbers are compared by value. Generated columns are not compared. With
+// `needs_all_columns`, `copy` must have each column of `table`, and otherwise at least one.
 Result<bool> IsCopyOfTable(sqlite3* connection, const QualifiedTableName& copy,
                            const QualifiedTableName& table, bool needs_all_columns);
 

@@ -61,3 +61,18 @@ def test_drop_requires_current_copy(deployment: Deployment, change: str,
         assert reply.error is None
     else:
         assert "table __new_users has other rows than table users" in str(reply.error)
+
+
+@pytest.mark.parametrize("copy_type", ["TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB"])
+@pytest.mark.parametrize("column_type", ["TEXT", "INTEGER", "REAL", "BLOB"])
+def test_copy_can_change_column_type(deployment: Deployment, column_type: str,
+                                     copy_type: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE users(id INTEGER PRIMARY KEY, value {column_type});
+        INSERT INTO users(value) VALUES (1), (2.0), (0.1 + 0.2), (1e300), ('01'), (' 1e3 '), ('1a'),
+          (''), (NULL), (x'3100'), (-0.0), (1e18);
+        CREATE TABLE notes(user REFERENCES users); INSERT INTO notes VALUES (1);
+        CREATE TABLE __new_users(id INTEGER PRIMARY KEY, value {copy_type});
+        INSERT INTO __new_users SELECT * FROM users""")
+    assert node.send_sql("acme", "DROP TABLE users").error is None

@@ -31,8 +31,6 @@ BACKUP = "CREATE TABLE saved AS SELECT * FROM payments"
 RESTORATIONS = {
     "child": ["INSERT INTO payments VALUES (NULL, 1)"],
     "grandchild": ["REPLACE INTO main.[REFUNDS] VALUES (1, 50)"],
-    "set_null": ["UPDATE notes SET body = 'unlinked' WHERE deal IS NULL"],
-    "target_of_delete_trigger": ["UPDATE totals SET payment_count = payment_count + 2"],
     "through_trigger": ["INSERT INTO imports VALUES (50)"],
     "renamed_child": ["ALTER TABLE refunds RENAME TO r", "INSERT INTO r VALUES (1, 50)"],
     "later_pragma": ["PRAGMA foreign_keys = OFF", "INSERT INTO refunds VALUES (1, 50)"],
@@ -106,7 +104,13 @@ RESTORATION = "INSERT INTO payments SELECT * FROM saved"
      "DELETE FROM notes"],
     ["SAVEPOINT s", *REBUILD, "ROLLBACK TO s", *RESTORATIONS["child"]],
     [*REBUILD, "INSERT INTO unrelated VALUES (1)", "INSERT INTO deals(id) VALUES (2)"],
-], ids=["explicit_delete", "emptied_child", "undone_drop", "other_tables"])
+    [*REBUILD, "UPDATE refunds SET cents = 60", "UPDATE notes SET body = 'new'"],
+    ["CREATE TABLE saved AS SELECT * FROM notes", *REBUILD,
+     "UPDATE notes SET deal = (SELECT deal FROM saved WHERE body = notes.body)"],
+    [*REBUILD, "INSERT OR REPLACE INTO deals(id) VALUES (2)", "INSERT INTO totals VALUES (0)"],
+    [*REBUILD, "WITH q(id) AS (VALUES (2)) DELETE FROM payments WHERE id IN q"],
+], ids=["explicit_delete", "emptied_child", "undone_drop", "other_tables", "child_backfill",
+        "set_null_restoration", "targets_of_actions", "delete_after_with"])
 def test_unambiguous_transaction_commits(deployment: Deployment, statements: list[str]) -> None:
     node = deployment.start_node()
     node.create_database("acme", SCHEMA)
@@ -128,5 +132,43 @@ def test_earlier_off_pragma_allows_writes(deployment: Deployment, begin_sql: str
     node.create_database("acme", SCHEMA)
     node.run_sql("acme", make_sequence_request(";".join([
         begin_sql, "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON", *REBUILD,
-        "UPDATE notes SET body = 'new'", commit_sql])))
-    assert node.run_sql("acme", ROWS_SQL) == [(2, 1, "1new", 2)]
+        "INSERT INTO refunds VALUES (1, 60)", commit_sql])))
+    assert node.run_sql("acme", ROWS_SQL) == [(2, 2, "1note", 2)]
+
+
+@pytest.mark.parametrize("pragma_sql", ["PRAGMA foreign_keys = OFF",
+                                        "PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON"])
+@pytest.mark.parametrize("table_name", ["payments", "refunds"])
+def test_off_pragma_allows_no_restoration_of_copy(deployment: Deployment, pragma_sql: str,
+                                                  table_name: str) -> None:
+    """SQLite and D1 ignore the pragma in a transaction, so such a file works there."""
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    script = ";".join([pragma_sql, f"CREATE TABLE saved AS SELECT * FROM {table_name}", *REBUILD,
+                       f"INSERT OR IGNORE INTO {table_name} SELECT * FROM saved"])
+    directory = deployment.write_files("migrations", {"1_rebuild.sql": script})
+    assert REFUSAL_TEXT in str(node.send_sql(
+        "acme", make_sequence_request(f"BEGIN; {script}; COMMIT"), {"type": "close"}).error)
+    assert REFUSAL_TEXT in deployment.try_command("sql", "acme", "--migrations", directory).stderr
+    assert node.run_sql("acme", ROWS_SQL) == INITIAL_ROWS
+
+
+def test_script_updates_child_after_rebuild(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    deployment.run_sql("acme", ";".join([*REBUILD, "UPDATE refunds SET cents = cents + 1"]))
+    assert deployment.run_sql("acme", "SELECT cents FROM refunds") == "51"
+
+
+@pytest.mark.parametrize("column_count, row_count", [(1, 200_000), (1500, 1)])
+def test_large_copy_without_index_is_found(deployment: Deployment, column_count: int,
+                                           row_count: int) -> None:
+    """A quadratic comparison would time out."""
+    columns = ",".join(f"value{index}" for index in range(column_count))
+    node = deployment.start_node()
+    node.create_database("acme", f"""
+        CREATE TABLE deals(id INTEGER PRIMARY KEY); INSERT INTO deals VALUES (1);
+        CREATE TABLE payments(deal REFERENCES deals ON DELETE CASCADE, {columns});
+        WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT {row_count})
+          INSERT INTO payments(deal, value0) SELECT 1, n FROM s;
+        {BACKUP}""")
+    assert "its copy saved" in str(node.send_sql("acme", "BEGIN", *REBUILD, "COMMIT").error)

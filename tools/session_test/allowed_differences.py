@@ -17,11 +17,15 @@ from support.hrana import Row, SqlValue
 DROP_PATTERN = re.compile(r"DROP TABLE (?:IF EXISTS )?(\w+)$")
 RENAME_PATTERN = re.compile(r"ALTER TABLE (\w+) RENAME TO (\w+)$")
 FOREIGN_KEYS_PATTERN = re.compile("PRAGMA foreign_keys = (ON|OFF)$")
-INSERT_OR_UPDATE_PATTERN = re.compile(
-    r"(?:WITH .*\) )?(?:INSERT|REPLACE|UPDATE)(?: OR \w+)?(?: INTO)? (?:\w+\.)?(\w+)")
+INSERT_PATTERN = re.compile(r"(?:WITH .*\) )?(?:INSERT|REPLACE)(?: OR \w+)? INTO (?:\w+\.)?(\w+)")
 TRANSACTION_PATTERN = re.compile("BEGIN|COMMIT|END|ROLLBACK$")
 PARENT_NAMES_SQL = """
     SELECT key."table" FROM sqlite_schema child, pragma_foreign_key_list(child.name, 'main') key"""
+CASCADE_TARGETS_SQL = """
+    WITH target(name) AS (VALUES (?1) UNION SELECT child.name
+      FROM target, main.sqlite_schema child, pragma_foreign_key_list(child.name, 'main') key
+      WHERE key."table" = target.name AND key.on_delete = 'CASCADE')
+    SELECT name FROM target WHERE name != ?1"""
 TABLE_NAMES_SQL = """
     SELECT 'main', name FROM main.sqlite_schema WHERE type = 'table' AND rootpage
     UNION ALL SELECT 'temp', name FROM sqlite_temp_schema WHERE type = 'table' AND rootpage"""
@@ -47,7 +51,8 @@ class AllowedDifferences:
         self.checks_all_tables = False
         self.has_turned_off_foreign_keys = False  # In this transaction or script.
         self.parent_by_kept_table: dict[str, str] = {}
-        self.emptied_table_names: set[str] = set()
+        self.insertable_table_names: set[str] = set()
+        self.tables_kept_after_pragma: set[str] = set()
         self.later_statements: list[Statement] = []  # Of the running script.
         connection.configure_foreign_keys(True)  # Difference: defaults.
 
@@ -174,8 +179,7 @@ class AllowedDifferences:
             for name in names)
 
     def drop_parent_table(self, statement: Statement, name: str, actions: set[str]) -> Outcome:
-        # This compiles the children's triggers.
-        written_names = self.connection.list_written_tables(statement.sql) - {name}
+        self.connection.describe_statement(statement.sql)  # It compiles the children's triggers.
         has_violations = self.connection.has_deferred_violations()
         if has_violations and actions <= {"NO ACTION", "RESTRICT"}:
             return self.connection.execute_statement(statement)
@@ -197,22 +201,27 @@ class AllowedDifferences:
             outcome = self.connection.execute_statement(statement)
         finally:
             self.connection.configure_foreign_keys(not self.are_foreign_keys_suspended)
-        if actions - {"NO ACTION", "RESTRICT"} and not self.has_turned_off_foreign_keys:
-            self.parent_by_kept_table.update(dict.fromkeys(written_names, name))
-            self.emptied_table_names -= written_names
+        if actions - {"NO ACTION", "RESTRICT"}:
+            names = {str(row[0]) for row in self.connection.query_rows(CASCADE_TARGETS_SQL, name)}
+            self.parent_by_kept_table.update(dict.fromkeys(names, name))
+            self.insertable_table_names -= names
+            self.tables_kept_after_pragma -= names
+            if self.has_turned_off_foreign_keys:
+                self.tables_kept_after_pragma |= names
         return outcome
 
     def has_kept_rows(self, name: str) -> bool:
-        return name in self.parent_by_kept_table.keys() - self.emptied_table_names and bool(
+        return name not in self.insertable_table_names and bool(
             self.connection.query_rows(
                 "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ?", name)
             and self.connection.query_rows(f"SELECT 1 FROM main.{name} LIMIT 1"))
 
-    def writes_kept_rows(self, written_names: set[str]) -> bool:
-        for name in sorted(written_names & self.parent_by_kept_table.keys()):
-            if self.has_kept_rows(name):
+    def restores_kept_rows(self, target_names: set[str]) -> bool:
+        for name in sorted(target_names & self.parent_by_kept_table.keys()):
+            if self.has_kept_rows(name) and (name not in self.tables_kept_after_pragma
+                                             or self.has_copy(name)):
                 return True
-            self.emptied_table_names.add(name)
+            self.insertable_table_names.add(name)
         return False
 
     def has_copy(self, name: str) -> bool:
@@ -231,10 +240,12 @@ class AllowedDifferences:
         return False
 
     def is_commit_refused(self) -> bool:
-        matches = (INSERT_OR_UPDATE_PATTERN.match(later.sql) for later in self.later_statements)
+        matches = (INSERT_PATTERN.match(later.sql) for later in self.later_statements)
         return (self.has_new_orphans()
-                or self.writes_kept_rows({match[1] for match in matches if match})
-                or any(map(self.has_copy, filter(self.has_kept_rows, self.parent_by_kept_table))))
+                or self.restores_kept_rows({match[1] for match in matches if match})
+                or any(self.has_kept_rows(name) and self.has_copy(name)
+                       for name in self.parent_by_kept_table.keys()
+                       - self.tables_kept_after_pragma))
 
     def update_checked_tables(self) -> None:
         """A write before the parent rows are restored extends the check to all foreign keys."""
@@ -254,8 +265,8 @@ class AllowedDifferences:
         if sql.startswith("RELEASE") and self.is_commit_refused():
             with self.connection.refuse_commit():
                 return self.connection.execute_statement(statement)
-        if (self.parent_by_kept_table and DML_PATTERN.match(sql) and not sql.startswith("DELETE")
-                and self.writes_kept_rows(self.connection.list_written_tables(sql))):
+        if (self.parent_by_kept_table and DML_PATTERN.match(sql)
+                and self.restores_kept_rows(self.connection.list_insert_targets(sql))):
             raise SqlError("SQLITE_CONSTRAINT")
         if DML_PATTERN.match(sql) and self.connection.configure_foreign_keys():
             self.update_checked_tables()
@@ -263,7 +274,7 @@ class AllowedDifferences:
         outcome = self.connection.execute_statement(statement)
         if sql.startswith("ROLLBACK TO"):
             self.has_restored_parents = False
-            self.emptied_table_names.clear()
+            self.insertable_table_names.clear()
             if self.read_schema_version() <= self.schema_version_before_drop:
                 self.orphans_before_drop.clear()
                 self.parent_by_kept_table.clear()
@@ -271,6 +282,9 @@ class AllowedDifferences:
             self.orphans_before_drop.setdefault(rename[2], self.orphans_before_drop[rename[1]])
         if rename and rename[1] in self.parent_by_kept_table:
             self.parent_by_kept_table[rename[2]] = self.parent_by_kept_table[rename[1]]
+            self.tables_kept_after_pragma.discard(rename[2])
+            if rename[1] in self.tables_kept_after_pragma:
+                self.tables_kept_after_pragma.add(rename[2])
         return outcome
 
     def replace_parent_table(self, drop: Statement, rename: Statement) -> None:

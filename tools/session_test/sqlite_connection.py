@@ -17,7 +17,7 @@ SQLITE_DONE = 101
 SQLITE_INTEGER, SQLITE_FLOAT, SQLITE_TEXT, SQLITE_BLOB, SQLITE_NULL = range(1, 6)
 SQLITE_TRANSIENT = c_void_p(-1)
 SQLITE_TXN_READ = 1
-SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE = 9, 18, 23
+SQLITE_INSERT = 18
 SQLITE_DBCONFIG_ENABLE_FKEY = 1002
 SQLITE_DBSTATUS_DEFERRED_FKS = 10
 ERROR_NAMES = {1: "ERROR", 4: "ABORT", 5: "BUSY", 6: "LOCKED", 8: "READONLY", 11: "CORRUPT",
@@ -116,12 +116,12 @@ class SqliteConnection:
         finally:
             self.library.sqlite3_finalize(handle)
 
-    def list_written_tables(self, sql: str) -> set[str]:
-        """Includes those of triggers and of the actions of foreign keys."""
+    def list_insert_targets(self, sql: str) -> set[str]:
+        """Includes those of triggers."""
         names = set()
 
         def record_action(_: object, action: int, table_name: bytes, *_others: object) -> int:
-            if action in (SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE):
+            if action == SQLITE_INSERT:
                 names.add(table_name.decode())
             return 0
 
@@ -129,7 +129,7 @@ class SqliteConnection:
         self.library.sqlite3_set_authorizer(self.handle, authorizer, None)
         try:
             with self.prepare_statement(sql):
-                return {name for name in names if not name.startswith("sqlite_")}
+                return names
         finally:
             self.library.sqlite3_set_authorizer(self.handle, None, None)
 
