@@ -14,7 +14,7 @@ back. The child tables then reference the copy, and follow the client's rename. 
 
 **Cost.** The rule depends on drizzle-kit's name for the copy. At first, a copy that an earlier push had left behind also let a lone
 `DROP TABLE` succeed, and gave the children outdated parents. Now the copy must have the table's row count and each of its rows, in the
-columns that both have. That reads both tables once more. The copy's affinities apply, because `push` rebuilds a table to change a type.
+columns that both have. That reads both tables once more. Where the types differ, numbers are compared by value, because `push` rebuilds a table to change a type.
 
 **Tests.** `test_drizzle_push_skips_column_change[sqlite]`, `tests/regressions/test_rebuild_on_separate_streams.py`.
 

@@ -31,3 +31,12 @@ missed. They are now possible markers. A marker without any of the keywords cann
 
 **Open:** an unlisted marker, such as `-- unapply`, is an ordinary comment, so its section runs. No rule tells it from a comment without
 listing it (`test_section_of_unknown_down_marker_does_not_run`).
+
+Two rules without keywords were prototyped in Python, on 16 model-written files with one comment between two sections. Eight had a down section.
+
+| Refuse the file if | Down sections found | Ordinary files refused |
+|---|---|---|
+| The second section restores the schema that the first one changed | 5 of 8; none that changes only rows | 4 of 8, such as a backfill through a helper table, or an index that is dropped and created again |
+| The second section has `DROP` or `DELETE` | 4 of 8 | 5 of 8 |
+
+Neither was adopted. An `INSERT`, a comment and a `DELETE` are also an ordinary migration, so only the comment's words differ.
