@@ -30,4 +30,5 @@ targets of its inserts. The session test's reference has the same refusals, and 
 **Open.** A later request or migration can restore the rows from elsewhere, such as the application's memory or a partial copy. Nothing
 distinguishes that from an ordinary insert. The rest of a script is not prepared before the commit, so its inserts through triggers are not seen either.
 
-**Tests.** `tests/regressions/test_rebuild_with_child_backup.py`. `test_later_request_restores_rows_without_copy` is an expected failure.
+**Tests.** `tests/regressions/test_rebuild_with_child_backup.py`. `test_later_request_restores_rows_without_copy` and
+`test_trigger_restores_rows_after_commit` are expected failures.

@@ -95,6 +95,12 @@ def test_later_request_restores_rows_without_copy(deployment: Deployment) -> Non
     assert node.run_sql("acme", "SELECT count(*) FROM payments WHERE id IS NULL") == [(1,)]
 
 
+def test_trigger_restores_rows_after_commit(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    deployment.try_command("sql", "acme", ";".join(REBUILD + RESTORATIONS["through_trigger"]))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM refunds") == "1"
+
+
 RESTORATION = "INSERT INTO payments SELECT * FROM saved"
 
 
