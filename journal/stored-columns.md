@@ -28,6 +28,8 @@ of each indexed column with its expression. That comparison can warn without nee
 
 It is the [comparison of changed pages](bugs/index-version-unproven.md) that already existed for copied index entries. Only if the two
 key differences are unequal, or the index is new, does the commit scan the table. The scan decides.
+It accepts a difference that the previous version also had: an index that was imported with `--keep-indexes` always differs on a node,
+and the first scan refused commits that had not even changed its table.
 
 A prototype saved a corrupt index for a row of 20 kB. If a row keeps its size, SQLite writes only the overflow pages that
 differ, and no leaf. An overflow page does not name its row.
@@ -63,13 +65,18 @@ each compared tree to learn its height, which can cost a cold database one more 
 
 - A `STORED` column that all versions compute equally, such as `lower(name)`, has no computed index. Checking those
   [was tried and undone](bugs/application-index-check.md). With a replaced `lower`, the result is that of SQLite.
-- A key that passes a stale value to the application's own function cannot be computed. Only a host with that function can update such a row.
+- In the extension, a key or condition that needs the application's own function or collation. The result is that of SQLite.
+
+We first assumed that only a host with that function can update such a row. But an `UPDATE` that assigns no input never compiles the index's
+expressions, so nodes corrupted `normalize(total)` and `WHERE normalize(name)`. A node cannot change any entry of such an index. So its check
+hashes the `STORED` values that the index reads, and refuses a commit that changes them. A host can change those entries, so this rule does not apply to it.
 
 ## Indexes of replaced functions
 
 Entries of a replaced `round` look like those of another version, so nodes rebuilt them, and the host then needed `REINDEX`. The upper 10
 bits of the index version already said that a host had replaced a function, but a node's next commit cleared them. They now last until a
 check finds that all indexes agree. While they are set, no request commits a rebuild. `import --keep-indexes` sets them for a file.
+The manifest stores that option. Without that, the next `--update` rebuilt the index, and the option did nothing for an unchanged file.
 
 Refusing reads too broke ten passing tests, so reads use the [overlay](bugs/read-commits-index-repair.md). A transaction that has read an
 overlay cannot write, and without a repair its next attempt would fail too. So a request that writes, or leaves a transaction open, gets no overlay,

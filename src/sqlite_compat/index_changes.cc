@@ -6,7 +6,6 @@
 
 #include "btree/error_recording_source.h"
 #include "btree/sqlite_coding.h"
-#include "sqlite_compat/index_check.h"
 
 namespace coldpage {
 namespace {
@@ -32,6 +31,17 @@ Result<std::vector<PageNumber>> ListSubtreePages(const ComparedVersion& version,
     page_numbers.insert(page_numbers.end(), subtree_pages.begin(), subtree_pages.end());
   }
   return page_numbers;
+}
+
+// VACUUM changes the root page, and the rename of a table changes the names of its constraints'
+// indexes. Returns null for a new index.
+const ComputedIndex* FindBaseIndex(std::span<const ComputedIndex> base_indexes,
+                                   const ComputedIndex& index) {
+  auto base_index = std::ranges::find(base_indexes, index.name, &ComputedIndex::name);
+  if (base_index == base_indexes.end()) {
+    base_index = std::ranges::find(base_indexes, index.root_page, &ComputedIndex::root_page);
+  }
+  return base_index == base_indexes.end() ? nullptr : &*base_index;
 }
 
 // Compares the rows and index entries of two versions of a database with one page size.
@@ -79,18 +89,13 @@ class VersionComparer {
   // that agreed with its table still does if the other pages have equal key differences.
   Result<std::vector<ComputedIndex>> ListUnprovenIndexes(
       std::span<const ComputedIndex> base_indexes, std::span<const ComputedIndex> indexes,
-      sqlite3* host) {
+      const KeyCheckOptions& options) {
     std::vector<ComputedIndex> unproven_indexes;
     std::vector<IndexPages> base_parts;
     std::vector<IndexPages> next_parts;
     for (const ComputedIndex& index : indexes) {
-      // VACUUM changes the root page, and the rename of a table changes the names of its
-      // constraints' indexes.
-      auto base_index = std::ranges::find(base_indexes, index.name, &ComputedIndex::name);
-      if (base_index == base_indexes.end()) {
-        base_index = std::ranges::find(base_indexes, index.root_page, &ComputedIndex::root_page);
-      }
-      if (base_index == base_indexes.end()) {
+      const ComputedIndex* base_index = FindBaseIndex(base_indexes, index);
+      if (base_index == nullptr) {
         unproven_indexes.push_back(index);
         continue;
       }
@@ -104,10 +109,11 @@ class VersionComparer {
       next_parts.push_back({index, std::move(keys.next_pages), std::move(rows.next_pages)});
     }
     if (next_parts.empty()) return unproven_indexes;
-    ASSIGN_OR_RETURN(const auto base_differences,
-                     ListKeyDifferences(base_.pages, base_.header, base_.schema, base_parts, host));
-    ASSIGN_OR_RETURN(const auto differences,
-                     ListKeyDifferences(next_.pages, next_.header, next_.schema, next_parts, host));
+    ASSIGN_OR_RETURN(
+        const auto base_differences,
+        ListKeyDifferences(base_.pages, base_.header, base_.schema, base_parts, options));
+    ASSIGN_OR_RETURN(const auto differences, ListKeyDifferences(next_.pages, next_.header,
+                                                                next_.schema, next_parts, options));
     for (size_t part_index = 0; part_index < next_parts.size(); ++part_index) {
       if (differences[part_index] && differences[part_index] == base_differences[part_index])
         continue;
@@ -229,7 +235,8 @@ class VersionComparer {
 Result<std::vector<ComputedIndex>> ListUnprovenIndexes(const IndexedPages& base,
                                                        const IndexedPages& next,
                                                        std::span<const PageNumber> changed_pages,
-                                                       RecentPages& recent_pages, sqlite3* host) {
+                                                       RecentPages& recent_pages,
+                                                       const KeyCheckOptions& options) {
   const std::vector<ComputedIndex> all_indexes(next.indexes.begin(), next.indexes.end());
   if (base.indexes.empty() || base.pages.GetPageSize() != next.pages.GetPageSize())
     return all_indexes;
@@ -242,13 +249,29 @@ Result<std::vector<ComputedIndex>> ListUnprovenIndexes(const IndexedPages& base,
                              recent_pages);
     ASSIGN_OR_RETURN(const bool has_all_owners, comparer.MarkOverflowOwners());
     if (!has_all_owners) return all_indexes;
-    return comparer.ListUnprovenIndexes(base.indexes, next.indexes, host);
+    return comparer.ListUnprovenIndexes(base.indexes, next.indexes, options);
   };
   Result<std::vector<ComputedIndex>> result = compare_versions();
   RETURN_IF_ERROR(base_pages.GetReadStatus());
   RETURN_IF_ERROR(next_pages.GetReadStatus());
   if (result.status().code() == StatusCode::kCorrupt) return all_indexes;
   return result;
+}
+
+Result<std::optional<IndexMismatch>> FindNewMismatch(const IndexedPages& base,
+                                                     const IndexedPages& next,
+                                                     const KeyCheckOptions& options) {
+  ASSIGN_OR_RETURN(const auto mismatches, ListMismatchedIndexes(next.pages, next.indexes, options));
+  for (const IndexMismatch& index : mismatches) {
+    const ComputedIndex* base_index = FindBaseIndex(base.indexes, index);
+    if (base_index == nullptr || !index.key_difference) return std::optional(index);
+    ASSIGN_OR_RETURN(const auto base_mismatches,
+                     ListMismatchedIndexes(base.pages, {base_index, 1}, options));
+    if (base_mismatches.empty() || base_mismatches.front().key_difference != index.key_difference) {
+      return std::optional(index);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace coldpage

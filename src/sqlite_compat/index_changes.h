@@ -5,8 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "btree/computed_index.h"
-#include "util/sqlite_api.h"
+#include "sqlite_compat/index_check.h"
 
 namespace coldpage {
 
@@ -45,6 +44,13 @@ struct IndexedPages {
 Result<std::vector<ComputedIndex>> ListUnprovenIndexes(const IndexedPages& base,
                                                        const IndexedPages& next,
                                                        std::span<const PageNumber> changed_pages,
-                                                       RecentPages& recent_pages, sqlite3* host);
+                                                       RecentPages& recent_pages,
+                                                       const KeyCheckOptions& options);
+
+// Returns the first index of `next` that differs from its table, unless it had the same difference
+// in `base`. Scans each index and its table, and for a difference also those of `base`.
+Result<std::optional<IndexMismatch>> FindNewMismatch(const IndexedPages& base,
+                                                     const IndexedPages& next,
+                                                     const KeyCheckOptions& options);
 
 }  // namespace coldpage

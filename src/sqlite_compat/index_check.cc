@@ -82,12 +82,13 @@ struct KeyHashes {
 class IndexChecker {
  public:
   IndexChecker(PageSource& pages, const DatabaseHeader& header, std::vector<SchemaEntry> schema,
-               SqliteHandle connection, sqlite3* host)
+               SqliteHandle connection, const KeyCheckOptions& options)
       : pages_(pages),
         header_(header),
         schema_(std::move(schema)),
         connection_(std::move(connection)),
-        host_functions_(connection_.get(), host) {
+        host_functions_(connection_.get(), options.host),
+        hashes_stored_inputs_(options.hashes_stored_inputs) {
     // A stored schema can have string literals in double quotes with any build of SQLite.
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_DQS_DML, 1, nullptr);
     // An object that this SQLite cannot parse must not prevent the check of the others.
@@ -102,7 +103,8 @@ class IndexChecker {
     const Status status = FindMismatch(mismatch, /*checks_order=*/false);
     // An index counts as mismatched if the database's contents prevent its check.
     if (status.code() != StatusCode::kInvalidArgument) RETURN_IF_ERROR(status);
-    mismatch.has_other_keys |= !status.ok();
+    if (!status.ok()) mismatch.key_difference.reset();
+    mismatch.has_other_keys |= mismatch.key_difference != 0U;
     return mismatch;
   }
 
@@ -122,14 +124,13 @@ class IndexChecker {
     const Result<IndexMismatch> mismatch = CheckIndex(part.index);
     partial_scan_ = nullptr;
     RETURN_IF_ERROR(mismatch);
-    return mismatch->has_other_keys ? KeyDifference() : scan.key_difference;
+    return mismatch->key_difference;
   }
 
  private:
   struct PartialScan {
     PartialTreeSource& source;
     const std::vector<PageNumber>& index_pages;
-    uint64_t key_difference = 0;
   };
 
   struct KeyOrder {
@@ -187,16 +188,33 @@ class IndexChecker {
     if (keys.empty()) return {};
     ASSIGN_OR_RETURN(const std::string access_path,
                      ReadTableAccessPath(connection_.get(), schema_, index));
-    const std::string from_clause =
-        fmt::format("FROM {} {} WHERE CASE WHEN {} THEN 1 END", QuoteIdentifier(table.name),
-                    access_path, index.is_partial ? expressions.condition : "1");
+    const std::string table_clause =
+        fmt::format("FROM {} {}", QuoteIdentifier(table.name), access_path);
+    const std::string from_clause = fmt::format("{} WHERE CASE WHEN {} THEN 1 END", table_clause,
+                                                index.is_partial ? expressions.condition : "1");
     ASSIGN_OR_RETURN(const bool is_computable, CompareKeys({from_clause, keys, 0, orders}, index));
     if (is_computable) return {};
     index.needs_application = true;
     for (size_t key_index = 0; key_index < keys.size(); ++key_index) {
       RETURN_IF_ERROR(CompareKeys({from_clause, {&keys[key_index], 1}, key_index}, index));
     }
-    return {};
+    if (!hashes_stored_inputs_) return {};
+    std::vector<std::string_view> inputs(keys.begin(), keys.end());
+    inputs.push_back(expressions.condition);
+    return SubtractColumnHashes(table_clause, ListStoredDependencies(table.sql, inputs), index);
+  }
+
+  Status SubtractColumnHashes(std::string_view table_clause,
+                              const std::set<std::string>& column_names, IndexMismatch& index) {
+    if (column_names.empty() || !index.key_difference) return {};
+    std::vector<std::string> columns;
+    columns.reserve(column_names.size());
+    for (const std::string& name : column_names) columns.push_back(QuoteIdentifier(name));
+    const StatementHandle rows =
+        Prepare(fmt::format("SELECT {} {}", fmt::join(columns, ", "), table_clause));
+    if (!rows) return MakeCheckError(index);
+    *index.key_difference -= SumComputedKeyHashes(rows.get()).key_sum;
+    return sqlite3_reset(rows.get()) == SQLITE_OK ? Status() : MakeCheckError(index);
   }
 
   StatementHandle Prepare(const std::string& sql) {
@@ -224,15 +242,13 @@ class IndexChecker {
         Prepare(fmt::format("SELECT {} {}", fmt::join(query.keys, ", "), query.from_clause));
     if (!rows && IsUnknownFunctionError()) return false;
     if (!rows) return MakeCheckError(index);
-    has_called_placeholder_ = false;
     const KeyHashes computed = SumComputedKeyHashes(rows.get());
     if (has_called_placeholder_) return false;
     if (sqlite3_reset(rows.get()) != SQLITE_OK) return MakeCheckError(index);
     const Result<KeyHashes> stored = SumStoredKeyHashes(index.root_page, query);
-    if (partial_scan_ != nullptr && stored.ok()) {
-      partial_scan_->key_difference += stored->key_sum - computed.key_sum;
-      return true;
-    }
+    if (!stored.ok()) index.key_difference.reset();
+    if (index.key_difference) *index.key_difference += stored->key_sum - computed.key_sum;
+    if (partial_scan_ != nullptr) return true;
     index.has_other_keys |= !stored.ok() || stored->key_sum != computed.key_sum;
     if (stored.ok() && stored->key_sum != computed.key_sum && !index.needs_application) {
       ASSIGN_OR_RETURN(index.needs_application,
@@ -241,7 +257,8 @@ class IndexChecker {
     return true;
   }
 
-  KeyHashes SumComputedKeyHashes(sqlite3_stmt* rows) const {
+  KeyHashes SumComputedKeyHashes(sqlite3_stmt* rows) {
+    has_called_placeholder_ = false;
     const int column_count = sqlite3_column_count(rows);
     KeyHashes hashes(column_count);
     while (!has_called_placeholder_ && StepTableScan(rows) == SQLITE_ROW) {
@@ -349,6 +366,7 @@ class IndexChecker {
   const std::vector<SchemaEntry> schema_;
   const SqliteHandle connection_;
   HostFunctionProxy host_functions_;
+  const bool hashes_stored_inputs_;
   bool has_called_placeholder_ = false;
   PartialScan* partial_scan_ = nullptr;  // Null in a check of whole trees.
 };
@@ -370,12 +388,12 @@ std::string DescribeApplicationIndex(const IndexMismatch& index) {
 
 Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
                                                          std::span<const ComputedIndex> indexes,
-                                                         sqlite3* host) {
+                                                         const KeyCheckOptions& options) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(std::vector<SchemaEntry> schema, ReadSchema(pages, header));
   ErrorRecordingSource source(pages);
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(source));
-  IndexChecker checker(source, header, std::move(schema), std::move(connection), host);
+  IndexChecker checker(source, header, std::move(schema), std::move(connection), options);
   std::vector<IndexMismatch> mismatched_indexes;
   for (const ComputedIndex& index : indexes) {
     const Result<IndexMismatch> result = checker.CheckIndex(index);
@@ -390,10 +408,10 @@ Result<std::vector<KeyDifference>> ListKeyDifferences(PageSource& pages,
                                                       const DatabaseHeader& header,
                                                       std::vector<SchemaEntry> schema,
                                                       std::span<const IndexPages> parts,
-                                                      sqlite3* host) {
+                                                      const KeyCheckOptions& options) {
   PartialTreeSource source(pages);
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(source));
-  IndexChecker checker(source, header, std::move(schema), std::move(connection), host);
+  IndexChecker checker(source, header, std::move(schema), std::move(connection), options);
   std::vector<KeyDifference> differences;
   for (const IndexPages& part : parts) {
     ASSIGN_OR_RETURN(differences.emplace_back(), checker.ComputeKeyDifference(source, part));
@@ -410,7 +428,7 @@ Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pag
   }
   ErrorRecordingSource source(pages);
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(source));
-  IndexChecker checker(source, header, schema, std::move(connection), nullptr);
+  IndexChecker checker(source, header, schema, std::move(connection), {});
   // An index follows its table in the schema.
   std::map<std::string, size_t> table_entries;
   for (size_t entry_index = 0; entry_index < schema.size(); ++entry_index) {

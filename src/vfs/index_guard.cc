@@ -197,7 +197,8 @@ Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, 
   if (IsVerified()) return std::vector<IndexMismatch>();
   if (!mismatches_) {
     SessionPageSource pages(session, check_progress);
-    ASSIGN_OR_RETURN(mismatches_, ListMismatchedIndexes(pages, ListIndexes(), GetHost(connection)));
+    ASSIGN_OR_RETURN(mismatches_,
+                     ListMismatchedIndexes(pages, ListIndexes(), {GetHost(connection)}));
   }
   return *mismatches_;
 }
@@ -266,9 +267,9 @@ Result<std::vector<ComputedIndex>> IndexGuard::ListUnprovenIndexes(
   const std::unique_ptr<PageSource> base = CreatePageSource(session.GetVersion().snapshot, {});
   CommitPageSource pages(*base, changes);
   const bool has_replaced_function = (own_version_ & kReplacedFunctionMask) != 0;
-  return coldpage::ListUnprovenIndexes({*base, ListIndexes()}, {pages, indexes},
-                                       changes.ListChangedPages(), recent_pages_,
-                                       has_replaced_function ? connection : nullptr);
+  return coldpage::ListUnprovenIndexes(
+      {*base, ListIndexes()}, {pages, indexes}, changes.ListChangedPages(), recent_pages_,
+      {.host = has_replaced_function ? connection : nullptr, .hashes_stored_inputs = has_repairs_});
 }
 
 Status IndexGuard::CheckStoredColumnIndexes(Session& session, sqlite3* connection,
@@ -282,9 +283,10 @@ Status IndexGuard::CheckStoredColumnIndexes(Session& session, sqlite3* connectio
   has_unchecked_page_ = true;
   SessionPageSource base(session, {});
   CommitPageSource pages(base, changes);
-  ASSIGN_OR_RETURN(const auto mismatches,
-                   ListMismatchedIndexes(pages, indexes, GetHost(connection)));
-  return mismatches.empty() ? Status() : MakeStoredColumnError(mismatches.front().name);
+  const KeyCheckOptions options{.host = GetHost(connection), .hashes_stored_inputs = has_repairs_};
+  ASSIGN_OR_RETURN(const auto mismatch,
+                   FindNewMismatch({base, ListIndexes()}, {pages, indexes}, options));
+  return mismatch ? MakeStoredColumnError(mismatch->name) : Status();
 }
 
 // INSERT ... SELECT * copies the index entries of another database without computing them. A VFS

@@ -106,6 +106,17 @@ def test_transaction_reads_updated_stored_value(deployment: Deployment, is_local
 
 
 @for_each_storage
+def test_host_updates_stored_input_of_own_function(deployment: Deployment, is_local: bool) -> None:
+    prefix = "connection.create_function('normalize', 1, str, deterministic=True)\n"
+    run_program(deployment, prefix + format_script("""
+        CREATE TABLE t(net, note, total AS (round(net, 2)) STORED);
+        CREATE INDEX i ON t(normalize(total)); INSERT INTO t VALUES (2.675, 0)"""), is_local,
+                has_bundled_sqlite=False)
+    program = prefix + format_script("UPDATE t SET note = 1", "PRAGMA integrity_check")
+    assert run_program(deployment, program, is_local) == "row 1 missing from index i"
+
+
+@for_each_storage
 def test_virtual_child_key_selects_other_parent(deployment: Deployment, is_local: bool) -> None:
     script = """CREATE TABLE tiers(id, price UNIQUE); INSERT INTO tiers VALUES (1, 1.0), (2, 1.01);
         CREATE TABLE orders(net, price AS (round(net, 2)) REFERENCES tiers(price));

@@ -163,6 +163,46 @@ def test_index_of_application_stays_consistent(deployment: Deployment, definitio
         assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
+@pytest.mark.parametrize("definition", [
+    "(normalize(total || ''))", "(total) WHERE normalize(name) = 'a'",
+    "(name) WHERE normalize(total || '') = '2.68'", "(total) WHERE name COLLATE reversed > 'z'"],
+    ids=["key", "condition", "stored_condition", "collation"])
+def test_node_keeps_input_of_uncomputable_index(deployment: Deployment, definition: str) -> None:
+    """Only the first row is stale. An UPDATE that assigns no input needs no function."""
+    path = deployment.work_directory / "source.db"
+    with connect_application(path) as connection:
+        connection.executescript(f"""PRAGMA page_size = 512;
+            CREATE TABLE t(id INTEGER PRIMARY KEY, body, note, net, name TEXT, {TOTAL});
+            CREATE INDEX j ON t{definition}; CREATE TABLE other AS SELECT zeroblob(5000000) AS a;
+            INSERT INTO t VALUES (1, 0, 5, 2.675, 'a'), (2, zeroblob(20000), 5, 1.5, 'a')""")
+    deployment.run_command("import", path, "acme")
+    node = deployment.start_node()
+    assert REMEDY in str(node.send_sql("acme", "UPDATE t SET note = 6").error)
+    node.run_sql("acme", "UPDATE t SET note = 6 WHERE id = 2")
+    deployment.run_sql("acme", """BEGIN; UPDATE t SET note = 7 WHERE id = 2;
+        SELECT length(hex(a)) FROM other; COMMIT; DROP TABLE other""")
+    deployment.run_command("export", "acme", path, "--force")
+    with connect_application(path) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def test_scan_accepts_difference_of_kept_index(deployment: Deployment) -> None:
+    """Python rounds 2.5 to 2, and SQLite to 3. The large read makes each commit scan table t."""
+    path = deployment.work_directory / "source.db"
+    with closing(sqlite3.connect(path)) as connection:
+        connection.create_function("round", 1, round, deterministic=True)
+        connection.executescript(f"""PRAGMA page_size = 512;
+            CREATE TABLE t(id INTEGER PRIMARY KEY, body, note, net, {TOTAL});
+            CREATE INDEX j ON t(total, round(net));
+            CREATE TABLE other AS SELECT zeroblob(5000000) AS a;
+            INSERT INTO t VALUES (1, zeroblob(20000), 5, 2.675), (2, zeroblob(20000), 5, 2.5)""")
+    deployment.run_command("import", path, "acme", "--keep-indexes")
+    script = "BEGIN; UPDATE t SET note = 6 WHERE id = {}; SELECT length(hex(a)) FROM other; COMMIT"
+    deployment.run_sql("acme", script.format(2))
+    assert REMEDY in deployment.run_command("sql", "acme", script.format(1), exit_code=1).stderr
+    assert deployment.run_sql("acme", "SELECT note FROM t NOT INDEXED") == "5\n6"
+
+
 @pytest.mark.parametrize("table_option", ["", "WITHOUT ROWID"])
 @pytest.mark.parametrize("read_size", [1, 5_000_000], ids=["recent_leaf", "unknown_leaf"])
 def test_update_in_overflow_page_is_refused(deployment: Deployment, table_option: str,
