@@ -197,6 +197,33 @@ connection.execute("INSERT INTO t VALUES (2.5)")""").stdout == f"{row_count}\n"
     assert node.run_sql("acme", "INSERT INTO t VALUES (2.5)", query) == [(4,)]
 
 
+@pytest.mark.parametrize("has_first_option", [True, False], ids=["import", "unchanged_file"])
+def test_update_remembers_keep_indexes(deployment: Deployment, has_first_option: bool) -> None:
+    path = deployment.work_directory / "source.db"
+
+    def write_file(script: str) -> None:
+        deployment.run_python(HOST_PROLOGUE + f"""
+register_functions(sqlite3.connect('{path}')).executescript({script!r})""")
+
+    def count_rows_in_host() -> int:
+        return int(deployment.run_python(HOST_PROLOGUE + """
+print(register_functions(connect("acme")).execute(
+    "SELECT count(*) FROM t WHERE round(a) = 2").fetchone()[0])""").stdout)
+
+    write_file(ROUND_SCRIPT)
+    if has_first_option:
+        deployment.run_command("import", path, "acme", "--keep-indexes")
+    else:
+        assert "rebuilt" in deployment.run_command("import", path, "acme").stderr
+        deployment.run_command("import", path, "acme", "--update", "--keep-indexes")
+    assert count_rows_in_host() == 1
+    for row_count in 2, 3:
+        write_file("INSERT INTO t VALUES (2.5)")
+        assert "rebuilt" not in deployment.run_command("import", path, "acme", "--update").stderr
+        assert count_rows_in_host() == row_count
+    assert "rebuilt" in deployment.run_command("import", path, "acme", "--force").stderr
+
+
 def test_update_of_replaced_stored_column_is_refused(deployment: Deployment) -> None:
     script = """CREATE TABLE t(name TEXT, price, label AS (lower(name) || price) STORED UNIQUE, a);
         INSERT INTO t VALUES ('Été', 1.5, 1)"""

@@ -17,8 +17,7 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
   constexpr uint64_t kMaxWalMemoryBytes = 64 * kMiB;
   RETURN_IF_ERROR(ValidateFullTextChoices(options.full_text));
   ImportFile file;
-  AddFullTextChoices(options.full_text, file.source);
-  file.keeps_indexes = options.keeps_indexes;
+  AddIndexChoices(options, file.source);
   SqliteFileOptions file_options{.can_block_writers = can_block_writers,
                                  .concurrency = engine.options.transfer_concurrency};
   std::error_code error;
@@ -58,7 +57,7 @@ Status ImportFile::PrepareIndexes(EngineContext& engine) {
   // A node limits SQLite's memory for the request's own thread only.
   ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), full_text, warnings,
                                                   engine.options.is_short_lived ? concurrency : 1,
-                                                  keeps_indexes));
+                                                  source.keeps_indexes()));
   if (warnings.empty()) return {};
   ASSIGN_OR_RETURN(page_checksums, ComputePageChecksums(engine.runtime, *pages, concurrency));
   return {};
@@ -80,8 +79,10 @@ void ImportFile::ReportWarnings(const TransferOptions& options) const {
   if (options.report_warning) std::ranges::for_each(warnings, options.report_warning);
 }
 
-bool AddFullTextChoices(const FullTextChoices& choices, ImportSource& source) {
+bool AddIndexChoices(const TransferOptions& options, ImportSource& source) {
   const std::string previous_bytes = source.SerializeAsString();
+  if (options.keeps_indexes) source.set_keeps_indexes(true);
+  const FullTextChoices& choices = options.full_text;
   auto& stored = *source.mutable_full_text_choices();
   for (const bool is_rebuilt : {true, false}) {
     for (const std::string& name : is_rebuilt ? choices.rebuilt_tables : choices.kept_tables) {

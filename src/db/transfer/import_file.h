@@ -22,14 +22,13 @@ struct ImportFile {
   MemoryPool::Grant memory;
   std::unique_ptr<PageSource> pages;
   PageChecksums page_checksums;
-  bool keeps_indexes = false;
   ImportSource source;  // Describes the file before PrepareIndexes.
   std::vector<std::string> warnings;
 };
 
-// Records `choices` in `source`, where they replace those for the same tables. Returns whether
-// `source` changed.
-bool AddFullTextChoices(const FullTextChoices& choices, ImportSource& source);
+// Records the choices of `options` in `source`, where they replace those for the same full-text
+// tables. Returns whether `source` changed.
+bool AddIndexChoices(const TransferOptions& options, ImportSource& source);
 
 // Returns a hash of the absolute path, without symbolic links.
 uint64_t HashFilePath(const std::string& path);

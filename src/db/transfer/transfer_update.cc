@@ -84,13 +84,14 @@ class DatabaseUpdate {
     if (!is_new && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
     const ImportSource& source = base_.import_source();
     ImportSource chosen = HasValidImportSource(base_) ? source : ImportSource();
-    has_new_choices_ = AddFullTextChoices(options_.full_text, chosen);
+    has_new_choices_ = AddIndexChoices(options_, chosen);
     if (updatable.ok()) {
       ASSIGN_OR_RETURN(record_, DecodeImportRecord(record_reply_.WaitForValue(), base_.state_id()));
       if (CanSkipFile(options_.file_metadata_hash)) return false;
     }
     RETURN_IF_ERROR(ReadFileAndBase(file_path));
     *file_.source.mutable_full_text_choices() = chosen.full_text_choices();
+    file_.source.set_keeps_indexes(chosen.keeps_indexes());
     // `file_path` can have named another file when the caller computed `file_metadata_hash`.
     if (HashFileMetadata(file_path) != options_.file_metadata_hash)
       file_.source.clear_metadata_hash();
