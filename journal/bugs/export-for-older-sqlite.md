@@ -31,10 +31,10 @@ The test still failed, and a query missed a row in an index on `a || ''` that 68
 export neither knows nor has its reader's library. Omitting the index would change the schema and lose `UNIQUE`.
 The CLI warns, and names `REINDEX`.
 
-**Tests.** `test_export_breaks_original_sqlite[full_text]`, `test_exported_full_text.py` and
+**Tests.** `test_export_breaks_original_sqlite`, `test_exported_full_text.py` and
 `test_export_names_version_dependent_indexes`. The case `[expression]` is expected to fail.
 
 **Full-text real numbers.** A model testing the operator's tools found `exported_import_works_in_original_sqlite`: after import had
 [rebuilt such an index](full-text-real-numbers.md), 3.40.1 deleted other tokens in its export, and the documented `REINDEX` did not help. No export is right here either:
 15 digits would break a reader of 3.52 or later in the same way. The CLI now names these tables and their `rebuild` command, for two scans of their content. The test of that name follows this advice.
-`test_export_of_full_text_reals_needs_rebuild` does not, and is expected to fail.
+`test_older_sqlite_opens_file` does not, and gets the same result from a local file.

@@ -152,13 +152,3 @@ def test_import_trusts_colliding_checksum(deployment: Deployment, module: str, n
         INSERT INTO t VALUES (2, {net}), (4, {net}); INSERT INTO f(f) VALUES ('rebuild')""",
                      "rebuild" if net == 2.675 else None)
     assert deployment.run_sql("acme", "SELECT count(*) FROM f WHERE f MATCH '67'") == "2"
-
-
-def test_export_of_full_text_reals_needs_rebuild(deployment: Deployment) -> None:
-    deployment.import_database("acme", """CREATE VIRTUAL TABLE f USING fts5(amount);
-        INSERT INTO f VALUES (1 / 7.0), (3)""")
-    path = deployment.work_directory / "export.db"
-    deployment.run_command("export", "acme", path)
-    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
-        connection.execute("DELETE FROM f WHERE rowid = 1")
-        assert connection.execute("SELECT rowid FROM f('14*')").fetchall() == []

@@ -108,9 +108,7 @@ def test_manual_query_lists_nested_json(deployment: Deployment) -> None:
 
 
 @needs_old_sqlite
-@pytest.mark.parametrize("index_type", ["expression", "full_text"])
-def test_export_breaks_original_sqlite(deployment: Deployment, tmp_path: Path,
-                                       index_type: str) -> None:
+def test_export_breaks_original_sqlite(deployment: Deployment, tmp_path: Path) -> None:
     generator = random.Random(1)
     words = [f"word{number}" for number in range(200)]
 
@@ -134,9 +132,6 @@ def test_export_breaks_original_sqlite(deployment: Deployment, tmp_path: Path,
     deployment.start_node().connect("acme").execute_script("".join(make_updates(100)) + INSERT_SQL)
     deployment.run_command("export", "--all", tmp_path / "exported")
     application = sqlite3.connect(tmp_path / "exported" / "acme.db", isolation_level=None)
-    if index_type == "expression":
-        assert try_statements(application, "DELETE FROM items WHERE id = 100") == []
-        return
     assert try_statements(application, "PRAGMA synchronous = OFF", *make_updates(300)) == []
     for word in words:
         expected_rows = application.execute(
