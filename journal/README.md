@@ -9,6 +9,7 @@ describes the present.
 - [round-one-hints.md](round-one-hints.md): What round 1 fetches
 - [section-prediction.md](section-prediction.md): Predicting sections
 - [section-parts.md](section-parts.md): Sections in parts
+- [format-4.md](format-4.md): A boot segment in parts by table
 - [index-preload.md](index-preload.md): Index preload
 - [hydration.md](hydration.md): Hydration
 - [whole-pages.md](whole-pages.md): The time of a hydrated page

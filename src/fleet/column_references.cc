@@ -24,9 +24,8 @@ class ReferenceScanner {
     const uint16_t verb_id = ComputeNameId(tokenizer_.PeekToken().text);
     while (const SqlToken token = tokenizer_.ReadToken()) VisitToken(token);
     ColumnReferences references{.has_join = tables_.size() > 1};
-    std::set<uint16_t> table_ids;
     for (const auto& [table_id, alias_id] : tables_) {
-      table_ids.insert(table_id);
+      references.table_ids.insert(table_id);
       for (const auto& [name, comparison] : columns_) {
         if (name.first && name.first != table_id && name.first != alias_id) continue;
         const uint32_t column_id = MakeColumnId(table_id, name.second);
@@ -37,7 +36,7 @@ class ReferenceScanner {
       }
     }
     std::string table_set;
-    for (const uint16_t table_id : table_ids) AppendFixed(table_set, table_id);
+    for (const uint16_t table_id : references.table_ids) AppendFixed(table_set, table_id);
     if (!table_set.empty()) references.table_set_hash = ComputeChecksum(table_set, verb_id);
     return references;
   }

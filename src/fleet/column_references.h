@@ -18,7 +18,8 @@ struct ColumnReferences {
   // By column id: the index of a value that can be the key of a short seek, as in `column = ?`, or
   // in `column < ?` with a LIMIT. See ComputeStatementFingerprint.
   std::map<uint32_t, size_t> value_indexes;
-  bool has_join = false;  // It reads several tables, or one several times.
+  std::set<uint16_t> table_ids;  // ComputeNameId of each table and view.
+  bool has_join = false;         // It reads several tables, or one several times.
 };
 
 // Takes linear time and bounded memory.

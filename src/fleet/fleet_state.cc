@@ -1,6 +1,7 @@
 #include "fleet/fleet_state.h"
 
 #include <array>
+#include <charconv>
 
 #include "fleet/fleet_objects.h"
 #include "fleet/join_column_table.h"
@@ -25,12 +26,34 @@ constexpr const char* kJoinColumnsName = "statements";
 
 std::string GetShardName(size_t shard_index) { return fmt::format("sizes-{:02}", shard_index); }
 
+constexpr std::string_view kBucketUsePrefix = "bucket.";
+constexpr uint64_t kExpectedBootPartBytes = 16 * kKiB;
+
+// In the entry of a boot segment of format 4 that is in the boot hint, `boot_segment_size` has this
+// flag, which no real size reaches, an index into kBootPartCounts, and the copy's stripe count.
+constexpr uint8_t kPackedEntryFlag = 0x80;
+constexpr int kStripeCountBitWidth = 5;
+constexpr uint8_t kMaxPackedStripeCount = (1 << kStripeCountBitWidth) - 1;
+constexpr std::array<size_t, 4> kBootPartCounts = {0, kFewBootPartCount, kTableBucketCount, 0};
+
+bool IsPacked(const SizeEntry& entry) { return entry.boot_segment_size >= kPackedEntryFlag; }
+
 // Only databases that have hint keys besides the boot hint are listed.
 SizeEntry MakeSizeEntry(const SizeClass& size_class) {
-  const bool has_boot_section = size_class.boot_segment_bytes > kMaxHintedBootSegmentBytes;
-  if (!has_boot_section && size_class.external_sections.empty()) return {};
-  return {EncodeSize(size_class.database_bytes),
-          has_boot_section ? EncodeSize(size_class.boot_segment_bytes) : SizeCode{0}};
+  const SizeCode database_size = EncodeSize(size_class.database_bytes);
+  if (size_class.boot_segment_bytes > kMaxHintedBootSegmentBytes) {
+    return {database_size,
+            std::min<SizeCode>(EncodeSize(size_class.boot_segment_bytes), kPackedEntryFlag - 1)};
+  }
+  if (size_class.boot_part_count.value_or(0) == 0 && size_class.external_sections.empty())
+    return {};
+  if (!size_class.boot_part_count) return {database_size};
+  const auto count_index =
+      std::ranges::find(kBootPartCounts, *size_class.boot_part_count) - kBootPartCounts.begin();
+  return {
+      database_size,
+      static_cast<uint8_t>(kPackedEntryFlag | count_index << kStripeCountBitWidth |
+                           std::min<size_t>(size_class.copy_stripe_count, kMaxPackedStripeCount))};
 }
 
 // The stripe count of a hydration copy is the `database_size` of a second entry in the same shard.
@@ -38,8 +61,10 @@ SizeEntry MakeSizeEntry(const SizeClass& size_class) {
 uint64_t GetCopyEntryHash(uint64_t name_hash) { return name_hash ^ ~(kSizeShardCount - 1); }
 
 SizeEntry MakeCopyEntry(const SizeClass& size_class) {
-  const bool is_unlisted = MakeSizeEntry(size_class) == SizeEntry() &&
-                           size_class.copy_stripe_count <= kUnlistedCopyStripeCount;
+  const SizeEntry entry = MakeSizeEntry(size_class);
+  const bool is_unlisted =
+      IsPacked(entry) ||
+      (entry == SizeEntry() && size_class.copy_stripe_count <= kUnlistedCopyStripeCount);
   return {static_cast<uint8_t>(
       is_unlisted ? 0 : std::min<size_t>(size_class.copy_stripe_count, UINT8_MAX))};
 }
@@ -52,6 +77,28 @@ std::vector<std::string> SelectKeys(std::span<const std::string> keys, uint32_t 
     if ((value_mask >> index & 1) != 0) selected_keys.push_back(keys[index]);
   }
   return selected_keys;
+}
+
+TableBucketSet ListNamedBuckets(const ColumnReferences& references) {
+  TableBucketSet buckets;
+  for (const uint16_t table_id : references.table_ids) buckets.set(GetTableBucket(table_id));
+  return buckets;
+}
+
+// The statement table stores a bucket as the use of a section that no database has.
+void AddBucketUses(const TableBucketSet& buckets, std::vector<SectionUse>& uses) {
+  for (size_t bucket = 0; bucket < buckets.size(); ++bucket) {
+    if (buckets[bucket]) uses.push_back({{.name = fmt::format("{}{}", kBucketUsePrefix, bucket)}});
+  }
+}
+
+// Adds the bucket that `use_name` stands for, if it is a name of AddBucketUses.
+void AddUsedBucket(std::string_view use_name, TableBucketSet& buckets) {
+  if (!use_name.starts_with(kBucketUsePrefix)) return;
+  size_t bucket = 0;
+  std::from_chars(use_name.data() + kBucketUsePrefix.size(), use_name.data() + use_name.size(),
+                  bucket);
+  buckets.set(bucket % kTableBucketCount);
 }
 
 using GuessedSections =
@@ -137,17 +184,23 @@ class StoredFleetState final : public FleetState {
       return {.copy_stripe_count = std::max(stripe_count, kUnlistedCopyStripeCount)};
     }
     ObjectSizes objects;
+    TableBucketSet buckets;
     GuessedSections guessed_sections;
     for (const StatementKeys& statement :
          statements.first(std::min(statements.size(), kMaxPredictedStatementCount))) {
-      if (!PredictObjects(statement, entry.database_size, objects)) {
-        guessed_sections.merge(GuessSections(statement, entry.database_size));
+      if (!PredictObjects(statement, entry.database_size, objects, buckets)) {
+        guessed_sections.merge(GuessSections(statement, entry.database_size, buckets));
       }
     }
     if (!guessed_sections.empty())
       AddGuessedObjects(guessed_sections, scheduler_.GetCostModel(), objects);
     ColdStartHint hint{.copy_stripe_count = stripe_count};
-    if (entry.boot_segment_size != 0) {
+    if (IsPacked(entry)) {
+      hint.copy_stripe_count = entry.boot_segment_size & kMaxPackedStripeCount;
+      hint.boot_part_count =
+          kBootPartCounts[(entry.boot_segment_size - kPackedEntryFlag) >> kStripeCountBitWidth];
+      PredictBootParts(buckets, hint.boot_part_count, entry.database_size, objects);
+    } else if (entry.boot_segment_size != 0) {
       hint.boot_segment_bytes =
           std::max(DecodeSize(entry.boot_segment_size), kMaxHintedBootSegmentBytes + 1);
     }
@@ -196,18 +249,22 @@ class StoredFleetState final : public FleetState {
   }
 
   void RecordStatement(std::string_view sql_text, uint64_t database_bytes,
-                       std::span<const SectionUse> sections) override {
+                       std::span<const SectionUse> sections,
+                       const TableBucketSet& buckets) override {
     const uint64_t fingerprint = ComputeStatementFingerprint(sql_text);
     const ColumnReferences references = FindColumnReferences(sql_text);
     // Such statements can be countless, as with the generated names of savepoints.
     if (references.table_set_hash == 0 && sections.empty()) return;
     const SizeCode database_size = EncodeSize(database_bytes);
     const uint32_t day = GetDay();
+    std::vector<SectionUse> uses(sections.begin(), sections.end());
+    AddBucketUses(buckets, uses);
     const MutexLock lock(mutex_);
-    RecordSectionUses(fingerprint, database_size, sections, day);
-    // The text does not name the columns that views, triggers and index updates read. Unknown
-    // statements on the same tables probably read them too.
+    RecordSectionUses(fingerprint, database_size, uses, day);
+    // The text does not name the tables and columns that views, triggers and index updates read.
+    // Unknown statements on the same tables probably read them too.
     std::vector<SectionUse> implicit_uses;
+    AddBucketUses(buckets & ~ListNamedBuckets(references), implicit_uses);
     for (const SectionUse& use : sections) {
       if (use.section.is_embedded || use.section.size == 0) continue;
       sections_.has_unstored_changes |=
@@ -268,22 +325,36 @@ class StoredFleetState final : public FleetState {
   }
 
   // Returns false if the statement is unknown.
-  bool PredictObjects(const StatementKeys& statement, SizeCode database_size,
-                      ObjectSizes& objects) const {
+  bool PredictObjects(const StatementKeys& statement, SizeCode database_size, ObjectSizes& objects,
+                      TableBucketSet& buckets) const {
     const uint64_t fingerprint = ComputeStatementFingerprint(statement.sql_text);
     const MutexLock lock(mutex_);
     const auto sections = FindSectionUses(fingerprint, database_size);
     if (!sections) return false;
     for (const auto& [name, access] : *sections) {
+      AddUsedBucket(name, buckets);
       sections_.table.PredictObjects(name, database_size, access.key_tree_id,
                                      SelectKeys(statement.keys, access.value_mask), objects);
     }
     return true;
   }
 
-  GuessedSections GuessSections(const StatementKeys& statement, SizeCode database_size) const {
+  void PredictBootParts(const TableBucketSet& buckets, size_t part_count, SizeCode database_size,
+                        ObjectSizes& objects) const {
+    const MutexLock lock(mutex_);
+    for (size_t bucket = 0; part_count > 0 && bucket < buckets.size(); ++bucket) {
+      if (!buckets[bucket]) continue;
+      const std::string name = GetBootPartName(part_count, bucket % part_count);
+      objects[name] = kExpectedBootPartBytes;
+      sections_.table.PredictObjects(name, database_size, 0, {}, objects);
+    }
+  }
+
+  GuessedSections GuessSections(const StatementKeys& statement, SizeCode database_size,
+                                TableBucketSet& buckets) const {
     const ColumnReferences references = FindColumnReferences(statement.sql_text);
     if (references.table_set_hash == 0) return {};
+    buckets |= ListNamedBuckets(references);
     const MutexLock lock(mutex_);
     auto accesses = sections_.table.GuessSections(references, database_size);
     if (auto implicit_uses = FindSectionUses(references.table_set_hash, database_size)) {
@@ -291,6 +362,7 @@ class StoredFleetState final : public FleetState {
     }
     GuessedSections sections;
     for (const auto& [name, access] : accesses) {
+      AddUsedBucket(name, buckets);
       ObjectSizes parts;
       sections_.table.PredictObjects(name, database_size, access.key_tree_id,
                                      SelectKeys(statement.keys, access.value_mask), parts);

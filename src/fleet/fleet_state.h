@@ -45,9 +45,8 @@ struct StatementKeys {
 };
 
 // The hints that round 1 needs before any byte of a tenant has arrived: the size class of each
-// large tenant, the sections that tenants of each size have, and those that each statement uses.
-// Shared through objects under fleet/.
-// Losing them costs time only. Thread-safe.
+// large tenant, the sections that tenants of each size have, and the sections and tables that each
+// statement uses. Shared through objects under fleet/. Losing them costs time only. Thread-safe.
 class FleetState {
  public:
   static std::shared_ptr<FleetState> Create(FetchScheduler& scheduler);
@@ -72,8 +71,10 @@ class FleetState {
 
   // A default `size_class` removes the database.
   virtual void RecordSizeClass(const std::string& database_name, const SizeClass& size_class) = 0;
+  // `buckets` are those of the tables that the statement opens.
   virtual void RecordStatement(std::string_view sql_text, uint64_t database_bytes,
-                               std::span<const SectionUse> sections) = 0;
+                               std::span<const SectionUse> sections,
+                               const TableBucketSet& buckets = {}) = 0;
   // Ignores a statement that RecordStatement has not added.
   virtual void RecordStepCount(uint64_t fingerprint, uint32_t step_count) = 0;
   // Records a seek key column for which the join index had no section.

@@ -9,7 +9,7 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kMaxSectionsPerStatement = 64;  // A join on text keys uses about 3 for each table.
+constexpr size_t kMaxSectionsPerStatement = 96;  // A join on text keys uses about 4 for each table.
 constexpr size_t kMaxSectionNameBytes = 127;
 // What Encode writes besides the names.
 constexpr size_t kEncodedStatementBytes = 13;

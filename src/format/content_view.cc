@@ -104,6 +104,10 @@ class LayeredView final : public ContentView {
                                     [&] { return ReadStoredPage(page_number, frame); });
   }
 
+  const BootParts* GetBootParts() const override {
+    return content_.has_boot() ? GetBoot()->GetBootParts() : nullptr;
+  }
+
   Bytes GetJoinIndexDirectory() const override {
     return content_.has_boot() ? GetBoot()->GetJoinIndexData() : Bytes();
   }
@@ -149,8 +153,10 @@ class LayeredView final : public ContentView {
   Result<bool> DependsOnFrame(PageNumber page_number) const override {
     const LoggedPage* logged_page = state_.log.FindPage(page_number);
     if (logged_page != nullptr && !logged_page->IsBasedOnSegments()) return false;
-    ASSIGN_OR_RETURN(const StoredPage stored, FindStoredPage(page_number));
-    return stored.placement.frame.has_value();
+    const Result<StoredPage> stored = FindStoredPage(page_number);
+    if (IsMissingPartError(stored.status())) return true;
+    RETURN_IF_ERROR(stored);
+    return stored->placement.frame.has_value();
   }
 
   Result<std::vector<PageNumber>> ListPagesChangedSinceBoot() const override {
@@ -278,6 +284,13 @@ void LogSize::AddRecord(const CommitRecord& record) {
 bool IsSameSegment(const SegmentRef& left, const SegmentRef& right) {
   return left.object_identity() == right.object_identity() && left.offset() == right.offset() &&
          left.length() == right.length() && left.checksum() == right.checksum();
+}
+
+uint64_t GetBootBytes(const Content& content) {
+  const auto object =
+      std::ranges::find(content.objects(), content.boot().object_identity(), &ObjectRef::identity);
+  return std::max(content.boot().length(),
+                  object == content.objects().end() ? 0 : object->segment_bytes());
 }
 
 uint64_t GetObjectBytes(const Content& content) {

@@ -13,6 +13,7 @@ namespace coldpage {
 // A boot, overlay or large-commit segment: a page map and embedded pages, decoded on demand.
 // Thread-safe.
 class Segment;
+class BootParts;
 
 // Checks `bytes` against `reference` and parses the segment's directory.
 Result<std::shared_ptr<const Segment>> DecodeSegment(const SegmentRef& reference, Bytes bytes);
@@ -21,6 +22,8 @@ bool IsSameSegment(const SegmentRef& left, const SegmentRef& right);
 std::vector<SegmentRef> ListSegments(const Content& content);
 // Returns the stored size of the objects of `content`.
 uint64_t GetObjectBytes(const Content& content);
+// Returns the stored size of the boot segment, with its parts.
+uint64_t GetBootBytes(const Content& content);
 
 // What the records of a log cost to upload and to keep in memory.
 struct LogSize {
@@ -45,6 +48,9 @@ struct PagePlacement {
 //
 // Interior pages, the schema, the statistics and tiny trees are embedded in segments and need no
 // frame. Every other page needs at most one frame, to which the log's diffs are applied.
+//
+// A lookup fails with IsMissingPartError if it needs a part of the boot segment that is not
+// installed.
 class ContentView {
  public:
   // `segments` corresponds to ListSegments(content). `previous` is optional: the new view reuses
@@ -75,7 +81,9 @@ class ContentView {
   uint64_t EstimateStoredBytes(std::span<const PageNumber> page_numbers,
                                size_t max_lookup_count = 32) const;
 
-  // The encoded join index directory of the boot segment. Empty if it has none.
+  // Null unless the boot segment has format 4.
+  virtual const BootParts* GetBootParts() const = 0;
+  // The encoded join index directory of the boot segment, without its parts. Empty if it has none.
   virtual Bytes GetJoinIndexDirectory() const = 0;
   // The join index patches of the overlay and of each later commit, oldest first.
   virtual std::vector<Bytes> GetJoinIndexPatches() const = 0;
@@ -85,7 +93,7 @@ class ContentView {
 
   // The rest serves src/pack. Its results depend on the content only, not on earlier reads.
   virtual Result<PagePlacement> GetPlacement(PageNumber page_number) const = 0;
-  // Returns whether a view that has read nothing yet needs a frame for the page.
+  // Returns whether a view that has read nothing yet may need a frame for the page.
   virtual Result<bool> DependsOnFrame(PageNumber page_number) const = 0;
   // Returns the pages that the overlay or the log holds, in ascending order.
   virtual Result<std::vector<PageNumber>> ListPagesChangedSinceBoot() const = 0;

@@ -11,6 +11,7 @@ namespace coldpage {
 namespace {
 
 constexpr unsigned kOffsetBitWidth = 32;
+constexpr uint64_t kPageMapEntryBytes = 2;  // Typical, with its share of the frame table.
 constexpr int kJoinIndexCompressionLevel = 3;
 constexpr uint64_t kMaxCompressedJoinIndexBytes = 64 * kMiB;  // Before compression.
 
@@ -45,6 +46,32 @@ void SegmentBuilder::AddFrame(const FrameLocation& location,
   }
   frames_.push_back(location);
   frame_page_counts_.push_back(page_numbers.size());
+}
+
+void SegmentBuilder::VisitPageSizes(const std::function<void(PageNumber, uint64_t)>& visit) const {
+  for (const auto& [page_number, encoded_page] : embedded_pages_) {
+    visit(page_number, kPageMapEntryBytes + kOffsetBitWidth / 8 + encoded_page.size());
+  }
+  for (const PageMapEntry& page : frame_pages_) visit(page.page_number, kPageMapEntryBytes);
+}
+
+std::vector<SegmentBuilder> SegmentBuilder::Split(
+    size_t builder_count, const std::function<size_t(PageNumber)>& get_builder_index) && {
+  std::vector<SegmentBuilder> builders(builder_count, {page_size_, inherited_page_count_});
+  for (auto& [page_number, encoded_page] : embedded_pages_) {
+    builders[get_builder_index(page_number)].AddEmbeddedPage(page_number, std::move(encoded_page));
+  }
+  // The pages of a frame are consecutive. Each builder that gets one of them lists the frame.
+  for (const PageMapEntry& page : frame_pages_) {
+    SegmentBuilder& builder = builders[get_builder_index(page.page_number)];
+    const FrameLocation& frame = frames_[page.position];
+    if (builder.frames_.empty() || builder.frames_.back() != frame) builder.AddFrame(frame, {});
+    builder.frame_pages_.push_back(
+        {page.page_number, static_cast<uint32_t>(builder.frames_.size() - 1)});
+    ++builder.frame_page_counts_.back();
+  }
+  *this = {page_size_, inherited_page_count_};
+  return builders;
 }
 
 // Any value is correct. With the median, few frames take several entries, and few leave unused
@@ -106,7 +133,17 @@ Result<std::string> SegmentBuilder::Build() && {
   AppendLengthPrefixed(encoded, end_offsets);
   AppendLengthPrefixed(encoded, embedded_data);
   AppendJoinIndexData(encoded, join_index_data_.view());
+  if (boot_parts_) BootParts::Encode(*boot_parts_, encoded);
   return encoded;
+}
+
+SegmentRef DescribeSegment(uint64_t object_identity, uint64_t offset, std::string_view segment) {
+  SegmentRef reference;
+  reference.set_object_identity(object_identity);
+  reference.set_offset(offset);
+  reference.set_length(segment.size());
+  reference.set_checksum(ComputeChecksum(segment));
+  return reference;
 }
 
 Result<std::shared_ptr<const Segment>> DecodeSegment(const SegmentRef& reference, Bytes bytes) {
@@ -130,6 +167,9 @@ Result<std::shared_ptr<const Segment>> Segment::Parse(Bytes bytes) {
   segment->embedded_data_ = reader.ReadLengthPrefixed();
   segment->join_index_data_ = bytes.Slice(reader.ReadLengthPrefixed());
   segment->is_join_index_compressed_ = reader.ReadFixed<uint8_t>() != 0;
+  if (reader.ok() && !reader.IsAtEnd()) {
+    segment->boot_parts_ = BootParts::Decode(reader, segment->page_size_);
+  }
   if (!reader.ok() || !reader.IsAtEnd() || !IsValidPageSize(segment->page_size_) ||
       segment->positions_per_entry_ == 0) {
     return MakeMalformedError();
@@ -144,8 +184,9 @@ Result<std::shared_ptr<const Segment>> Segment::Parse(Bytes bytes) {
 }
 
 size_t Segment::GetMemoryBytes() const {
+  const size_t part_bytes = boot_parts_ ? boot_parts_->GetMemoryBytes() : 0;
   const MutexLock lock(mutex_);
-  return bytes_.size() + (is_join_index_compressed_ ? join_index_data_.size() : 0) +
+  return bytes_.size() + part_bytes + (is_join_index_compressed_ ? join_index_data_.size() : 0) +
          page_map_.GetMemoryBytes() + frame_table_.GetMemoryBytes() +
          decoded_pages_.size() * page_size_;
 }
@@ -153,7 +194,7 @@ size_t Segment::GetMemoryBytes() const {
 Result<PagePlacement> Segment::GetPlacement(PageNumber page_number) const {
   ASSIGN_OR_RETURN(const std::optional<uint64_t> position, page_map_.FindPosition(page_number));
   PagePlacement placement;
-  if (!position) return placement;
+  if (!position) return boot_parts_ ? boot_parts_->GetPlacement(page_number) : placement;
   const size_t embedded_page_count = embedded_end_offsets_.size() * 8 / kOffsetBitWidth;
   if (*position >= embedded_page_count) {
     ASSIGN_OR_RETURN(

@@ -5,8 +5,10 @@
 // table has the same number of positions after those, and a frame with more pages takes several
 // entries.
 
+#include <functional>
 #include <unordered_map>
 
+#include "format/boot_parts.h"
 #include "format/content_view.h"
 #include "format/frame_table.h"
 #include "format/page_map.h"
@@ -30,6 +32,16 @@ class SegmentBuilder {
   void AddFrame(const FrameLocation& location, std::span<const PageNumber> page_numbers);
   // The directory for a boot segment, and a patch for any other.
   void SetJoinIndexData(Bytes data) { join_index_data_ = std::move(data); }
+  const Bytes& GetJoinIndexData() const { return join_index_data_; }
+  // Makes this the head of a boot segment of format 4, which can have no parts.
+  void SetBootParts(std::vector<SegmentRef> references) { boot_parts_ = std::move(references); }
+
+  bool IsEmpty() const { return embedded_pages_.empty() && frames_.empty(); }
+  // Passes each page to `visit`, with about the bytes that it adds to the segment.
+  void VisitPageSizes(const std::function<void(PageNumber, uint64_t)>& visit) const;
+  // Distributes the pages among `builder_count` builders, which have no join index data.
+  std::vector<SegmentBuilder> Split(size_t builder_count,
+                                    const std::function<size_t(PageNumber)>& get_builder_index) &&;
 
   // Returns kLimitExceeded if the positions or embedded bytes do not fit 32 bits.
   Result<std::string> Build() &&;
@@ -46,7 +58,11 @@ class SegmentBuilder {
   std::vector<PageMapEntry> frame_pages_;  // The position is the index into `frames_`.
   std::vector<uint8_t> frame_page_counts_;
   Bytes join_index_data_;
+  std::optional<std::vector<SegmentRef>> boot_parts_;
 };
+
+// Returns the reference to `segment`, which is stored at `offset` in that object.
+SegmentRef DescribeSegment(uint64_t object_identity, uint64_t offset, std::string_view segment);
 
 // Thread-safe.
 class Segment {
@@ -57,10 +73,13 @@ class Segment {
   uint32_t GetPageSize() const { return page_size_; }
   uint32_t GetInheritedPageCount() const { return inherited_page_count_; }
   const Bytes& GetJoinIndexData() const { return join_index_data_; }
+  // Null unless this is a boot segment of format 4.
+  const BootParts* GetBootParts() const { return boot_parts_.get(); }
+  // Omits the pages of parts.
   Result<std::vector<PageNumber>> ListPages() const { return page_map_.ListPages(); }
   size_t GetMemoryBytes() const;
 
-  // Returns a hole if the segment does not hold the page.
+  // Returns a hole if neither the segment nor its parts hold the page. See IsMissingPartError.
   Result<PagePlacement> GetPlacement(PageNumber page_number) const;
   // Returns an empty range if the segment does not embed the page. `boot` is needed for a diff.
   Result<Bytes> ReadEmbeddedPage(PageNumber page_number, const Segment* boot) const;
@@ -78,6 +97,7 @@ class Segment {
   std::string_view embedded_data_;
   Bytes join_index_data_;
   bool is_join_index_compressed_ = false;  // `join_index_data_` is then not part of `bytes_`.
+  std::unique_ptr<const BootParts> boot_parts_;
 
   mutable Mutex mutex_;
   mutable std::unordered_map<PageNumber, Bytes> decoded_pages_ GUARDED_BY(mutex_);

@@ -130,6 +130,7 @@ Result<std::optional<std::string>> EncodePageDiffs(const ContentView& base,
 // Uploads `page_numbers`, and adds the objects to `content` and to its last record.
 Status UploadPages(Snapshot& base, PageSource& source, std::vector<PageNumber> page_numbers,
                    std::string join_index_patch, const PackContext& context, Content& content) {
+  RETURN_IF_ERROR(base.LoadBootParts({.priority = Priority::kLarge}));
   ASSIGN_OR_RETURN(
       PageInventory inventory,
       PageInventory::Scan(context.runtime, source, std::move(page_numbers), context.concurrency));

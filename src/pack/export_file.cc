@@ -37,6 +37,7 @@ class PageWriter {
     if (ftruncate(file_.get(), page_size_ * snapshot_->GetPageCount()) != 0) {
       return MakeErrnoError("set file size");
     }
+    RETURN_IF_ERROR(snapshot_->LoadBootParts(context_));
     ASSIGN_OR_RETURN(const StoredPages stored, LocateAllPages(snapshot_->GetView()));
     total_page_count_ = stored.frame_pages.size() + stored.other_pages.size();
     const std::vector<std::span<const FramePage>> batches = SplitIntoBatches(stored.frame_pages);

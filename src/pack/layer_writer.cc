@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "format/page_codec.h"
+#include "pack/boot_partition.h"
 #include "pack/page_reader.h"
 #include "util/checksum.h"
 
@@ -19,6 +20,7 @@ constexpr uint64_t kMaxCachedLayerBytes = 128 * kMiB;
 constexpr uint64_t kMaxOverlappedPageCount = 1'000'000;
 // The unit of parallel compression when there are fewer groups than tasks.
 constexpr size_t kMinFramesPerTask = 128;
+constexpr size_t kPartUploadConcurrency = 64;
 
 struct Group {
   ObjectRef object;
@@ -69,12 +71,16 @@ std::vector<Group> SplitIntoGroups(const std::vector<PageSequence>& sequences, u
 
 class LayerWriter {
  public:
-  LayerWriter(PageSource& source, SegmentBuilder segment, const LayerOptions& options,
-              const PackContext& context)
-      : source_(source), segment_(std::move(segment)), options_(options), context_(context) {}
+  LayerWriter(PageSource& source, const LayoutPlan& plan, SegmentBuilder segment,
+              const LayerOptions& options, const PackContext& context)
+      : source_(source),
+        plan_(plan),
+        segment_(std::move(segment)),
+        options_(options),
+        context_(context) {}
 
-  Result<WrittenLayer> Write(const LayoutPlan& plan) && {
-    groups_ = SplitIntoGroups(plan.sequences, source_.GetPageSize(), context_.layout);
+  Result<WrittenLayer> Write() && {
+    groups_ = SplitIntoGroups(plan_.sequences, source_.GetPageSize(), context_.layout);
     if (groups_.size() > 1) groups_.emplace_back();
     for (Group& group : groups_) {
       group.object.set_identity(context_.runtime.GenerateRandom());
@@ -85,7 +91,7 @@ class LayerWriter {
     remaining_part_count_ = groups_.size() + 1;
     const size_t concurrency = total_page_count_ > kMaxOverlappedPageCount ? 1 : 2;
     RETURN_IF_ERROR(RunInParallel(context_.runtime, 2, concurrency, [&](size_t index) {
-      return index == 0 ? WriteGroups() : EncodeMetadata(plan.embedded_pages);
+      return index == 0 ? WriteGroups() : EncodeMetadata(plan_.embedded_pages);
     }));
     WrittenLayer layer{.segment = segment_reference_};
     for (Group& group : groups_) layer.objects.push_back(std::move(group.object));
@@ -225,20 +231,34 @@ class LayerWriter {
         segment_.AddFrame(group.GetFrame(index), group.GetPages(index, index + 1));
       }
     }
+    const uint64_t identity = last_group.object.identity();
+    const uint64_t frame_bytes = last_group_frames_.size();
+    std::string body = std::move(last_group_frames_);
+    std::vector<BootPart> parts;
+    if (options_.store_boot_part) {
+      ASSIGN_OR_RETURN(parts,
+                       SplitBootSegment(segment_, plan_, context_.layout, identity, frame_bytes));
+    }
+    for (const BootPart& part : parts) body += part.bytes.view();
     ASSIGN_OR_RETURN(std::string segment, std::move(segment_).Build());
-    SegmentRef& reference = segment_reference_;
-    reference.set_object_identity(last_group.object.identity());
-    reference.set_offset(last_group_frames_.size());
-    reference.set_length(segment.size());
-    reference.set_checksum(ComputeChecksum(segment));
-    last_group.object.set_segment_bytes(segment.size());
-    const Bytes body(std::move(last_group_frames_) + segment);
-    RETURN_IF_ERROR(UploadGroup(last_group, body));
-    context_.loader.CacheSegment(reference, Bytes(std::move(segment)));
+    segment_reference_ = DescribeSegment(identity, body.size(), segment);
+    body += segment;
+    last_group.object.set_segment_bytes(body.size() - frame_bytes);
+    const Bytes bytes(std::move(body));
+    RETURN_IF_ERROR(RunInParallel(
+        context_.runtime, 1 + parts.size(), kPartUploadConcurrency, [&](size_t index) {
+          if (index == 0) return UploadGroup(last_group, bytes);
+          const BootPart& part = parts[index - 1];
+          if (part.bytes.empty()) return Status();
+          return options_.store_boot_part(DescribeBootPart(part.reference, parts.size(), index - 1),
+                                          part.bytes);
+        }));
+    context_.loader.CacheSegment(segment_reference_, Bytes(std::move(segment)));
     return {};
   }
 
   PageSource& source_;
+  const LayoutPlan& plan_;
   SegmentBuilder segment_;
   const LayerOptions& options_;
   const PackContext& context_;
@@ -255,7 +275,7 @@ class LayerWriter {
 
 Result<WrittenLayer> WriteLayer(PageSource& source, const LayoutPlan& plan, SegmentBuilder segment,
                                 const LayerOptions& options, const PackContext& context) {
-  return LayerWriter(source, std::move(segment), options, context).Write(plan);
+  return LayerWriter(source, plan, std::move(segment), options, context).Write();
 }
 
 }  // namespace coldpage

@@ -14,6 +14,8 @@ struct LayerOptions {
   const ContentView* diff_base = nullptr;
   // Optional. Returns the segment's join index data. It can run while the groups are written.
   std::function<Result<Bytes>()> build_join_index;
+  // Optional. Stores the hint of a part of the boot segment. Without it, the segment has no parts.
+  std::function<Status(const SectionInfo&, Bytes)> store_boot_part;
 };
 
 struct WrittenLayer {

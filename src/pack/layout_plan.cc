@@ -53,6 +53,7 @@ class LayoutPlanner {
   Result<LayoutPlan> PlanBase(const LayoutOptions& layout) && {
     ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, EmbedMetadata());
     ASSIGN_OR_RETURN(std::vector<TreeStructure> trees, WalkTrees(schema));
+    AssignBuckets(schema, trees);
     PrefetchFirstLeaves(trees);
     RETURN_IF_ERROR(EmbedInteriorLevels(trees, layout));
     RETURN_IF_ERROR(EmbedTinyTrees(trees));
@@ -233,6 +234,31 @@ class LayoutPlanner {
       if (!interior_pages.empty()) tree.interior_levels.push_back(std::move(interior_pages));
     }
     return tree;
+  }
+
+  // `trees` corresponds to `schema`. SQLite's own tables stay in the head.
+  void AssignBuckets(const std::vector<SchemaEntry>& schema,
+                     const std::vector<TreeStructure>& trees) {
+    plan_.page_buckets.assign(parent_pages_.size(), kHeadBucket);
+    plan_.first_read_page_count = kDefaultPageSize / source_.GetPageSize();
+    const auto shadow_tables = FindShadowTables(schema);
+    for (size_t index = 0; index < trees.size(); ++index) {
+      std::string_view table_name = schema[index].table_name;
+      if (table_name.starts_with("sqlite_")) continue;
+      if (const auto shadow = shadow_tables.find(table_name); shadow != shadow_tables.end()) {
+        table_name = shadow->second.virtual_table->name;
+      }
+      const uint16_t bucket = GetTableBucket(ComputeNameId(table_name));
+      const auto assign_page = [&](PageNumber page) { plan_.page_buckets[page] = bucket; };
+      const auto assign_with_overflow = [&](PageNumber page) {
+        assign_page(page);
+        inventory_.VisitOverflowPages(page, assign_page);
+      };
+      std::ranges::for_each(trees[index].leaves, assign_with_overflow);
+      for (const std::vector<PageNumber>& level : trees[index].interior_levels) {
+        std::ranges::for_each(level, assign_with_overflow);
+      }
+    }
   }
 
   // The join index builder reads the first leaf of each tree, which would be a round trip each.

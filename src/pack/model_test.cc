@@ -74,7 +74,10 @@ class PageArrayModelTest : public testing::TestWithParam<int> {
   }
 
   std::mt19937 random_{static_cast<uint32_t>(GetParam())};
-  PackedDatabase database_{{.frame_bytes = 2 * kKiB, .group_bytes = 64 * kKiB}};
+  PackedDatabase database_{{.frame_bytes = 2 * kKiB,
+                            .group_bytes = 64 * kKiB,
+                            .allows_boot_parts = GetParam() % 2 == 0,
+                            .min_saved_boot_bytes = 0}};
   uint32_t page_size_ = 512;
   std::string file_;
 };

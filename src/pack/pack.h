@@ -20,6 +20,9 @@ class ObjectUploader {
   virtual Result<ObjectName> UploadObject(Bytes body) = 0;
 };
 
+// A boot segment is split into parts if that saves a join this much.
+inline constexpr uint64_t kMinSavedBootBytes = 64 * kKiB;
+
 // Sizes before compression. journal/frame-size.md has the measurements behind the defaults.
 struct LayoutOptions {
   uint64_t frame_bytes = 8 * kKiB;
@@ -28,6 +31,8 @@ struct LayoutOptions {
   // Beyond this many embedded bytes, the interior levels of a tree with a small fanout go into
   // frames. Every wake downloads the boot segment, and only joins through that tree gain from them.
   uint64_t max_small_fanout_embedded_bytes = 32 * kMiB;
+  bool allows_boot_parts = false;  // See StoreFeatures.
+  uint64_t min_saved_boot_bytes = kMinSavedBootBytes;
 };
 
 struct PackContext {
@@ -50,6 +55,7 @@ struct PackLimits {
   uint64_t flush_log_bytes = 32 * kKiB;
   uint64_t max_log_bytes = 4 * kMiB;  // Commits wait for a flush above this.
   uint64_t compaction_overlay_bytes = 256 * kKiB;
+  uint64_t min_saved_boot_bytes = kMinSavedBootBytes;
 };
 
 // Packs every page of `pages` by B-tree role, and stores the join index sections.

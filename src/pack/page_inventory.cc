@@ -87,6 +87,19 @@ uint64_t PageInventory::CountWithOverflow(std::span<const PageNumber> pages) con
   return page_count;
 }
 
+void PageInventory::VisitOverflowPages(PageNumber page_number,
+                                       const std::function<void(PageNumber)>& visit) {
+  is_visited_.resize(is_taken_.size());
+  for (const OverflowLink& link : FindLinks(page_number)) {
+    PageNumber page = link.first_page;
+    for (uint32_t count = 0; count < link.page_count && IsAvailable(page) && !is_visited_[page];
+         ++count, page = next_overflow_pages_[page]) {
+      is_visited_[page] = true;
+      visit(page);
+    }
+  }
+}
+
 void PageInventory::TakePage(PageNumber page_number, std::vector<PageNumber>& output) {
   if (!IsAvailable(page_number)) return;
   is_taken_[page_number] = true;

@@ -33,6 +33,8 @@ class PageInventory {
   // Returns the number of `pages`, plus that of the overflow pages that their cells claim.
   uint64_t CountWithOverflow(std::span<const PageNumber> pages) const;
   size_t CountOverflowChains(PageNumber page_number) const { return FindLinks(page_number).size(); }
+  // Passes the available overflow pages of the page's cells to `visit`, unless an earlier call has.
+  void VisitOverflowPages(PageNumber page_number, const std::function<void(PageNumber)>& visit);
   // These append the page to `output` if it is available.
   void TakePage(PageNumber page_number, std::vector<PageNumber>& output);
   void TakePageWithOverflow(PageNumber page_number, std::vector<PageNumber>& output);
@@ -56,6 +58,7 @@ class PageInventory {
   std::vector<PageKind> kinds_;
   std::vector<PageNumber> next_overflow_pages_;
   std::vector<bool> is_taken_;
+  std::vector<bool> is_visited_;
 };
 
 }  // namespace coldpage

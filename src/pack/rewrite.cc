@@ -79,6 +79,8 @@ struct BaseLayerInput {
   SegmentBuilder segment;               // With the frames that are kept.
   std::vector<PageNumber> moved_pages;  // In the order that is cheapest to read.
   JoinIndexReader* previous_join_index = nullptr;
+  // The names and checksums of the boot segment's parts whose hints the store has.
+  std::set<std::pair<std::string, uint64_t>> stored_parts;
   bool should_cache_frames = false;
 };
 
@@ -94,20 +96,28 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
   const auto build_join_index = [&]() -> Result<Bytes> {
     ASSIGN_OR_RETURN(
         Bytes directory,
-        BuildJoinIndex(context.runtime, source,
-                       {.previous = input.previous_join_index,
-                        .observed_columns = context.observed_join_columns,
-                        .concurrency = context.concurrency,
-                        .store_section = std::bind_front(&SectionUploader::AddSection, &sections),
-                        .resident_roots = plan.embedded_roots}));
+        BuildJoinIndex(
+            context.runtime, source,
+            {.previous = input.previous_join_index,
+             .observed_columns = context.observed_join_columns,
+             .concurrency = context.concurrency,
+             .store_section = std::bind_front(&SectionUploader::AddSection, &sections),
+             .resident_roots = plan.embedded_roots,
+             .max_embedded_bytes =
+                 context.layout.allows_boot_parts ? UINT64_MAX : kMaxEmbeddedJoinIndexBytes}));
     RETURN_IF_ERROR(sections.UploadQueuedSections());
     return directory;
   };
+  LayerOptions options{.should_cache_frames = input.should_cache_frames,
+                       .build_join_index = build_join_index};
+  if (context.layout.allows_boot_parts) {
+    options.store_boot_part = [&](const SectionInfo& part, Bytes bytes) {
+      if (input.stored_parts.contains({part.name, part.checksum})) return Status();
+      return context.loader.StoreSection(part, std::move(bytes));
+    };
+  }
   ASSIGN_OR_RETURN(const WrittenLayer layer,
-                   WriteLayer(source, plan, std::move(input.segment),
-                              {.should_cache_frames = input.should_cache_frames,
-                               .build_join_index = build_join_index},
-                              context));
+                   WriteLayer(source, plan, std::move(input.segment), options, context));
   AddObjects(layer.objects, content);
   *content.mutable_boot() = layer.segment;
   return {};
@@ -160,6 +170,11 @@ Result<Content> CompactContent(const std::shared_ptr<Snapshot>& snapshot,
   ASSIGN_OR_RETURN(BaseLayerInput input, KeepGroups(snapshot->GetView(), context.layout, result));
   const std::unique_ptr<JoinIndexReader> join_index = LoadJoinIndex(*snapshot, context);
   input.previous_join_index = join_index.get();
+  if (!context.loader.HasDamagedSections()) {
+    for (const SectionInfo& part : ListBootParts(snapshot->GetView())) {
+      input.stored_parts.emplace(part.name, part.checksum);
+    }
+  }
   const auto source = CreatePageSource(snapshot, CreateFetchContext(context, "compaction"));
   RETURN_IF_ERROR(WriteBaseLayer(*source, std::move(input), context, result));
   return result;
@@ -240,6 +255,7 @@ Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, Rewrit
   const Content& content = snapshot->GetContent();
   if (content.page_count() == 0) return CreateEmptyContent(content);
   if (kind != RewriteKind::kCompaction && content.log().empty()) return content;
+  RETURN_IF_ERROR(snapshot->LoadBootParts(CreateFetchContext(context, "rewrite")));
   if (kind == RewriteKind::kCompaction || !content.has_boot() ||
       snapshot->GetView().GetValidBootPageCount() == 0) {
     return CompactContent(snapshot, context);

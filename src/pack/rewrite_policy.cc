@@ -58,7 +58,7 @@ struct ContentSizes {
 // A compaction uploads the boot segment and the changed join index sections, so a larger database
 // has to spread it over more commits.
 uint64_t GetMaxOverlayBytes(const Content& content, const PackLimits& limits) {
-  return std::clamp(content.boot().length() / 2, limits.compaction_overlay_bytes,
+  return std::clamp(GetBootBytes(content) / 2, limits.compaction_overlay_bytes,
                     2 * limits.compaction_overlay_bytes);
 }
 

@@ -107,6 +107,18 @@ Status ContentVerifier::VerifyPages(const Content& content) {
       scheduler_.GetRuntime(), segments.size(), kMaxConcurrentFrameCount,
       [&](size_t index) { return VerifyWithRefetch(std::bind_front(read_segment, index)); }));
   ASSIGN_OR_RETURN(const auto view, ContentView::Create(content, std::move(segments), nullptr));
+  if (const BootParts* parts = view->GetBootParts()) {
+    const auto read_part = [&](size_t index) -> Status {
+      const SegmentRef& reference = parts->GetReferences()[index];
+      if (reference.length() == 0) return {};
+      ASSIGN_OR_RETURN(Bytes bytes, ReadRange(content, reference.object_identity(),
+                                              {reference.offset(), reference.length()}));
+      return parts->InstallPart(index, std::move(bytes));
+    };
+    RETURN_IF_ERROR(RunInParallel(
+        scheduler_.GetRuntime(), parts->GetReferences().size(), kMaxConcurrentFrameCount,
+        [&](size_t index) { return VerifyWithRefetch(std::bind_front(read_part, index)); }));
+  }
   ASSIGN_OR_RETURN(const StoredPages stored, LocateAllPages(*view));
   const auto verify_page = [&](size_t index) -> Status {
     const PageNumber page_number = stored.other_pages[index];

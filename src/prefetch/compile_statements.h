@@ -22,6 +22,6 @@ struct CompiledStatements {
 // none.
 CompiledStatements CompileStatements(PlannerConnection& connection, PageReader& reader,
                                      std::span<const BoundStatement> statements,
-                                     FleetState* fleet_state);
+                                     FleetState* fleet_state, const FetchContext& context);
 
 }  // namespace coldpage

@@ -223,7 +223,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   Pass pass{std::make_shared<Plan>(connection_, programs, GetPlanOptions()), statements.size()};
   CompiledStatements compiled =
       CompileStatements(connection_, pass.plan->GetState().reader, statements,
-                        request_.pass_count == 0 ? &fleet_state_ : nullptr);
+                        request_.pass_count == 0 ? &fleet_state_ : nullptr, context);
   *programs = std::move(compiled.programs);
   if (!options_.uses_join_index) compiled.sections = compiled.predicted_sections = {};
   std::vector<SectionInfo> requested_sections;

@@ -9,7 +9,7 @@
 namespace coldpage {
 namespace {
 
-constexpr uint64_t kExpectedHintBytes = 256 * kKiB;
+constexpr uint64_t kExpectedHintBytes = 128 * kKiB;
 // Every wake downloads the learned frames. Queries that read more are scans, and are not learned.
 constexpr uint64_t kMaxHotFrameBytes = 2 * kMiB;
 // Replaced pages and learned frames together may add this much to a database's live bytes.
@@ -34,8 +34,8 @@ uint64_t GetHotFrameBudgetBytes(const Content& content) {
     stored_bytes += object.size();
     stored_page_count += object.page_count();
   }
-  const double live_bytes = frame_bytes * std::min(1.0, content.page_count() / stored_page_count) +
-                            content.boot().length();
+  const double live_bytes =
+      frame_bytes * std::min(1.0, content.page_count() / stored_page_count) + GetBootBytes(content);
   return std::clamp<double>((1 + kMaxStorageOverheadRatio) * live_bytes - stored_bytes, 0,
                             kMaxHotFrameBytes);
 }
@@ -72,6 +72,20 @@ SectionInfo GetBootSection(const SegmentRef& reference) {
   return {.name = std::string(kBootSectionName),
           .size = reference.length(),
           .checksum = reference.checksum()};
+}
+
+Result<std::vector<std::string>> ListSectionNames(Snapshot& snapshot) {
+  RETURN_IF_ERROR(snapshot.LoadBootParts({.priority = Priority::kBackground}));
+  std::vector<std::string> names;
+  for (const auto& sections :
+       {ListBootParts(snapshot.GetView()), snapshot.OpenJoinIndex()->ListSections()}) {
+    for (const SectionInfo& section : sections) {
+      if (!section.is_embedded) names.push_back(section.name);
+    }
+  }
+  if (HasBootSection(snapshot.GetContent())) names.emplace_back(kBootSectionName);
+  if (!ListBundledSections(snapshot).empty()) names.emplace_back(kBundleSectionName);
+  return names;
 }
 
 bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
@@ -256,17 +270,12 @@ Status BootHintStore::StoreBootHint(const CachedSnapshot& snapshot) {
 Status BootHintStore::CopyHints(CachedSnapshot& snapshot, const std::string& destination_name,
                                 const Content& destination_content) {
   const DatabaseAccess& access = *stores_.access;
-  std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
-  if (HasBootSection(destination_content))
-    sections.push_back(GetBootSection(destination_content.boot()));
-  if (!ListBundledSections(snapshot).empty())
-    sections.push_back({.name = std::string(kBundleSectionName)});
+  ASSIGN_OR_RETURN(const std::vector<std::string> section_names, ListSectionNames(snapshot));
   std::vector<StoreRequest> requests;
-  for (const SectionInfo& section : sections) {
-    if (section.is_embedded) continue;
+  for (const std::string& name : section_names) {
     requests.push_back({.method = StoreMethod::kCopy,
-                        .key = GetSectionKey(destination_name, section.name),
-                        .source_key = GetSectionKey(access.database_name, section.name)});
+                        .key = GetSectionKey(destination_name, name),
+                        .source_key = GetSectionKey(access.database_name, name)});
   }
   WaitForColdLoad();
   MutexLock lock(mutex_);

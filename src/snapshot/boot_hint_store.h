@@ -12,6 +12,10 @@ inline constexpr std::string_view kBootSectionName = "boot";
 // Describes the boot segment `reference` as a section.
 SectionInfo GetBootSection(const SegmentRef& reference);
 
+// Returns the names under sections/ that hold hints of `snapshot`, except the hydration copy and
+// the page checksums. Blocks.
+Result<std::vector<std::string>> ListSectionNames(Snapshot& snapshot);
+
 // Reads and writes the boot hint of one database. Thread-safe. The public functions are those of
 // SnapshotLoader.
 class BootHintStore : public std::enable_shared_from_this<BootHintStore> {

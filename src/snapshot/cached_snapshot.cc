@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "snapshot/copied_blocks.h"
+#include "snapshot/striped_read.h"
 
 namespace coldpage {
 namespace {
@@ -40,6 +41,7 @@ class SnapshotPageSource final : public PageSource {
 
   std::span<const PageNumber> ListAdjacentPages(PageNumber page_number, size_t preceding_count,
                                                 size_t following_count) override {
+    if (!snapshot_->LoadBootParts(context_).ok()) return {};
     const MutexLock lock(mutex_);
     if (storage_indexes_.empty()) ComputeStorageOrder();
     if (page_number >= storage_indexes_.size()) return {};
@@ -84,12 +86,20 @@ std::unique_ptr<PageSource> CreatePageSource(std::shared_ptr<Snapshot> snapshot,
 }
 
 SizeClass GetSizeClass(Snapshot& snapshot) {
+  // After an error, the fleet only lacks some sections until a plan records them.
+  std::ignore = snapshot.LoadBootParts({.priority = Priority::kBackground});
   std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->DescribeSections();
   std::erase_if(sections, [](const SectionInfo& section) { return section.is_embedded; });
+  // Round 1 needs the size of a part only to read it in stripes.
+  std::ranges::copy_if(ListBootParts(snapshot.GetView()), std::back_inserter(sections),
+                       [](const SectionInfo& part) { return GetStripeCount(part.size) > 1; });
+  const BootParts* parts = snapshot.GetView().GetBootParts();
   return {.database_bytes = uint64_t{snapshot.GetPageSize()} * snapshot.GetPageCount(),
           .boot_segment_bytes = snapshot.GetContent().boot().length(),
           .external_sections = std::move(sections),
-          .copy_stripe_count = CountCopyStripes(snapshot.GetContent())};
+          .copy_stripe_count = CountCopyStripes(snapshot.GetContent()),
+          .boot_part_count =
+              parts != nullptr ? std::optional(parts->GetReferences().size()) : std::nullopt};
 }
 
 Result<Bytes> ReadObjectRange(Snapshot& snapshot, uint64_t object_identity, ByteRange range,
@@ -103,7 +113,37 @@ Result<Bytes> ReadObjectRange(Snapshot& snapshot, uint64_t object_identity, Byte
   return std::move(response->body);
 }
 
+bool CachedSnapshot::HasMissingParts() const {
+  const BootParts* parts = view_->GetBootParts();
+  return parts != nullptr && parts->ListMissingParts().any();
+}
+
+bool CachedSnapshot::NeedsPartRequest(PageNumber page_number) const {
+  const auto is_part_missing = [&] {
+    const Result<std::optional<FrameLocation>> location = view_->FindFrame(page_number);
+    // An embedded page can be a diff against one in a part.
+    return IsMissingPartError(location.ok() && !*location
+                                  ? view_->ReadPage(page_number, nullptr).status()
+                                  : location.status());
+  };
+  if (!HasMissingParts() || !is_part_missing()) return false;
+  stores_.boot_parts->InstallCachedParts(*view_, TableBucketSet().set());
+  return is_part_missing();
+}
+
+Status CachedSnapshot::LoadMoreParts(const FetchContext& context) {
+  const TableBucketSet buckets = stores_.boot_parts->ListBucketsInFlight(*view_);
+  return buckets.any() ? LoadTableParts(buckets, context) : LoadBootParts(context);
+}
+
+void CachedSnapshot::Hydrate(bool is_transaction_end) {
+  stores_.frames->Hydrate(*view_, *stores_.sections, is_transaction_end, [&] {
+    stores_.boot_parts->PrefetchParts(*view_, {.priority = Priority::kLarge});
+  });
+}
+
 Bytes CachedSnapshot::FindResidentPage(PageNumber page_number) {
+  if (NeedsPartRequest(page_number)) return {};
   std::shared_ptr<const Frame> frame;
   if (const std::optional<FrameLocation> location = FindFrameLocation(page_number)) {
     frame = stores_.frames->FindFrame(*location);
@@ -115,11 +155,13 @@ Bytes CachedSnapshot::FindResidentPage(PageNumber page_number) {
 }
 
 bool CachedSnapshot::IsPageRequested(PageNumber page_number) {
+  if (NeedsPartRequest(page_number)) return false;
   const std::optional<FrameLocation> location = FindFrameLocation(page_number);
   return !location || stores_.frames->IsFrameRequested(*location);
 }
 
 Result<Bytes> CachedSnapshot::ReadPage(PageNumber page_number, const FetchContext& context) {
+  while (NeedsPartRequest(page_number)) RETURN_IF_ERROR(LoadMoreParts(context));
   ASSIGN_OR_RETURN(const std::optional<FrameLocation> location, view_->FindFrame(page_number));
   std::shared_ptr<const Frame> frame;
   if (location) {
@@ -131,6 +173,9 @@ Result<Bytes> CachedSnapshot::ReadPage(PageNumber page_number, const FetchContex
 
 Status CachedSnapshot::ReadPages(std::span<const PageNumber> page_numbers,
                                  const FetchContext& context, const PageConsumer& consume_page) {
+  for (const PageNumber page_number : page_numbers) {
+    while (NeedsPartRequest(page_number)) RETURN_IF_ERROR(LoadMoreParts(context));
+  }
   ASSIGN_OR_RETURN(auto stored_frames, stores_.frames->ReadStoredFrames(
                                            GetContent(), ListFrames(page_numbers), context));
   const auto read_page = [&](PageNumber page_number) -> Result<Bytes> {
@@ -152,6 +197,10 @@ Status CachedSnapshot::ReadPages(std::span<const PageNumber> page_numbers,
 
 Future<Status> CachedSnapshot::FetchPages(std::span<const PageNumber> page_numbers,
                                           const FetchContext& context, bool is_last_round) {
+  if (std::ranges::any_of(page_numbers, std::bind_front(&CachedSnapshot::NeedsPartRequest, this)) &&
+      stores_.boot_parts->ListBucketsInFlight(*view_).none()) {
+    stores_.boot_parts->PrefetchParts(*view_, context);
+  }
   return stores_.frames->FetchFrames(GetContent(), ListFrames(page_numbers), context,
                                      is_last_round);
 }

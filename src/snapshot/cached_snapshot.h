@@ -1,6 +1,7 @@
 #pragma once
 
 #include "snapshot/boot_hint.h"
+#include "snapshot/boot_part_store.h"
 #include "snapshot/frame_store.h"
 #include "snapshot/hot_page_recorder.h"
 #include "snapshot/section_store.h"
@@ -13,6 +14,7 @@ struct PageStores {
   std::shared_ptr<FrameStore> frames;
   std::shared_ptr<SectionStore> sections;
   std::shared_ptr<HotPageRecorder> hot_pages;
+  std::shared_ptr<BootPartStore> boot_parts = std::make_shared<BootPartStore>(access, sections);
 };
 
 struct LoadedSegment {
@@ -41,8 +43,9 @@ class CachedSnapshot final : public Snapshot {
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override;
   FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override;
   uint64_t GetMaxPrefetchBytes() const override { return stores_.frames->GetMaxPrefetchBytes(); }
-  void Hydrate(bool is_transaction_end) override {
-    stores_.frames->Hydrate(*view_, *stores_.sections, is_transaction_end);
+  void Hydrate(bool is_transaction_end) override;
+  Status LoadTableParts(const TableBucketSet& buckets, const FetchContext& context) override {
+    return stores_.boot_parts->LoadParts(*view_, buckets, context);
   }
 
   std::unique_ptr<JoinIndexReader> OpenJoinIndex() override;
@@ -52,11 +55,16 @@ class CachedSnapshot final : public Snapshot {
 
   // Corresponds to ListSegments(GetContent()).
   const std::vector<LoadedSegment>& GetSegments() const { return segments_; }
-  // Returns nullopt if the page needs no frame or does not exist.
+  // Returns nullopt if the page needs no frame or does not exist, or if its part is missing.
   std::optional<FrameLocation> FindFrameLocation(PageNumber page_number) const;
   const DatabaseAccess& GetAccess() const { return *stores_.access; }
 
  private:
+  bool HasMissingParts() const;
+  // Returns whether the page's part is missing, and no cache has it.
+  bool NeedsPartRequest(PageNumber page_number) const;
+  // Loads the parts in flight if there are any, and otherwise all. Blocks.
+  Status LoadMoreParts(const FetchContext& context);
   // Returns the frames of the pages, sorted by location and without duplicates.
   std::vector<OrderedFrame> ListFrames(std::span<const PageNumber> page_numbers) const;
   std::vector<ObjectRange> ListUnrequestedFrames(std::span<const PageNumber> page_numbers) const;

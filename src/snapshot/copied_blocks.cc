@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "btree/tree.h"
-#include "join_index/format/directory.h"
+#include "snapshot/boot_part_hints.h"
 #include "snapshot/hydration_policy.h"
 
 namespace coldpage {
@@ -48,7 +48,7 @@ std::optional<FrameLocation> FindEdgeFrame(const ContentView& view, PageNumber r
 // tree, or the overflow pages between a table and the first leaf of the next tree.
 std::map<BlockId, double> FindRunEnds(const ContentView& view) {
   std::map<BlockId, double> read_counts;
-  for (const TreeEntry& tree : DecodeDirectory(view.GetJoinIndexDirectory())) {
+  for (const TreeEntry& tree : DecodeInstalledDirectory(view)) {
     if (tree.planned_leaf_count * view.GetContent().page_size() < kHydrationBlockBytes) continue;
     for (const bool is_last : {false, true}) {
       const std::optional<FrameLocation> frame = FindEdgeFrame(view, tree.root_page, is_last);

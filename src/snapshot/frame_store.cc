@@ -45,9 +45,10 @@ void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
   cache_.InsertFrames({&entry, 1});
 }
 
-void FrameStore::Hydrate(const ContentView& view, SectionStore& sections, bool is_transaction_end) {
+void FrameStore::Hydrate(const ContentView& view, SectionStore& sections, bool is_transaction_end,
+                         const Task& prefetch_boot_parts) {
   if (is_transaction_end) hydrator_->RecordTransactionEnd();
-  hydrator_->HydrateIfDue(view, sections, scan_range_count_ > 0);
+  hydrator_->HydrateIfDue(view, sections, scan_range_count_ > 0, prefetch_boot_parts);
 }
 
 bool FrameStore::HasRecentMisses() const {

@@ -39,23 +39,24 @@ void Hydrator::Stop() {
   access_.cache->ReleaseHydrationBytes(blocks_.UnpinReplies(kNoDeadline));
 }
 
-void Hydrator::RequestCopy(size_t stripe_count) {
+void Hydrator::RequestCopy(size_t stripe_count, Task on_request) {
   if (!is_enabled_ || !access_.scheduler.AllowsOptionalWork()) return;
-  runtime_.StartTimer(kCopyRequestDelay, [self = shared_from_this(), stripe_count] {
-    self->SendCopyRequests(stripe_count);
+  runtime_.StartTimer(kCopyRequestDelay, [self = shared_from_this(), stripe_count,
+                                          on_request = std::move(on_request)] {
+    if (self->SendCopyRequests(stripe_count) && on_request) on_request();
   });
 }
 
-void Hydrator::SendCopyRequests(size_t stripe_count) {
+bool Hydrator::SendCopyRequests(size_t stripe_count) {
   const MutexLock lock(mutex_);
   if (is_stopped_ || !access_.scheduler.AllowsOptionalWork() || next_request_number_ > 0 ||
       stripe_count * kCopyStripeBytes >
           policy_.GetCompletionBudget(access_.scheduler.GetCostModel())) {
-    return;
+    return false;
   }
   if (access_.cache->GetHydrationPause().SkipsAttempt(runtime_.GetTime())) {
     next_plan_time_ = kNoDeadline;
-    return;
+    return false;
   }
   const double bytes_per_round =
       HydrationPolicy::GetBytesPerRound(access_.scheduler.GetCostModel());
@@ -64,6 +65,7 @@ void Hydrator::SendCopyRequests(size_t stripe_count) {
                 {.range = {index * kCopyStripeBytes, kCopyStripeBytes},
                  .cost_round_count = kCopyStripeBytes / bytes_per_round});
   }
+  return true;
 }
 
 std::optional<uint64_t> Hydrator::TakeCopyChecksum() {
@@ -101,7 +103,8 @@ void Hydrator::RecordTransactionEnd() {
   StartTimerIfDue();
 }
 
-void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, bool has_wide_round) {
+void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, bool has_wide_round,
+                            const Task& prefetch_boot_parts) {
   if (!is_enabled_) return;
   const MutexLock lock(mutex_);
   if (next_plan_time_ == kNoDeadline || runtime_.GetTime() < next_plan_time_ ||
@@ -123,6 +126,8 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
     if (requests_.rbegin()->second.object_identity || !IsCopyPartial(view.GetContent())) return;
     const uint64_t checksum = ComputeCopiedObjectsChecksum(view.GetContent());
     if (copy_checksum_.value_or(checksum) != checksum) return;
+    prefetch_boot_parts();  // The ranges depend on all trees.
+    if (view.GetBootParts() != nullptr && view.GetBootParts()->ListMissingParts().any()) return;
     copied_ranges = ListCopiedRanges(view);
   }
   const auto is_missing = [&](const ObjectRange& block) NO_THREAD_SAFETY_ANALYSIS {
@@ -135,6 +140,7 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
   next_plan_time_ = kNoDeadline;
   last_use_time_ = runtime_.GetTime();
   if (!has_later_miss && access_.cache->GetHydrationPause().SkipsAttempt(last_use_time_)) return;
+  prefetch_boot_parts();
   const Content& content = view.GetContent();
   const uint64_t max_bytes = access_.cache->GetMaxHydratedDatabaseBytes();
   const CostModel model = access_.scheduler.GetCostModel();

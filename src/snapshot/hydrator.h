@@ -19,8 +19,9 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   // Cancels the requests. Nothing is added to a cache afterwards.
   void Stop();
 
-  // Requests the hydration copy, which needs no byte of the database.
-  void RequestCopy(size_t stripe_count);
+  // Requests the hydration copy, which needs no byte of the database. `on_request` is optional, and
+  // runs on a timer thread if the requests are sent.
+  void RequestCopy(size_t stripe_count, Task on_request);
   // Returns the CopyStripe::objects_checksum that RequestCopy found, and forgets it. It is zero for
   // a missing or damaged copy.
   std::optional<uint64_t> TakeCopyChecksum();
@@ -30,7 +31,8 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   void RecordTransactionEnd();
   // Requests the blocks and sections of `view` that are worth their cost. The first transaction's
   // wide round keeps the bandwidth: with `has_wide_round`, hydration starts after it.
-  void HydrateIfDue(const ContentView& view, SectionStore& sections, bool has_wide_round);
+  void HydrateIfDue(const ContentView& view, SectionStore& sections, bool has_wide_round,
+                    const Task& prefetch_boot_parts);
   // Returns whether the database is too large to hydrate whole, and the page that woke it
   // is probably still loading. Each miss then delays that page.
   bool IsInUnhydratedPage();
@@ -60,7 +62,8 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
     std::function<void(Bytes)> callback;
   };
 
-  void SendCopyRequests(size_t stripe_count);
+  // Returns false if the copy is not worth its cost.
+  bool SendCopyRequests(size_t stripe_count);
   // Returns false if the memory for the reply is not available.
   bool SendRequest(std::string key, Request request) REQUIRES(mutex_);
   void HandleReply(uint64_t request_number, const Result<StoreResponse>& response);

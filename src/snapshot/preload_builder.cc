@@ -41,8 +41,12 @@ Status PreloadBuilder::LoadSegments(const Content& content,
     ASSIGN_OR_RETURN(segments[index], DecodeSegment(references[index], blobs_[index].bytes));
   }
   ASSIGN_OR_RETURN(const auto view, ContentView::Create(content, std::move(segments), nullptr));
+  if (const BootParts* parts = view->GetBootParts())
+    RETURN_IF_ERROR(LoadBootParts(content, *parts));
   EmptySectionSource no_sections;
-  const auto join_index = JoinIndexReader::Create(view->GetJoinIndexDirectory(), {}, no_sections);
+  const auto join_index = JoinIndexReader::Create(
+      std::make_shared<const std::vector<TreeEntry>>(DecodeInstalledDirectory(*view)), {},
+      no_sections);
   for (const SectionInfo& section : join_index->DescribeSections()) {
     if (section.is_embedded) continue;
     for (const SectionInfo& object : ListSectionObjects(section)) {
@@ -53,6 +57,47 @@ Status PreloadBuilder::LoadSegments(const Content& content,
     }
   }
   return {};
+}
+
+Status PreloadBuilder::LoadBootParts(const Content& content, const BootParts& parts) {
+  const std::vector<SegmentRef>& references = parts.GetReferences();
+  std::vector<Bytes> part_bytes(references.size());
+  std::vector<ObjectRange> ranges;
+  for (size_t index = 0; index < references.size(); ++index) {
+    const SegmentRef& reference = references[index];
+    if (reference.length() > 0 && previous_index_) {
+      part_bytes[index] = store_.ReadBlob(database_id_, *previous_index_, reference.checksum());
+    }
+    if (part_bytes[index].size() == reference.length()) continue;
+    ranges.push_back({reference.object_identity(), {reference.offset(), reference.length()}});
+  }
+  for (const auto& [identity, range] : scheduler_.MergeRanges(std::move(ranges), priority_)) {
+    ASSIGN_OR_RETURN(const ObjectName name, FindObjectName(content, identity));
+    const Future<Result<Bytes>> reply = StartRead({GetObjectKey(database_name_, name), range});
+    ASSIGN_OR_RETURN(const Bytes bytes, Result<Bytes>(reply.WaitForValue()));
+    for (size_t index = 0; index < references.size(); ++index) {
+      const uint64_t start = references[index].offset() - range.offset;
+      if (references[index].object_identity() != identity || start >= bytes.size()) continue;
+      part_bytes[index] = bytes.Slice(bytes.view().substr(start, references[index].length()));
+    }
+  }
+  for (size_t index = 0; index < references.size(); ++index) {
+    if (references[index].length() == 0) continue;
+    RETURN_IF_ERROR(parts.InstallPart(index, part_bytes[index]));
+    blobs_.push_back({.checksum = references[index].checksum(),
+                      .read = {.expected_bytes = references[index].length()},
+                      .bytes = std::move(part_bytes[index])});
+  }
+  return {};
+}
+
+Future<Result<Bytes>> PreloadBuilder::StartRead(const StripedRead& read) {
+  Future<Result<Bytes>> reply(scheduler_.GetRuntime());
+  StartStripedRead(scheduler_, read,
+                   {.context = {.priority = priority_, .reason = "index preload"},
+                    .tenant = std::string(kPreloadTenant)},
+                   [reply](Result<Bytes> bytes) { reply.SetValue(std::move(bytes)); });
+  return reply;
 }
 
 uint64_t PreloadBuilder::EstimateFileBytes(bool is_complete, uint64_t manifest_size) const {
@@ -96,13 +141,7 @@ Status PreloadBuilder::LoadBlobs(std::span<Blob> blobs) {
     if (blob.bytes.empty() && previous_index_) {
       blob.bytes = store_.ReadBlob(database_id_, *previous_index_, blob.checksum);
     }
-    if (!blob.bytes.empty()) continue;
-    const Future<Result<Bytes>> reply(scheduler_.GetRuntime());
-    replies.emplace_back(&blob, reply);
-    StartStripedRead(scheduler_, blob.read,
-                     {.context = {.priority = priority_, .reason = "index preload"},
-                      .tenant = std::string(kPreloadTenant)},
-                     [reply](Result<Bytes> bytes) { reply.SetValue(std::move(bytes)); });
+    if (blob.bytes.empty()) replies.emplace_back(&blob, StartRead(blob.read));
   }
   for (const auto& [blob, reply] : replies) {
     const Result<Bytes>& bytes = reply.WaitForValue();

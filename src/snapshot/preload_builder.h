@@ -4,7 +4,9 @@
 
 #include "cache/preload_store.h"
 #include "format/content.pb.h"
+#include "snapshot/boot_part_hints.h"
 #include "snapshot/striped_read.h"
+#include "util/future.h"
 
 namespace coldpage {
 
@@ -33,6 +35,9 @@ class PreloadBuilder {
     Bytes bytes;  // Empty until it is loaded, and if the store lacks this version.
   };
 
+  // Reads the parts from their objects, where they are adjacent, and installs them.
+  Status LoadBootParts(const Content& content, const BootParts& parts);
+  Future<Result<Bytes>> StartRead(const StripedRead& read);
   Status LoadBlobs(std::span<Blob> blobs);
 
   FetchScheduler& scheduler_;

@@ -41,14 +41,14 @@ std::vector<SectionInfo> ListBundledSections(Snapshot& snapshot) {
   std::erase_if(sections, [](const SectionInfo& section) {
     return section.is_embedded || !section.is_essential;
   });
-  std::vector<SectionInfo> bundled_sections;
-  uint64_t byte_count = 0;
+  std::vector<SectionInfo> bundled_sections = ListBootParts(snapshot.GetView());
   if (const SegmentRef& boot = snapshot.GetContent().boot();
       boot.length() > kMaxHintedBootSegmentBytes) {
-    if (boot.length() > kBundleRangeBounds.back()) return {};
-    bundled_sections.push_back(GetBootSection(boot));
-    byte_count = boot.length();
+    bundled_sections.insert(bundled_sections.begin(), GetBootSection(boot));
   }
+  uint64_t byte_count = 0;
+  for (const SectionInfo& section : bundled_sections) byte_count += section.size;
+  if (byte_count > kBundleRangeBounds.back()) return {};
   // A join that lacks one of its sections takes a third round, which the others would only delay.
   for (const SectionInfo& section : sections) {
     if (section.size > kBundleRangeBounds.back() - byte_count) return bundled_sections;
@@ -59,10 +59,11 @@ std::vector<SectionInfo> ListBundledSections(Snapshot& snapshot) {
 }
 
 Status WriteSectionBundle(const PageStores& stores, Snapshot& snapshot) {
-  const std::vector<SectionInfo> sections = ListBundledSections(snapshot);
-  if (sections.empty()) return {};
   const DatabaseAccess& access = *stores.access;
   const FetchOptions options = access.MakeBackgroundOptions("store section bundle");
+  RETURN_IF_ERROR(snapshot.LoadBootParts(options.context));
+  const std::vector<SectionInfo> sections = ListBundledSections(snapshot);
+  if (sections.empty()) return {};
   std::string body;
   std::span<const SectionInfo> index_sections = sections;
   if (sections.front().name == kBootSectionName) {
@@ -84,12 +85,17 @@ Status WriteSectionBundle(const PageStores& stores, Snapshot& snapshot) {
       .status();
 }
 
-SectionBundleRead::SectionBundleRead(const DatabaseAccess& access, const FetchContext& context) {
+SectionBundleRead::SectionBundleRead(const DatabaseAccess& access, const FetchContext& context,
+                                     uint64_t byte_count) {
+  size_t range_count = 1;
+  while (range_count < kBundleRangeCount && kBundleRangeBounds[range_count] < byte_count) {
+    ++range_count;
+  }
   FetchOptions options =
-      access.MakeRoundOptions(context, kBundleRangeCount, kBundleRangeBounds.back(), false);
+      access.MakeRoundOptions(context, range_count, kBundleRangeBounds[range_count], false);
   options.context.reason = "section bundle";
   options.timeout = kHintTimeout;
-  for (size_t index = 0; index < kBundleRangeCount; ++index) {
+  for (size_t index = 0; index < range_count; ++index) {
     const uint64_t offset = kBundleRangeBounds[index];
     const auto request =
         requests_.emplace_back(std::make_shared<SharedRequest>(access.GetRuntime(), offset));
@@ -111,9 +117,9 @@ void SectionBundleRead::DeliverSections(std::span<const SectionInfo> sections,
                                         const PageStores& stores) const {
   uint64_t offset = 0;
   for (const SectionInfo& section : sections) {
-    if (section.size > kBundleRangeBounds.back() - offset) return;
+    if (section.size > kBundleRangeBounds[requests_.size()] - offset) return;
     std::vector<std::shared_ptr<SharedRequest>> requests;
-    for (size_t index = 0; index < kBundleRangeCount; ++index) {
+    for (size_t index = 0; index < requests_.size(); ++index) {
       if (kBundleRangeBounds[index] < offset + section.size &&
           offset < kBundleRangeBounds[index + 1]) {
         requests.push_back(requests_[index]);

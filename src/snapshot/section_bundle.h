@@ -14,8 +14,8 @@ namespace coldpage {
 // The name under sections/. The name of a join index section always has a hyphen.
 inline constexpr std::string_view kBundleSectionName = "bundle";
 
-// Returns a boot segment that is outside the boot hint, and then the essential external
-// sections if they all fit.
+// Returns a boot segment that is outside the boot hint or the parts of one that is in it, and then
+// the essential external sections if they all fit. Requires that every part is installed.
 std::vector<SectionInfo> ListBundledSections(Snapshot& snapshot);
 
 // Blocks, and sends no request if the bundle of `snapshot` is empty.
@@ -24,8 +24,8 @@ Status WriteSectionBundle(const PageStores& stores, Snapshot& snapshot);
 // The requests for the bundle of one cold load. Thread-safe.
 class SectionBundleRead {
  public:
-  // Starts the requests.
-  SectionBundleRead(const DatabaseAccess& access, const FetchContext& context);
+  // Starts the requests for at least the first `byte_count` bytes.
+  SectionBundleRead(const DatabaseAccess& access, const FetchContext& context, uint64_t byte_count);
 
   // Makes `stores` treat `sections`, with which the bundle starts, as in flight until their ranges
   // arrive. Does not block.

@@ -1,6 +1,6 @@
 #include "snapshot/section_store.h"
 
-#include "join_index/format/directory.h"
+#include "snapshot/boot_part_hints.h"
 #include "snapshot/striped_read.h"
 #include "util/cancellable_wait.h"
 
@@ -15,14 +15,16 @@ constexpr size_t kMinCachedTreeCount = 256;
 }  // namespace
 
 DecodedDirectory SectionStore::LoadDirectory(const ContentView& view) const {
-  const SegmentRef& boot = view.GetContent().boot();
-  const CacheKey key{access_->database_id, EntryKind::kDecodedDirectory, boot.checksum()};
+  const BootParts* parts = view.GetBootParts();
+  const CacheKey key{access_->database_id, EntryKind::kDecodedDirectory,
+                     view.GetContent().boot().checksum(),
+                     parts != nullptr ? std::hash<BootPartSet>()(parts->ListMissingParts()) : 0};
   MemoryCache& cache = access_->cache->GetMemory();
   if (DecodedDirectory trees = cache.Find<std::vector<TreeEntry>>(key)) return trees;
-  auto trees =
-      std::make_shared<const std::vector<TreeEntry>>(DecodeDirectory(view.GetJoinIndexDirectory()));
+  auto trees = std::make_shared<const std::vector<TreeEntry>>(DecodeInstalledDirectory(view));
   if (trees->size() < kMinCachedTreeCount) return trees;
-  size_t byte_count = boot.length();  // The embedded sections keep the segment in memory.
+  size_t byte_count =
+      GetBootBytes(view.GetContent());  // The embedded sections keep the segment in memory.
   for (const TreeEntry& tree : *trees) {
     byte_count += sizeof(tree) + tree.name.size() + tree.sections.size() * sizeof(SectionEntry);
   }
@@ -97,6 +99,21 @@ bool SectionStore::IsSectionRequested(const SectionInfo& section) {
   const MutexLock lock(mutex_);
   return section.is_embedded || in_flight_.contains(section.name) ||
          IsRecentlyMismatched(section) || IsSectionCached(section);
+}
+
+bool SectionStore::IsSectionInFlight(const SectionInfo& section) {
+  const MutexLock lock(mutex_);
+  return in_flight_.contains(section.name);
+}
+
+Future<Status> SectionStore::JoinSectionsInFlight(std::span<const SectionInfo> sections) {
+  std::vector<std::shared_ptr<SharedRequest>> requests;
+  for (const SectionInfo& section : sections) {
+    const MutexLock lock(mutex_);
+    const auto found = in_flight_.find(section.name);
+    if (found != in_flight_.end()) requests.push_back(found->second);
+  }
+  return SharedRequest::JoinAll(access_->GetRuntime(), requests);
 }
 
 Future<Status> SectionStore::FetchSections(std::span<const SectionEstimate> sections,
@@ -210,13 +227,8 @@ std::function<void(Result<Bytes>)> SectionStore::ExpectSection(const SectionInfo
 }
 
 void SectionStore::WaitForSection(const std::string& section_name) {
-  MutexLock lock(mutex_);
-  const auto found = in_flight_.find(section_name);
-  if (found == in_flight_.end()) return;
-  const std::shared_ptr<SharedRequest> request = found->second;
-  lock.unlock();
-  Runtime& runtime = access_->GetRuntime();
-  std::ignore = WaitUnlessCancelled(runtime, SharedRequest::JoinAll(runtime, {request}));
+  const SectionInfo section{.name = section_name};
+  std::ignore = WaitUnlessCancelled(access_->GetRuntime(), JoinSectionsInFlight({&section, 1}));
 }
 
 Status SectionStore::StoreSection(const SectionInfo& section, Bytes bytes) {

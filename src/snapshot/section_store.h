@@ -17,7 +17,7 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   explicit SectionStore(std::shared_ptr<const DatabaseAccess> access)
       : access_(std::move(access)) {}
 
-  // Returns the join index directory of `view`.
+  // Returns the join index directory of the head and the installed parts of `view`.
   DecodedDirectory LoadDirectory(const ContentView& view) const;
 
   void UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIndex index);
@@ -29,6 +29,9 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   Bytes FindSection(const SectionInfo& section) override;
   // Also true for a section that the store does not have, since requesting it again gains nothing.
   bool IsSectionRequested(const SectionInfo& section);
+  bool IsSectionInFlight(const SectionInfo& section);
+  // The future is set when the present requests for `sections` have ended.
+  Future<Status> JoinSectionsInFlight(std::span<const SectionInfo> sections);
   // Requests each section that is not in flight. `options` applies to each request.
   Future<Status> FetchSections(std::span<const SectionEstimate> sections,
                                const FetchOptions& options);

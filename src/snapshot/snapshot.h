@@ -4,7 +4,7 @@
 #include <span>
 
 #include "fetch/fetch_scheduler.h"
-#include "format/content_view.h"
+#include "format/boot_parts.h"
 #include "join_index/reader/join_index.h"
 #include "util/future.h"
 
@@ -45,8 +45,15 @@ class Snapshot {
   // own requests are sent, and at the end of each transaction. Does not wait for the store.
   virtual void Hydrate(bool /*is_transaction_end*/) {}
 
-  // Returns a reader over the sections that are resident when it first needs them. The snapshot
-  // must outlive it.
+  // Blocks until the view has the boot segment's parts of `buckets`. The functions above load parts
+  // as they need them, so only a caller of GetView or OpenJoinIndex needs this.
+  virtual Status LoadTableParts(const TableBucketSet& buckets, const FetchContext& context) = 0;
+  Status LoadBootParts(const FetchContext& context) {
+    return LoadTableParts(TableBucketSet().set(), context);
+  }
+
+  // Returns a reader over the trees of the installed parts, and over the sections that are resident
+  // when it first needs them. The snapshot must outlive it.
   virtual std::unique_ptr<JoinIndexReader> OpenJoinIndex() = 0;
   // Returns whether the section is embedded, resident or in flight.
   virtual bool IsSectionRequested(const SectionInfo& section) = 0;

@@ -11,6 +11,7 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kSegmentReadConcurrency = 16;
+constexpr uint64_t kExpectedManyPartsBootBytes = 2 * kMiB;
 // A process that reads the section bundle has no connection pool. The leaves of a large database
 // are too far apart for a few ranges, so it opens connections while the sections are in flight.
 constexpr uint64_t kMinWideRoundDatabaseBytes = 64 * kMiB;
@@ -18,7 +19,8 @@ constexpr uint64_t kDatabaseBytesPerConnection = 6 * kMiB;
 constexpr uint64_t kMinWideRoundConnectionCount = 32;
 constexpr uint64_t kMaxWideRoundConnectionCount = 96;
 
-class CachingSnapshotLoader final : public SnapshotLoader {
+class CachingSnapshotLoader final : public SnapshotLoader,
+                                    public std::enable_shared_from_this<CachingSnapshotLoader> {
  public:
   explicit CachingSnapshotLoader(const std::shared_ptr<const DatabaseAccess>& access)
       : access_(*access),
@@ -31,12 +33,21 @@ class CachingSnapshotLoader final : public SnapshotLoader {
                      std::function<void(std::optional<Content>)> on_content) override {
     // A disk cache that has the boot hint also has the sections of an earlier bundle.
     if (hints_->StartColdLoad(hint, context, std::move(on_content))) return;
-    if (hint.copy_stripe_count > 0)
-      stores_.frames->GetHydrator().RequestCopy(hint.copy_stripe_count);
-    if (!hint.reads_section_bundle) return;
-    SectionBundleRead bundle_read(access_, context);
-    const MutexLock lock(mutex_);
-    bundle_read_ = std::move(bundle_read);
+    if (hint.reads_section_bundle)
+      return StartBundleRead(context, /*has_sections=*/true, UINT64_MAX);
+    if (hint.copy_stripe_count == 0) return;
+    // A node that has the bandwidth for the copy also reads the parts that later statements need.
+    Task read_parts;
+    if (hint.boot_part_count > 0) {
+      read_parts = [loader = weak_from_this(), part_count = hint.boot_part_count] {
+        if (const auto self = loader.lock()) {
+          self->StartBundleRead({}, /*has_sections=*/false,
+                                part_count == kFewBootPartCount ? kMaxFewPartsBootBytes
+                                                                : kExpectedManyPartsBootBytes);
+        }
+      };
+    }
+    stores_.frames->GetHydrator().RequestCopy(hint.copy_stripe_count, std::move(read_parts));
   }
 
   void ExtendColdLoad(const ColdStartHint& hint, const FetchContext& context) override {
@@ -54,9 +65,9 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
                                                  const FetchContext& context) override {
     const std::shared_ptr<CachedSnapshot> previous = GetLastSnapshot();
-    const std::optional<SectionBundleRead> bundle_read = TakeBundleRead();
-    if (bundle_read) {
-      bundle_read->DeliverBootSegment(content, stores_);
+    const std::optional<BundleRead> bundle = TakeBundleRead();
+    if (bundle && bundle->has_sections) {
+      bundle->requests.DeliverBootSegment(content, stores_);
       const uint64_t database_bytes = uint64_t{content.page_count()} * content.page_size();
       if (database_bytes >= kMinWideRoundDatabaseBytes) {
         access_.scheduler.OpenConnections(std::clamp(database_bytes / kDatabaseBytesPerConnection,
@@ -70,7 +81,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
                                                     previous ? &previous->GetView() : nullptr));
     std::shared_ptr<Snapshot> snapshot = CreateSnapshot(std::move(segments), std::move(view));
     SelectPreloadedParts(*snapshot);
-    if (bundle_read) bundle_read->DeliverSections(ListBundledSections(*snapshot), stores_);
+    if (bundle) DeliverBundle(*bundle, *snapshot, context);
     return snapshot;
   }
 
@@ -133,13 +144,36 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   bool HasDamagedSections() const override {
     const std::shared_ptr<CachedSnapshot> snapshot = GetLastSnapshot();
     if (!snapshot) return false;
-    const std::vector<SectionInfo> sections = snapshot->OpenJoinIndex()->ListSections();
+    std::vector<SectionInfo> sections = snapshot->OpenJoinIndex()->ListSections();
+    std::ranges::move(ListBootParts(snapshot->GetView()), std::back_inserter(sections));
     return std::any_of(sections.begin(), sections.end(), [&](const SectionInfo& section) {
       return stores_.sections->IsSectionDamaged(section);
     });
   }
 
  private:
+  struct BundleRead {
+    SectionBundleRead requests;
+    bool has_sections = false;  // Otherwise it is only for the parts of the boot segment.
+  };
+
+  void StartBundleRead(const FetchContext& context, bool has_sections, uint64_t byte_count) {
+    BundleRead bundle{SectionBundleRead(access_, context, byte_count), has_sections};
+    const MutexLock lock(mutex_);
+    bundle_read_ = std::move(bundle);
+  }
+
+  void DeliverBundle(const BundleRead& bundle, Snapshot& snapshot, const FetchContext& context) {
+    bundle.requests.DeliverSections(ListBootParts(snapshot.GetView()), stores_);
+    if (!bundle.has_sections) return;
+    // The directories in the parts give the offsets of the sections. A later read reports an error.
+    const TableBucketSet buckets = stores_.boot_parts->ListBucketsInFlight(snapshot.GetView());
+    std::ignore = snapshot.LoadTableParts(buckets, context);
+    if (stores_.boot_parts->InstallCachedParts(snapshot.GetView(), TableBucketSet().set()).none()) {
+      bundle.requests.DeliverSections(ListBundledSections(snapshot), stores_);
+    }
+  }
+
   static std::vector<std::shared_ptr<const Segment>> ListDecodedSegments(
       const std::vector<LoadedSegment>& segments) {
     std::vector<std::shared_ptr<const Segment>> decoded_segments;
@@ -161,10 +195,19 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     const std::vector<SectionEstimate> predicted = std::exchange(predicted_preload_sections_, {});
     lock.unlock();
     if (predicted.empty()) return;
+    if (const BootParts* parts = snapshot.GetView().GetBootParts()) {
+      const size_t part_count = parts->GetReferences().size();
+      TableBucketSet buckets;
+      for (size_t index = 0; index < part_count; ++index) {
+        buckets[index] = std::ranges::count(predicted, GetBootPartName(part_count, index),
+                                            &SectionEstimate::name) > 0;
+      }
+      stores_.boot_parts->InstallCachedParts(snapshot.GetView(), buckets);
+    }
     stores_.sections->SelectPreloadedParts(snapshot.OpenJoinIndex()->DescribeSections(), predicted);
   }
 
-  std::optional<SectionBundleRead> TakeBundleRead() {
+  std::optional<BundleRead> TakeBundleRead() {
     const MutexLock lock(mutex_);
     return std::exchange(bundle_read_, std::nullopt);
   }
@@ -256,7 +299,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   const std::shared_ptr<BootHintStore> hints_;
   mutable Mutex mutex_;
   std::weak_ptr<CachedSnapshot> last_snapshot_ GUARDED_BY(mutex_);
-  std::optional<SectionBundleRead> bundle_read_ GUARDED_BY(mutex_);  // Until the first snapshot.
+  std::optional<BundleRead> bundle_read_ GUARDED_BY(mutex_);  // Until the first snapshot.
   std::vector<SectionEstimate> predicted_preload_sections_ GUARDED_BY(mutex_);  // Likewise.
 };
 

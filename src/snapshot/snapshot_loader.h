@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "snapshot/boot_part_hints.h"
 #include "snapshot/snapshot.h"
 
 namespace coldpage {
@@ -48,6 +49,7 @@ struct ColdStartHint {
   std::vector<SectionEstimate> sections;
   bool reads_section_bundle = false;  // See section_bundle.h.
   size_t copy_stripe_count = 0;       // See hydration_copy.h.
+  size_t boot_part_count = 0;         // `sections` has the parts that the statements need.
 };
 
 // What fleet-wide state records for a database.
@@ -56,8 +58,10 @@ struct SizeClass {
   uint64_t boot_segment_bytes = 0;
   std::vector<SectionInfo> external_sections;
   size_t copy_stripe_count = 0;
+  std::optional<size_t> boot_part_count;  // Set if the boot segment has format 4.
 };
 
+// Blocks.
 SizeClass GetSizeClass(Snapshot& snapshot);
 
 // Reads `range` of an object of `snapshot`, which a SnapshotLoader created, past the caches. The
@@ -124,7 +128,8 @@ class SnapshotLoader {
                            const Content& destination_content) = 0;
   // See Hydrator::TakeCopyChecksum.
   virtual std::optional<uint64_t> TakeHydrationCopyChecksum() = 0;
-  // Returns whether a section was found missing or outdated. A compaction repairs it.
+  // Returns whether a section, or the hint of a part, was found missing or outdated. A compaction
+  // repairs it.
   virtual bool HasDamagedSections() const = 0;
   // Returns whether a foreground read requested a frame in the last few seconds.
   virtual bool HasRecentMisses() const = 0;

@@ -147,6 +147,7 @@ class DifferentialTest : public VfsTest, public testing::WithParamInterface<int>
     options.pack_limits.max_inline_commit_bytes >>= sql_.DrawNumber(6);
     options.pack_limits.flush_log_bytes >>= sql_.DrawNumber(4);
     options.pack_limits.compaction_overlay_bytes >>= sql_.DrawNumber(6);
+    if (sql_.DrawNumber(3) != 0) options.pack_limits.min_saved_boot_bytes = 0;
     if (sql_.DrawNumber(3) == 0) options.cache.memory_bytes = 4 * kMiB;
     if (sql_.DrawNumber(3) == 0) {
       options.cache.disk_directory = directory_.GetPath(fmt::format("cache-{}", engines_.size()));

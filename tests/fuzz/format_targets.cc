@@ -104,6 +104,44 @@ bool FuzzSegment(std::string_view input) {
   return listed_pages.ok();
 }
 
+// Returns a length-prefixed head, followed by its only part.
+Inputs CreateSplitSegments() {
+  const std::vector<PageNumber> page_numbers = {2, 3, 300};
+  SegmentBuilder part_builder(kSamplePageSize, 0);
+  part_builder.AddFrame({kObjectIdentity, 0, 100}, page_numbers);
+  part_builder.AddEmbeddedPage(5, EncodePage(GetSamplePages()[1]));
+  const std::string part = GetValueOrThrow(std::move(part_builder).Build());
+  SegmentBuilder head_builder(kSamplePageSize, 0);
+  head_builder.AddEmbeddedPage(1, EncodePage(GetSamplePages()[0]));
+  head_builder.SetBootParts({{}, DescribeSegment(kObjectIdentity, 100, part), {}});
+  std::string input;
+  AppendLengthPrefixed(input, GetValueOrThrow(std::move(head_builder).Build()));
+  return {input + part};
+}
+
+bool FuzzSplitSegment(std::string_view input) {
+  ByteReader reader(input);
+  const std::string_view head_bytes = reader.ReadLengthPrefixed();
+  const auto head = Segment::Parse(Bytes(std::string(head_bytes)));
+  if (!reader.ok() || !head.ok() || (*head)->GetBootParts() == nullptr) return false;
+  const BootParts& parts = *(*head)->GetBootParts();
+  const Bytes part(std::string(head_bytes.end(), input.end()));
+  for (size_t index = 0; index < parts.GetReferences().size(); ++index) {
+    const bool is_installed = parts.InstallPart(index, part).ok();
+    COLDPAGE_CHECK(!is_installed || !parts.ListMissingParts()[index]);
+  }
+  const bool has_all_parts = parts.ListMissingParts(TableBucketSet().set(1).set(200)).none() &&
+                             parts.ListMissingParts().none();
+  for (const PageNumber page_number : {1U, 2U, 4U, 5U, 256U, 300U, UINT32_MAX}) {
+    const Result<PagePlacement> placement = (*head)->GetPlacement(page_number);
+    COLDPAGE_CHECK(has_all_parts ? placement.ok() || !IsMissingPartError(placement.status())
+                                 : !placement.ok() || !placement->IsHole());
+    const Result<Bytes> page = (*head)->ReadEmbeddedPage(page_number, nullptr);
+    COLDPAGE_CHECK(!page.ok() || page->empty() || page->size() == (*head)->GetPageSize());
+  }
+  return has_all_parts;
+}
+
 // The input is a Content, with its log records, over valid segments and frames.
 bool FuzzLog(std::string_view input) {
   Content content;
@@ -133,6 +171,7 @@ std::vector<FuzzTarget> ListFormatTargets() {
           {"page_decoder", CreateEncodedPages, FuzzPageDecoder},
           {"page_encoder", GetSamplePages, FuzzPageEncoder},
           {"segment", CreateSegments, FuzzSegment},
+          {"split_segment", CreateSplitSegments, FuzzSplitSegment},
           {"log", [] { return Inputs{GetSampleDatabase().GetContent().SerializeAsString()}; },
            FuzzLog}};
 }

@@ -23,7 +23,8 @@ class RecordingFleetState final : public FleetState {
   }
   std::vector<JoinColumn> GetObservedJoinColumns() const override { return {}; }
   void RecordSizeClass(const std::string&, const SizeClass&) override {}
-  void RecordStatement(std::string_view, uint64_t, std::span<const SectionUse> sections) override {
+  void RecordStatement(std::string_view, uint64_t, std::span<const SectionUse> sections,
+                       const TableBucketSet&) override {
     result_.sections.insert(result_.sections.end(), sections.begin(), sections.end());
   }
   std::optional<double> PredictStepCount(uint64_t) const override { return std::nullopt; }
@@ -89,6 +90,8 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
                   [&](PageNumber page_number) { return page_rounds_.contains(page_number); });
     return pages;
   }
+
+  Status LoadTableParts(const TableBucketSet&, const FetchContext&) override { return {}; }
 
   std::unique_ptr<JoinIndexReader> OpenJoinIndex() override {
     return JoinIndexReader::Create(GetView().GetJoinIndexDirectory(),

@@ -26,7 +26,8 @@ class WorkLimitTest : public testing::Test {
   // Returns the number of programs.
   size_t CompileStatement(const BoundStatement& statement) {
     *programs_ =
-        CompileStatements(connection_, plan_->GetState().reader, {&statement, 1}, nullptr).programs;
+        CompileStatements(connection_, plan_->GetState().reader, {&statement, 1}, nullptr, {})
+            .programs;
     return programs_->size();
   }
 

@@ -19,10 +19,11 @@ inline constexpr StoreFormat kNewestStoreFormat = 4;
 struct StoreFeatures {
   // Each manifest write has format version 4, which releases up to 0.3.0 cannot parse.
   bool fences_old_releases = false;
+  bool has_boot_parts = false;  // Imports and compactions can split a boot segment by table.
 };
 
 constexpr StoreFeatures GetStoreFeatures(StoreFormat format) {
-  return {.fences_old_releases = format >= 4};
+  return {.fences_old_releases = format >= 4, .has_boot_parts = format >= 4};
 }
 
 // What a process announces about its build. The defaults describe a build that announces nothing.

@@ -64,6 +64,11 @@ struct EngineContext {
     return log_status;
   }
 
+  LayoutOptions GetLayoutOptions() const {
+    return {.allows_boot_parts = store_format.GetFeatures().has_boot_parts,
+            .min_saved_boot_bytes = options.pack_limits.min_saved_boot_bytes};
+  }
+
   // Returns the time of the StoreClock in the unit of the manifest.
   uint64_t GetUnixMilliseconds() const {
     return ToWholeMilliseconds(scheduler.GetClock().GetTime().time_since_epoch());

@@ -297,6 +297,7 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
       PackContext pack_context{engine_.runtime, *uploads, reader_->GetLoader(),
                                admission.memory.concurrency,
                                engine_.fleet_state->GetObservedJoinColumns()};
+      pack_context.layout = engine_.GetLayoutOptions();
       pack_context.priority = context.priority;
       ASSIGN_OR_RETURN(rewritten, RewriteContent(snapshot, admission.kind, pack_context));
     } else {
@@ -378,6 +379,7 @@ Status Maintenance::ReplaceHydrationCopy(const Manifest& manifest) {
   ASSIGN_OR_RETURN(
       const auto snapshot,
       reader_->GetLoader().LoadSnapshot(manifest.content(), {.priority = Priority::kBackground}));
+  RETURN_IF_ERROR(snapshot->LoadBootParts({.priority = Priority::kBackground}));
   Status status = StoreHydrationCopy(engine_.scheduler, database_name_, snapshot->GetView());
   // The cleanup of a concurrent delete can have ended before the copy was stored.
   ASSIGN_OR_RETURN(const ManifestPointer current,

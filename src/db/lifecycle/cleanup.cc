@@ -16,7 +16,6 @@
 #include "format/keys.h"
 #include "snapshot/boot_hint_store.h"
 #include "snapshot/hydration_copy.h"
-#include "snapshot/section_bundle.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -332,14 +331,10 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
   if (IsUnchangedSinceImport(manifest_)) {
     used_keys = {GetPageChecksumKey(name), GetImportRecordKey(name)};
   }
-  for (const SectionInfo& section : snapshot->OpenJoinIndex()->ListSections()) {
-    if (!section.is_embedded) used_keys.insert(GetSectionKey(name, section.name));
+  ASSIGN_OR_RETURN(const std::vector<std::string> section_names, ListSectionNames(*snapshot));
+  for (const std::string& section_name : section_names) {
+    used_keys.insert(GetSectionKey(name, section_name));
   }
-  if (manifest_.content().boot().length() > kMaxHintedBootSegmentBytes) {
-    used_keys.insert(GetSectionKey(name, GetBootSection(manifest_.content().boot()).name));
-  }
-  if (!ListBundledSections(*snapshot).empty())
-    used_keys.insert(GetSectionKey(name, kBundleSectionName));
   std::erase_if(hints, [&](const ListedObject& object) {
     return object.key == GetHydrationCopyKey(name)
                ? IsHydrationCopySizeUseful(manifest_.content(), object.size)

@@ -112,7 +112,7 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
         if (index == 0) {
           // The store copies the objects. Only the boot hint can pass through memory.
           ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
-                           engine.bulk_memory.Reserve(content.boot().length(), 1));
+                           engine.bulk_memory.Reserve(GetBootBytes(content), 1));
           LogHintError(destination, source.GetReader().GetLoader().CopyHints(
                                         snapshot, destination.GetName(), content));
           return {};
@@ -164,7 +164,7 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
   EngineContext& context = database.GetEngine();
   PageSource& pages = *file.pages;
   const uint64_t file_bytes = uint64_t{pages.GetPageCount()} * pages.GetPageSize();
-  LayoutOptions layout;
+  LayoutOptions layout = context.GetLayoutOptions();
   if (options.prefers_fast_compression && file_bytes <= kMaxFastCompressionBytes) {
     layout.compression_level = kFastCompressionLevel;
   }
@@ -179,6 +179,7 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
                                           options.report_progress, layout}));
     if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
     ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
+    RETURN_IF_ERROR(snapshot->LoadBootParts(GetTransferContext()));
     // Another import can use the CPUs during the remaining rounds, which hold the hydration copy.
     file.ClosePages(options);
     memory.ShrinkReservation(2 * GetObjectBytes(content));

@@ -103,7 +103,6 @@ class JoinIndexBuilder {
     for (size_t begin = 0, end = 0; begin < trees_.size(); begin = end) {
       end = FindBatchEnd(begin);
       RETURN_IF_ERROR(EncodeTrees(begin, end));
-      if (end - begin == trees_.size() && FitEmbeddedBudget(trees_)) break;
       RETURN_IF_ERROR(writer.WriteSections(std::span(sources_).subspan(begin, end - begin),
                                            std::span(trees_).subspan(begin, end - begin)));
     }

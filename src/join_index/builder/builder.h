@@ -31,8 +31,9 @@ struct JoinIndexBuildOptions {
   std::function<Status(const SectionInfo&, Bytes)> store_section;
   // The root pages of the trees whose leaves are resident after round 1.
   std::set<PageNumber> resident_roots;
-  // A larger section is stored in parts. It would take several parallel requests in any case.
-  uint64_t max_object_bytes = 1280 * kKiB;
+  // The limit on all embedded sections but the overflow sections.
+  uint64_t max_embedded_bytes = kMaxEmbeddedJoinIndexBytes;
+  uint64_t max_object_bytes = 64 * kKiB;  // A larger section is stored in parts.
 };
 
 // Builds the join index of `pages` in bounded memory, and returns its encoded directory. Trees that

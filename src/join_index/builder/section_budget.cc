@@ -73,23 +73,4 @@ void ApplySizeBudget(std::span<const SourceTree> sources, std::span<TreeEntry> t
   RemoveMarkedSections(trees);
 }
 
-bool FitEmbeddedBudget(std::span<TreeEntry> trees) {
-  uint64_t essential_bytes = 0;
-  std::vector<SectionEntry*> optional;
-  for (TreeEntry& tree : trees) {
-    for (SectionEntry& section : tree.sections) {
-      if (section.bytes.empty()) return false;
-      if (IsEssential(section.priority)) {
-        essential_bytes += section.size;
-      } else {
-        optional.push_back(&section);
-      }
-    }
-  }
-  if (essential_bytes > kMaxEmbeddedJoinIndexBytes) return false;
-  SelectSections(optional, kMaxEmbeddedJoinIndexBytes - essential_bytes);
-  RemoveMarkedSections(trees);
-  return true;
-}
-
 }  // namespace coldpage

@@ -13,8 +13,4 @@ namespace coldpage {
 void ApplySizeBudget(std::span<const SourceTree> sources, std::span<TreeEntry> trees,
                      uint64_t file_bytes);
 
-// Requires encoded sections. If the essential ones fit in kMaxEmbeddedJoinIndexBytes, removes the
-// least useful others until all fit, and returns true.
-bool FitEmbeddedBudget(std::span<TreeEntry> trees);
-
 }  // namespace coldpage

@@ -9,10 +9,11 @@
 namespace coldpage {
 namespace {
 
-// Every wake downloads an embedded section, and only some need it. A request costs about as much
-// as 400 kB, an essential section serves about one first query in four, and an optional one few.
-constexpr uint64_t kMaxEmbeddedEssentialBytes = 96 * kKiB;
-constexpr uint64_t kMaxEmbeddedOptionalBytes = 8 * kKiB;
+// An embedded section needs no request of its own, but every statement that reads its part of the
+// boot segment downloads it. The smallest sections are embedded up to this total, and beyond it
+// those that are smaller than what a request costs in a herd. See journal/format-4.md.
+constexpr uint64_t kMinEmbeddedTotalBytes = 64 * kKiB;
+constexpr uint64_t kMaxEmbeddedSectionBytes = 8 * kKiB;
 // Fewer parts save too few bytes for the requests that they add to a read of the whole section.
 constexpr uint64_t kMinPartCount = 4;
 
@@ -53,8 +54,10 @@ Status SectionWriter::WriteSections(std::span<const SourceTree> sources,
       if (!parsed) continue;
       if (partitioners.empty()) partitioners = ListPartitioners(sources, trees, index, parsed);
       for (const SectionPartitioner& partitioner : partitioners) {
-        if (!section.partition)
-          section.partition = partitioner.ChoosePartition(*parsed, part_count);
+        // More parts store more chunks twice, which can exceed the partitioner's limit.
+        for (size_t count = part_count; count >= kMinPartCount && !section.partition; count /= 2) {
+          section.partition = partitioner.ChoosePartition(*parsed, count);
+        }
       }
     }
     return Status();
@@ -80,9 +83,10 @@ std::vector<SectionWriter::ExternalSection> SectionWriter::SelectExternalSection
   std::ranges::stable_sort(candidates, {}, [](const auto& section) { return section.entry->size; });
   std::vector<ExternalSection> sections;
   for (const ExternalSection& section : candidates) {
-    const uint64_t max_bytes = IsEssential(section.entry->priority) ? kMaxEmbeddedEssentialBytes
-                                                                    : kMaxEmbeddedOptionalBytes;
-    if (section.entry->size <= std::min(max_bytes, kMaxEmbeddedJoinIndexBytes - embedded_bytes_)) {
+    const uint64_t max_total_bytes = section.entry->size <= kMaxEmbeddedSectionBytes
+                                         ? options_.max_embedded_bytes
+                                         : kMinEmbeddedTotalBytes;
+    if (embedded_bytes_ + section.entry->size <= max_total_bytes) {
       embedded_bytes_ += section.entry->size;
     } else {
       sections.push_back(section);

@@ -94,18 +94,34 @@ TEST_F(SectionPartsTest, RebuildUsesPartsOnlyIfAllAreAvailable) {
   ExpectExactSummaries(database_);
 }
 
-TEST(SectionWriterTest, EmbedsMostOfAnIndexThatIsSlightlyTooLarge) {
+// Returns `table_count` tables, each with an index of `row_count` incompressible keys.
+std::string MakeKeyTablesSql(int table_count, int row_count) {
   std::string sql;
-  for (int index = 0; index < 8; ++index) {
-    sql +=
-        fmt::format("CREATE TABLE t{}(code UNIQUE, body);", index) +
-        RepeatSql(8000, fmt::format("INSERT INTO t{} SELECT rand(1 << 56), zeroblob(50)", index));
+  for (int index = 0; index < table_count; ++index) {
+    sql += fmt::format("CREATE TABLE t{}(code UNIQUE, body);", index) +
+           RepeatSql(row_count,
+                     fmt::format("INSERT INTO t{} SELECT rand(1 << 56), zeroblob(50)", index));
   }
-  IndexedDatabase database(sql);
+  return sql;
+}
+
+TEST(SectionWriterTest, EmbedsLargeSectionsOnlyUpTo64KiBInAll) {
+  IndexedDatabase database(MakeKeyTablesSql(8, 3000));
   database.Build();
   EXPECT_FALSE(database.store.stored_names.empty());
-  EXPECT_GT(database.directory.size(), kMaxEmbeddedJoinIndexBytes * 3 / 4);
-  EXPECT_LT(database.directory.size(), kMaxEmbeddedJoinIndexBytes + 2 * kKiB);
+  EXPECT_GT(database.directory.size(), 32 * kKiB);
+  EXPECT_LT(database.directory.size(), 66 * kKiB);
+}
+
+TEST(SectionWriterTest, EmbedsSmallSectionsUpToTheLimitOfTheOptions) {
+  IndexedDatabase database(MakeKeyTablesSql(30, 700));
+  database.Build();
+  EXPECT_TRUE(database.store.stored_names.empty());
+  EXPECT_GT(database.directory.size(), 100 * kKiB);
+  database.options.max_embedded_bytes = 80 * kKiB;
+  database.Build();
+  EXPECT_FALSE(database.store.stored_names.empty());
+  EXPECT_LT(database.directory.size(), 90 * kKiB);
 }
 
 }  // namespace

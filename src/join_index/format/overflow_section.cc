@@ -70,6 +70,23 @@ std::string EncodeOverflowSection(std::span<const OverflowRow> rows, bool is_tab
   return part.EncodeSection();
 }
 
+std::vector<PageNumber> ListOverflowPages(const Bytes& section, bool is_table, size_t max_count) {
+  const std::shared_ptr<const Section> parsed = Section::Parse({&section, 1}, is_table);
+  if (!parsed) return {};
+  SectionCursor cursor(parsed);
+  std::vector<PageNumber> pages;
+  for (size_t chunk = 0; chunk < parsed->chunks.size(); ++chunk) {
+    for (int64_t row = parsed->chunk_first_rows[chunk];
+         row < parsed->chunk_first_rows[chunk + 1] && pages.size() < max_count; ++row) {
+      const auto first_page = static_cast<PageNumber>(cursor.GetValue(row, kFirstPageSlot).integer);
+      std::ranges::copy(DecodeChain(first_page, cursor.GetValue(row, kTailSlot).bytes),
+                        std::back_inserter(pages));
+    }
+    cursor.ReleaseChunksBefore(chunk);
+  }
+  return pages;
+}
+
 std::vector<OverflowRow> FindOverflowRows(SectionCursor& cursor, bool is_table,
                                           PageNumber leaf_page, int64_t min_key, int64_t max_key) {
   const RowRange range = is_table ? cursor.FindRowidRange(min_key, max_key)

@@ -23,6 +23,9 @@ std::string EncodeOverflowSection(std::span<const OverflowRow> rows, bool is_tab
 std::vector<OverflowRow> FindOverflowRows(SectionCursor& cursor, bool is_table,
                                           PageNumber leaf_page, int64_t min_key, int64_t max_key);
 
+// Returns the overflow pages of all rows of an encoded section, and at most about `max_count`.
+std::vector<PageNumber> ListOverflowPages(const Bytes& section, bool is_table, size_t max_count);
+
 // Encodes the pages after the first as runs of consecutive pages, in at most
 // kMaxSummaryValueBytes.
 std::string EncodeChainTail(std::span<const PageNumber> pages);

@@ -54,8 +54,8 @@ SectionRecorder::SectionRecorder(const PlannerConnection& connection, JoinIndexR
   }
 }
 
-void SectionRecorder::RecordSections(FleetState& fleet_state) const {
-  fleet_state.RecordStatement(sql_text_, database_bytes_, uses_);
+void SectionRecorder::RecordSections(FleetState& fleet_state, const TableBucketSet& buckets) const {
+  fleet_state.RecordStatement(sql_text_, database_bytes_, uses_, buckets);
 }
 
 std::vector<SectionInfo> SectionRecorder::ListPredictedObjects(const SectionInfo& section) const {

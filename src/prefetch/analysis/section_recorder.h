@@ -19,7 +19,7 @@ class SectionRecorder {
   // Returns the part of `section` that the statement's key selects, or else all its objects.
   std::vector<SectionInfo> ListPredictedObjects(const SectionInfo& section) const;
 
-  void RecordSections(FleetState& fleet_state) const;
+  void RecordSections(FleetState& fleet_state, const TableBucketSet& buckets) const;
   // Records the sections of which the plan that ran on `reader` needed more than one part.
   void RecordOverruns(PageReader& reader, FleetState& fleet_state) const;
 

@@ -22,13 +22,14 @@ std::atomic<uint64_t> total_kept_leaf_bytes = 0;
 
 PageReader::PageReader(Snapshot& snapshot, const DatabaseHeader& header, StepBudget& budget,
                        bool uses_join_index)
-    : snapshot_(snapshot),
-      header_(header),
-      budget_(budget),
-      uses_join_index_(uses_join_index),
-      join_index_(snapshot.OpenJoinIndex()) {}
+    : snapshot_(snapshot), header_(header), budget_(budget), uses_join_index_(uses_join_index) {}
 
 PageReader::~PageReader() { total_kept_leaf_bytes -= kept_leaf_bytes_; }
+
+JoinIndexReader& PageReader::GetJoinIndex() {
+  if (!join_index_) join_index_ = snapshot_.OpenJoinIndex();
+  return *join_index_;
+}
 
 size_t PageReader::GetPageLoadStepCount() const {
   return kLookupStepCount + header_.page_size / kDecompressedBytesPerStep;
@@ -95,7 +96,7 @@ LeafSummary* PageReader::FindLeafSummary(const LeafAddress& leaf) {
   if (!uses_join_index_) return nullptr;
   const auto [entry, is_new] = summaries_.try_emplace(leaf.leaf_page);
   if (is_new) {
-    entry->second = join_index_->FindLeafSummary(leaf);
+    entry->second = GetJoinIndex().FindLeafSummary(leaf);
     // Columns are decoded on demand, so this counts the chunks of the previous leaves.
     budget_.RaiseJoinIndexBytes(join_index_->GetMemoryBytes());
     budget_.AddSteps(kLookupStepCount);

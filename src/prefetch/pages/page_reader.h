@@ -29,7 +29,8 @@ class PageReader {
   Snapshot& GetSnapshot() const { return snapshot_; }
   const DatabaseHeader& GetHeader() const { return header_; }
   StepBudget& GetBudget() const { return budget_; }
-  JoinIndexReader& GetJoinIndex() { return *join_index_; }
+  // The first call opens it, so it has the trees of the parts that are installed then.
+  JoinIndexReader& GetJoinIndex();
   bool UsesJoinIndex() const { return uses_join_index_; }
 
   // Returns the steps that reading a resident page is charged, with its decompression.

@@ -1,0 +1,59 @@
+# Format 4: a boot segment in parts by table
+
+## Problem
+
+Round 1 read the whole boot segment: the page map, the interior pages and the embedded join index of every tree. On the generated
+`suite` application, of over 150 tables, that was 240 kB to 1.14 MB for tenants of up to 200 MB, and a statement uses a few tables.
+A herd is limited by the bytes on its shared link, and 300 ms allows about 250 kB for each wake.
+
+Round 1 has no byte of the database when it chooses its keys. So whatever it reads must have a name that follows from the
+statement and from the fleet-wide state, which has 8 bytes for a tenant.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One object for each table | Rejected. An import of 150 to 2,000 tables makes as many PUTs, and a statement's names would have to be stored as text |
+| One object with slots of a fixed size, read by range | Rejected. Tables differ in size by four orders of magnitude, so slots are mostly padding or too small |
+| A directory of ranges in the head | Rejected. The ranges are known only after round 1 |
+| Tables grouped by their use together, or by a common prefix of their names | Rejected. The grouping would differ between tenants and over time, and round 1 would have to know it |
+| A map from each page to its part | Rejected. In a file that grew through interleaved writes, it is as large as the page map that it splits |
+| **64 or 256 parts by a hash of the table's name** | Chosen |
+
+## Design
+
+- A part is an ordinary segment, so it needed no new decoder, only a list of references at the end of the head.
+- The parts are in the immutable object. The keys under `sections/` are copies, and count only if their checksum is that in the head.
+  A stale or lost copy therefore costs one round, and never an answer.
+- There is no map from pages to parts. A lookup that finds no page while a part is missing is an error of its own, and the reader
+  then loads all parts. The planner loads the parts of the tables that the bytecode opens first, so that only an unplanned read does that.
+- The fleet records a statement's buckets as it records its sections. The part count and the hydration copy's stripe count share the byte
+  that held the size of a large boot segment, so a tenant still takes one entry.
+- A node without load reads all parts from the start of the section bundle, beside the hydration copy. A later statement then needs no round.
+- The join index embeds only what is smaller than a request's cost in a herd, and splits a section from 64 KiB instead of 1.25 MiB.
+  That made the rule unnecessary that dropped optional sections to embed the rest, and it is deleted.
+
+## What the format leaves room for
+
+**Incremental compaction.** Each reference in the part list has its own object identity. A compaction can therefore keep the parts whose
+tables did not change, in the object that has them, and write only the head and the others. Readers already follow such references. The writer
+still stores every part in the new object, and skips only the PUTs of unchanged copies.
+
+**Encryption.** A part is checked as a whole, against a checksum in the head, as the head is against the manifest. So it can be encrypted as one block
+with the key of the object that its reference names, and its copy under `sections/` can be the same ciphertext. The names of the copies
+reveal a hash of 8 bits for each table.
+
+The overlay is not split. It is limited to 256 to 512 KiB, and every wake of a written tenant reads it.
+
+## Results
+
+| Tenants up to 200 MB of `suite` | Before | After |
+|---|---|---|
+| Bytes that every wake reads, without the manifest | 240 kB to 1.14 MB | 58 to 65 kB |
+
+The tenants of the reference schema stay unsplit, at 88 to 192 kB, since a join reads most of their tables.
+
+## Failures
+
+- With sections split from 64 KiB, a table's section got 16 parts, whose copied margins exceeded the limit of 25% for the key of its clustered index.
+  It fell back to its rowid, and a query by time then requested all 16. The writer now tries 8 and 4 parts with the same key first.

@@ -1,0 +1,164 @@
+// Databases whose boot segment has parts: what a cold process requests, and what it reads if the
+// hints are missing, stale or damaged.
+
+#include "snapshot/boot_part_hints.h"
+#include "snapshot/section_bundle.h"
+#include "tests/support/engine_fixture.h"
+#include "tests/support/test_files.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kTableCount = 40;
+
+class BootPartsTest : public EngineFixture {
+ protected:
+  BootPartsTest() { ImportTables(kTableCount); }
+
+  // The keys do not compress, so each table has a join index section of several kilobytes.
+  void ImportTables(int table_count) {
+    std::string sql;
+    for (int index = 0; index < table_count; ++index) {
+      sql += fmt::format(
+          "CREATE TABLE t{0}(id INTEGER PRIMARY KEY, code UNIQUE, body);"
+          "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 900) "
+          "INSERT INTO t{0} SELECT n, (n * {1} % 2147483647) * (n * 40503 % 65521) + n, "
+          "zeroblob(200) FROM series;",
+          index, 2654435761 + 7919 * (index + table_count));
+    }
+    const std::string path = directory_.GetPath(fmt::format("file-{}", ++import_count_));
+    RunSqlOnFile(path, sql);
+    file_ = ReadTestFile(path);
+    EXPECT_OK(ImportDatabase(*tool_->engine, path, kTenant, {.should_overwrite = true}));
+  }
+
+  static std::shared_ptr<Snapshot> BeginRead(const TestProcess& process, ColdStartHint hint = {},
+                                             const std::string& name = kTenant) {
+    return GetValueOrThrow(
+               process.Open(name)->BeginRead({.get_cold_start_hint = [&] { return hint; }}))
+        .snapshot;
+  }
+
+  // Reads page by page in a new process, as SQLite does for a statement without a plan. Page 1 has
+  // the header fields that an import sets.
+  void ExpectFileContent(const ColdStartHint& hint = {}, const std::string& name = kTenant) {
+    const auto snapshot = BeginRead(StartProcess(), hint, name);
+    const size_t page_size = snapshot->GetPageSize();
+    ASSERT_EQ(snapshot->GetPageCount() * page_size, file_.size());
+    for (PageNumber page_number = snapshot->GetPageCount(); page_number > 1; --page_number) {
+      ASSERT_EQ(GetValueOrThrow(snapshot->ReadPage(page_number, {})).view(),
+                std::string_view(file_).substr((page_number - 1) * page_size, page_size))
+          << "page_number=" << page_number;
+    }
+  }
+
+  static TableBucketSet GetBuckets(const std::string& table_name) {
+    return TableBucketSet().set(GetTableBucket(ComputeNameId(table_name)));
+  }
+  static std::string GetPartName(const std::string& table_name) {
+    return GetBootPartName(kFewBootPartCount,
+                           GetTableBucket(ComputeNameId(table_name)) % kFewBootPartCount);
+  }
+  static ColdStartHint MakeHint(const std::string& table_name) {
+    return {.sections = {{GetPartName(table_name), 16 * kKiB}},
+            .boot_part_count = kFewBootPartCount};
+  }
+
+  // Returns the rounds that a new process needs for the manifest and the part of one table.
+  int64_t CountRoundsUntilPartArrives(const ColdStartHint& hint, const std::string& table_name,
+                                      const std::string& name = kTenant) {
+    const TestProcess& process = StartProcess();
+    const TimePoint start_time = runtime_.GetTime();
+    EXPECT_OK(BeginRead(process, hint, name)->LoadTableParts(GetBuckets(table_name), {}));
+    return (runtime_.GetTime() - start_time) / kStoreDelay;
+  }
+
+  const TemporaryDirectory directory_;
+  int import_count_ = 0;
+  std::string file_;
+};
+
+TEST_F(BootPartsTest, PredictedPartArrivesInRound1WithAFractionOfTheBytes) {
+  const TestProcess& process = StartProcess();
+  const auto snapshot = BeginRead(process, MakeHint("t7"));
+  ASSERT_OK(snapshot->LoadTableParts(GetBuckets("t7"), {}));
+  EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "/objects/"), 0);
+  uint64_t part_bytes = 0;
+  for (const SectionInfo& part : ListBootParts(snapshot->GetView())) part_bytes += part.size;
+  EXPECT_LT(process.store->GetCounters().get_bytes, part_bytes / 5);
+  EXPECT_EQ(CountRoundsUntilPartArrives(MakeHint("t7"), "t7"), 1);
+}
+
+TEST_F(BootPartsTest, UnpredictedPartTakesOneMoreRound) {
+  ASSERT_NE(GetPartName("t7"), GetPartName("t8"));
+  EXPECT_EQ(CountRoundsUntilPartArrives(MakeHint("t7"), "t8"), 2);
+  ExpectFileContent(MakeHint("t7"));
+}
+
+TEST_F(BootPartsTest, BundleHasAllParts) {
+  EXPECT_EQ(CountRoundsUntilPartArrives({.reads_section_bundle = true}, "t8"), 1);
+  store_.PutObject(GetSectionKey(kTenant, kBundleSectionName), "damaged");
+  EXPECT_EQ(CountRoundsUntilPartArrives({.reads_section_bundle = true}, "t8"), 2);
+  ExpectFileContent({.reads_section_bundle = true});
+}
+
+TEST_F(BootPartsTest, StaleDamagedOrMissingHintTakesOneMoreRound) {
+  const std::string key = GetSectionKey(kTenant, GetPartName("t7"));
+  const std::string stale_part(store_.GetObject(key).value_or(Bytes()).view());
+  ImportTables(kTableCount + 1);
+  std::string damaged_part(store_.GetObject(key).value_or(Bytes()).view());
+  ASSERT_FALSE(damaged_part.empty());
+  ASSERT_NE(damaged_part, stale_part);
+  damaged_part[damaged_part.size() / 2] ^= 1;
+  for (const std::string& part : {stale_part, damaged_part, std::string()}) {
+    part.empty() ? store_.DeleteObject(key) : store_.PutObject(key, part);
+    EXPECT_EQ(CountRoundsUntilPartArrives(MakeHint("t7"), "t7"), 2);
+    ExpectFileContent(MakeHint("t7"));
+  }
+}
+
+TEST_F(BootPartsTest, UnreadablePartIsAnErrorAndNoHole) {
+  const TestProcess& process = StartProcess();
+  const auto snapshot = BeginRead(process);
+  process.store->SetFaultHook([](const StoreRequest&) { return StoreFault::DamageBody(100); });
+  EXPECT_EQ(snapshot->ReadPage(snapshot->GetPageCount(), {}).status().code(), StatusCode::kCorrupt);
+  process.store->SetFaultHook(nullptr);
+  EXPECT_EQ(GetValueOrThrow(snapshot->ReadPage(snapshot->GetPageCount(), {})).view(),
+            std::string_view(file_).substr(file_.size() - snapshot->GetPageSize()));
+}
+
+TEST_F(BootPartsTest, ForkHasTheHintsOfItsParts) {
+  ASSERT_OK(ForkDatabase(*StartProcess().engine, kTenant, "fork"));
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  EXPECT_EQ(CountRoundsUntilPartArrives(MakeHint("t7"), "t7", "fork"), 1);
+  ExpectFileContent({}, "fork");
+}
+
+TEST_F(BootPartsTest, CleanupDeletesOnlyTheHintsOfPartsThatNoLongerExist) {
+  const auto collect_garbage = [&] {
+    runtime_.SleepFor(2 * options_.retention.reader_grace_period);
+    ASSERT_OK(CollectGarbage(*StartProcess().engine, kTenant, false).status());
+  };
+  ASSERT_OK(CompactDatabase(*StartProcess().engine, kTenant));
+  collect_garbage();
+  EXPECT_EQ(CountRoundsUntilPartArrives(MakeHint("t7"), "t7"), 1);
+  ExpectFileContent();
+
+  ImportTables(1);
+  collect_garbage();
+  EXPECT_THAT(store_.ListKeys(GetSectionKey(kTenant, "boot.")), testing::IsEmpty());
+  ExpectFileContent(MakeHint("t7"));
+}
+
+TEST_F(BootPartsTest, StoreOfFormat3GetsNoParts) {
+  options_.store_format = kOldestWritableStoreFormat;
+  for (const std::string& key : store_.ListKeys()) store_.DeleteObject(key);
+  tool_ = &StartProcess();
+  ImportTables(kTableCount);
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  EXPECT_EQ(BeginRead(StartProcess())->GetView().GetBootParts(), nullptr);
+  ExpectFileContent(MakeHint("t7"));
+}
+
+}  // namespace
+}  // namespace coldpage

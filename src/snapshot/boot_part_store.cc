@@ -1,0 +1,165 @@
+#include "snapshot/boot_part_store.h"
+
+#include "snapshot/striped_read.h"
+#include "util/cancellable_wait.h"
+
+namespace coldpage {
+namespace {
+
+std::pair<uint64_t, uint64_t> GetPartPosition(const SegmentRef& reference) {
+  return {reference.object_identity(), reference.offset()};
+}
+
+SectionInfo DescribePart(const std::vector<SegmentRef>& references, size_t part_index) {
+  return DescribeBootPart(references[part_index], references.size(), part_index);
+}
+
+// Returns a copy, since a slice would keep the other parts of its reply in memory.
+Bytes ExtractPart(const SegmentRef& reference, uint64_t reply_offset, const Bytes& reply) {
+  const uint64_t start = std::min<uint64_t>(reference.offset() - reply_offset, reply.size());
+  return Bytes(std::string(reply.view().substr(start, reference.length())));
+}
+
+}  // namespace
+
+BootPartSet BootPartStore::InstallCachedParts(const ContentView& view,
+                                              const TableBucketSet& buckets) {
+  const BootParts* parts = view.GetBootParts();
+  if (parts == nullptr) return {};
+  BootPartSet missing_parts = parts->ListMissingParts(buckets);
+  for (size_t index = 0; missing_parts.any() && index < missing_parts.size(); ++index) {
+    if (!missing_parts[index]) continue;
+    Bytes bytes = sections_->FindSection(DescribePart(parts->GetReferences(), index));
+    if (!bytes.empty() && parts->InstallPart(index, std::move(bytes)).ok()) {
+      missing_parts.reset(index);
+    }
+  }
+  return missing_parts;
+}
+
+void BootPartStore::PrefetchParts(const ContentView& view, const FetchContext& context) {
+  const BootPartSet missing_parts = InstallCachedParts(view, TableBucketSet().set());
+  // LoadParts reports any error.
+  if (missing_parts.any()) std::ignore = RequestParts(view, missing_parts, context);
+}
+
+TableBucketSet BootPartStore::ListBucketsInFlight(const ContentView& view) {
+  const BootParts* parts = view.GetBootParts();
+  if (parts == nullptr) return {};
+  BootPartSet missing_parts = parts->ListMissingParts();
+  for (size_t index = 0; index < missing_parts.size(); ++index) {
+    if (!missing_parts[index] ||
+        sections_->IsSectionInFlight(DescribePart(parts->GetReferences(), index))) {
+      continue;
+    }
+    const MutexLock lock(mutex_);
+    missing_parts[index] = in_flight_.contains(GetPartPosition(parts->GetReferences()[index]));
+  }
+  return missing_parts;
+}
+
+Status BootPartStore::LoadParts(const ContentView& view, const TableBucketSet& buckets,
+                                const FetchContext& context) {
+  const auto wait_for_arrival = [&](const Future<Status>& arrival) {
+    if (context.scope) return WaitUnlessCancelled(access_->GetRuntime(), arrival);
+    std::ignore = arrival.WaitForValue();
+    return Status();
+  };
+  // A part whose hint is stale takes another iteration, and so does a damaged reply.
+  for (int damaged_count = 0;;) {
+    const BootPartSet missing_parts = InstallCachedParts(view, buckets);
+    if (missing_parts.none()) return {};
+    ASSIGN_OR_RETURN(const PartRequests requests, RequestParts(view, missing_parts, context));
+    RETURN_IF_ERROR(wait_for_arrival(sections_->JoinSectionsInFlight(requests.hints)));
+    Status damage;
+    ObjectName damaged_object;
+    for (const auto& [index, request] : requests.reads) {
+      RETURN_IF_ERROR(wait_for_arrival(SharedRequest::JoinAll(access_->GetRuntime(), {request})));
+      const SegmentRef& reference = view.GetBootParts()->GetReferences()[index];
+      ASSIGN_OR_RETURN(const ObjectName name,
+                       FindObjectName(view.GetContent(), reference.object_identity()));
+      const Result<Bytes>& reply = request->WaitForResult();
+      if (!reply.ok()) return access_->ExplainFailedRead(name, reply.status());
+      Status status = view.GetBootParts()->InstallPart(
+          index, ExtractPart(reference, request->GetOffset(), *reply));
+      if (status.ok()) continue;
+      damage = std::move(status);
+      damaged_object = name;
+    }
+    if (!damage.ok() && ++damaged_count == kMaxFetchAttemptCount) {
+      return access_->ExplainFailedRead(damaged_object, damage);
+    }
+  }
+}
+
+Result<BootPartStore::PartRequests> BootPartStore::RequestParts(const ContentView& view,
+                                                                const BootPartSet& missing_parts,
+                                                                const FetchContext& context) {
+  const std::vector<SegmentRef>& references = view.GetBootParts()->GetReferences();
+  PartRequests requests;
+  std::map<std::pair<uint64_t, uint64_t>, size_t> unrequested_indexes;
+  for (size_t index = 0; index < references.size(); ++index) {
+    if (!missing_parts[index]) continue;
+    RETURN_IF_ERROR(FindObjectName(view.GetContent(), references[index].object_identity()));
+    if (SectionInfo hint = DescribePart(references, index); sections_->IsSectionInFlight(hint)) {
+      requests.hints.push_back(std::move(hint));
+      continue;
+    }
+    const MutexLock lock(mutex_);
+    if (const auto found = in_flight_.find(GetPartPosition(references[index]));
+        found != in_flight_.end()) {
+      requests.reads[index] = found->second;
+    } else {
+      unrequested_indexes[GetPartPosition(references[index])] = index;
+    }
+  }
+  if (unrequested_indexes.empty()) return requests;
+
+  std::vector<ObjectRange> ranges;
+  for (const auto& [position, index] : unrequested_indexes) {
+    ranges.push_back({position.first, {position.second, references[index].length()}});
+  }
+  // A query can join the requests of background work.
+  const Priority priority = std::min(context.priority, Priority::kLarge);
+  ranges = access_->scheduler.MergeRanges(std::move(ranges), priority);
+  const FetchSize size = GetFetchSize(ranges);
+  // The requests serve every reader of the database, so they do not end with this one.
+  const FetchOptions options = access_->MakeRoundOptions(
+      {priority, context.trace, "boot segment parts"}, size.request_count, size.byte_count, false);
+  for (const auto& [identity, range] : ranges) {
+    const auto request = std::make_shared<SharedRequest>(access_->GetRuntime(), range.offset);
+    std::vector<SegmentRef> read_references;
+    for (auto entry = unrequested_indexes.lower_bound({identity, range.offset});
+         entry != unrequested_indexes.lower_bound({identity, range.offset + range.length});
+         ++entry) {
+      requests.reads[entry->second] = request;
+      read_references.push_back(references[entry->second]);
+    }
+    MutexLock lock(mutex_);
+    for (const SegmentRef& reference : read_references) {
+      in_flight_[GetPartPosition(reference)] = request;
+    }
+    lock.unlock();
+    StartStripedRead(
+        access_->scheduler,
+        {GetObjectKey(access_->database_name, *FindObjectName(view.GetContent(), identity)), range},
+        options,
+        std::bind_front(&BootPartStore::FinishRead, shared_from_this(), read_references, request));
+  }
+  return requests;
+}
+
+void BootPartStore::FinishRead(const std::vector<SegmentRef>& references,
+                               const std::shared_ptr<SharedRequest>& request, Result<Bytes> bytes) {
+  for (const SegmentRef& reference : references) {
+    const Bytes part = bytes.ok() ? ExtractPart(reference, request->GetOffset(), *bytes) : Bytes();
+    if (bytes.ok() && ComputeChecksum(part.view()) == reference.checksum()) {
+      access_->cache->InsertMetadata(access_->MakeSectionKey(reference.checksum()), part);
+    }
+    const MutexLock lock(mutex_);
+    in_flight_.erase(GetPartPosition(reference));
+  }
+  request->Finish(std::move(bytes));
+}
+
+}  // namespace coldpage
