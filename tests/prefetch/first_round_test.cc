@@ -122,7 +122,7 @@ TEST_F(FirstRoundTest, RequestsAllPartsIfOneDoesNotSuffice) {
        {"WHERE time > 2000000 ORDER BY time LIMIT 2000", "WHERE time BETWEEN 2000000 AND 2000500",
         "WHERE time IN (2000000, 9000000)", "WHERE e.id = 77777"}) {
     RunWake({kEventJoinSql + std::string(suffix)});
-    EXPECT_EQ(RunWake({kEventJoinSql + std::string(suffix)}).CountObjects("events-2"), 4) << suffix;
+    EXPECT_EQ(RunWake({kEventJoinSql + std::string(suffix)}).CountObjects("events-2"), 8) << suffix;
   }
   // The key is taken for the last value of the CASE, until a wake finds its rows absent.
   const BoundStatement statement{

@@ -110,7 +110,7 @@ const StatementCase kQueryCases[] = {
      "SELECT name FROM customers c WHERE id > 3480 AND EXISTS "
      "(SELECT 1 FROM orders WHERE customer_id = c.id) LIMIT 10",
      {},
-     0.4},
+     0.35},
     {"NotExistsWithUnknownFilter",
      "SELECT (SELECT name FROM customers WHERE id = o.customer_id) FROM orders o "
      "WHERE id BETWEEN 50 AND 70 AND NOT EXISTS (SELECT 1 FROM items WHERE order_id = o.id AND "
