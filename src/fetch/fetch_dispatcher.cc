@@ -411,7 +411,8 @@ void FetchDispatcher::EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t 
   --GetClass(fetch).in_flight_count;
   if (!attempt.transfer) return;
   load_monitor_.ReportLoad(bandwidth_model_.EndTransfer(*attempt.transfer, body_size,
-                                                        fetch.IsOptional(), runtime_.GetTime()));
+                                                        fetch.IsOptional(), runtime_.GetTime()),
+                           Bottleneck::kLink);
 }
 
 void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
@@ -463,7 +464,9 @@ void FetchDispatcher::StartBackoff(const FetchPointer& fetch, Status error) {
   }
   if (fetch->IsThrottled()) {
     ++throttled_fetch_counts_[fetch->options.tenant];
-    if (throttled_fetch_counts_.size() > 1) load_monitor_.ReportLoad(LoadState::kSaturated);
+    if (throttled_fetch_counts_.size() > 1) {
+      load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kRequestRate);
+    }
     load_monitor_.SetThrottled(throttled_fetch_counts_.size() > kMaxThrottledTenantCount);
   }
   if (fetch->last_error.code() == StatusCode::kThrottled)

@@ -203,6 +203,7 @@ TEST_F(FetchSchedulerTest, YieldsWhileThrottledAndRecovers) {
   EXPECT_LT(GetSpareFraction(), 0.2);
   EXPECT_EQ(scheduler_.ChooseCopyCount({}), 1);
   EXPECT_EQ(scheduler_.GetLoadMonitor().GetState(), LoadState::kThrottled);
+  EXPECT_EQ(scheduler_.GetLoadMonitor().GetBottleneck(), Bottleneck::kRequestRate);
   store_->SetFaultHook(nullptr);
   runtime_.SleepFor(3s);
   EXPECT_EQ(GetSpareFraction(), 1);
@@ -221,6 +222,22 @@ TEST_F(FetchSchedulerTest, SaturationStopsDuplicatesGapsAndSpeculationForASecond
   EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 3);
   EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 1);
   EXPECT_EQ(GetSpareFraction(), 1);
+}
+
+TEST_F(FetchSchedulerTest, ReportsTheMostRestrictiveBottleneckUntilItExpires) {
+  LoadMonitor& monitor = scheduler_.GetLoadMonitor();
+  monitor.ReportLoad(LoadState::kBusy);
+  EXPECT_EQ(monitor.GetBottleneck(), Bottleneck::kNone);
+  for (const auto cause : {Bottleneck::kRequestRate, Bottleneck::kCpu, Bottleneck::kLink}) {
+    monitor.ReportLoad(LoadState::kSaturated, cause);
+    EXPECT_EQ(monitor.GetBottleneck(), Bottleneck::kRequestRate);
+    runtime_.SleepFor(100ms);
+  }
+  runtime_.SleepFor(700ms);
+  for (const auto expected : {Bottleneck::kCpu, Bottleneck::kLink, Bottleneck::kNone}) {
+    EXPECT_EQ(monitor.GetBottleneck(), expected);
+    runtime_.SleepFor(100ms);
+  }
 }
 
 TEST_F(FetchSchedulerTest, SaturationLeavesAShareToScans) {

@@ -4,16 +4,25 @@ namespace coldpage {
 
 LoadState LoadMonitor::GetState() const {
   if (is_throttled_) return LoadState::kThrottled;
-  const TimePoint now = runtime_.GetTime();
-  if (now < saturated_end_time_.load()) return LoadState::kSaturated;
-  return now < busy_end_time_.load() ? LoadState::kBusy : LoadState::kIdle;
+  if (runtime_.GetTime() >= busy_end_time_.load()) return LoadState::kIdle;
+  return GetBottleneck() == Bottleneck::kNone ? LoadState::kBusy : LoadState::kSaturated;
 }
 
-void LoadMonitor::ReportLoad(LoadState state) {
+Bottleneck LoadMonitor::GetBottleneck() const {
+  if (is_throttled_) return Bottleneck::kRequestRate;
+  const TimePoint now = runtime_.GetTime();
+  size_t index = saturated_end_times_.size();
+  while (index > 0 && now >= saturated_end_times_[index - 1].load()) --index;
+  return static_cast<Bottleneck>(index);
+}
+
+void LoadMonitor::ReportLoad(LoadState state, Bottleneck bottleneck) {
   if (state == LoadState::kIdle) return;
   const TimePoint now = runtime_.GetTime();
   const TimePoint end_time = now + std::chrono::seconds(1);
-  if (state >= LoadState::kSaturated) saturated_end_time_ = end_time;
+  if (state >= LoadState::kSaturated) {
+    saturated_end_times_.at(static_cast<size_t>(bottleneck) - 1) = end_time;
+  }
   if (busy_end_time_.exchange(end_time) <= now) on_load_start_();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "util/runtime.h"
@@ -14,6 +15,14 @@ enum class LoadState {
   kThrottled,  // The store refuses the requests of many tenants, so no wake starts.
 };
 
+// The resource that a saturated process lacks. If it lacks several, the last of them applies.
+enum class Bottleneck {
+  kNone,
+  kLink,         // The bandwidth to the store, which other nodes share. Bytes are expensive.
+  kCpu,          // Requests are expensive, and duplicates lengthen the backlog.
+  kRequestRate,  // The store throttles. Requests are expensive, and get no duplicates.
+};
+
 // The one load state of a process (journal/admission-control.md). FetchScheduler reports the
 // store's load, and AdmissionController that of the node. Thread-safe, and takes no lock.
 class LoadMonitor {
@@ -24,15 +33,20 @@ class LoadMonitor {
       : runtime_(runtime), on_load_start_(std::move(on_load_start)) {}
 
   LoadState GetState() const;
-  // Keeps the state at or above `state`, which is at most kSaturated, for a second.
-  void ReportLoad(LoadState state);
+  // Returns kNone exactly if the state is below kSaturated.
+  Bottleneck GetBottleneck() const;
+  // Keeps the state at or above `state`, which is at most kSaturated, for a second. `bottleneck` is
+  // the cause of kSaturated, and is not kNone.
+  void ReportLoad(LoadState state, Bottleneck bottleneck = Bottleneck::kCpu);
   void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
 
  private:
   Runtime& runtime_;
   const Task on_load_start_;
   std::atomic<TimePoint> busy_end_time_ = TimePoint::min();
-  std::atomic<TimePoint> saturated_end_time_ = TimePoint::min();
+  // Indexed by Bottleneck, from kLink.
+  std::array<std::atomic<TimePoint>, 3> saturated_end_times_ = {TimePoint::min(), TimePoint::min(),
+                                                                TimePoint::min()};
   std::atomic<bool> is_throttled_ = false;
 };
 

@@ -60,7 +60,8 @@ Status AdmissionController::Ticket::Admit() {
   is_wake_ = request_.wake && tenant.request_count == 0;
   // Wakes that do not overlap are one client's loop, at any rate.
   if (is_wake_ && controller_.surge_detector_.RecordArrival(now) && controller_.wake_count_ > 0) {
-    controller_.load_monitor_.ReportLoad(LoadState::kSaturated);
+    // The other nodes probably have the same surge, and share the store's bandwidth.
+    controller_.load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kLink);
   }
   expected_cost_ = is_wake_ ? controller_.GetCostHistory(*this).mean : controller_.mean_cost_;
   if (is_wake_) {
