@@ -1,5 +1,6 @@
 """The dump's escape of a division operator on its own line changes a view's column name."""
 
+import json
 import sqlite3
 from contextlib import closing
 
@@ -69,3 +70,14 @@ def test_shell_loads_exact_view_definition(deployment: Deployment, encoding: str
     with closing(sqlite3.connect(copy_path)) as copy:
         assert copy.execute(query).fetchall() == expected_rows
         assert copy.execute("SELECT * FROM v").fetchall() == [("é\r\n", 2)]
+
+
+def test_node_names_remedy_for_refused_dump(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE VIEW v AS SELECT 'x\r\ny'")
+    deployment.run_command("create", "copy")
+    node = deployment.start_node()
+    dump = node.send_request("GET", "/db/acme/dump").body.decode()
+    body = json.dumps({"requests": [{"type": "sequence", "sql": dump}, {"type": "close"}]})
+    reply = node.send_request("POST", "/db/copy/v2/pipeline", body.encode())
+    assert b"with the sqlite3 shell, and import that file" in reply.body
+    assert deployment.run_sql("copy", "SELECT count(*) FROM sqlite_schema") == "0"

@@ -219,7 +219,10 @@ int Sandbox::AuthorizePragma(const char* name, const char* argument) {
   }
   if (ContainsName(kIgnoredPragmas, name)) return argument == nullptr ? SQLITE_OK : SQLITE_IGNORE;
   if (argument == nullptr && ContainsName(kReadOnlyPragmas, name)) return SQLITE_OK;
-  return Deny(fmt::format("PRAGMA {:.64} is not allowed on a node", name));
+  const bool writes_schema = sqlite3_stricmp(name, "writable_schema") == 0;
+  return Deny(fmt::format(
+      "PRAGMA {:.64} is not allowed on a node{}", name,
+      writes_schema ? "; load such a script with the sqlite3 shell, and import that file" : ""));
 }
 
 }  // namespace coldpage
