@@ -84,12 +84,14 @@ std::string_view GetColumnText(sqlite3_stmt* row, int column) {
   return text == nullptr ? "" : std::string_view(text, sqlite3_column_bytes(row, column));
 }
 
-// Hashes the text of all values, in their order.
+// Hashes all values, in their order. Only integers are not converted to text.
 Result<uint64_t> HashQueryResult(sqlite3* connection, const std::string& query) {
   uint64_t hash = 0;
   RETURN_IF_ERROR(VisitFullTextRows(connection, query, [&hash](sqlite3_stmt* row) {
     for (int column = 0; column < sqlite3_column_count(row); ++column) {
-      hash = ComputeChecksum(GetColumnText(row, column), hash);
+      hash = sqlite3_column_type(row, column) == SQLITE_INTEGER
+                 ? ComputeChecksum("", hash ^ sqlite3_column_int64(row, column))
+                 : ComputeChecksum(GetColumnText(row, column), hash);
     }
   }));
   return hash;
@@ -166,7 +168,8 @@ Status RunFullTextCommand(sqlite3* connection, const SchemaEntry& table, const c
                   is_fts5 ? ", rank" : "", command, is_fts5 ? ", 1" : ""));
 }
 
-// FTS5 lists each occurrence of a token. FTS4 only counts those of each column and language.
+// FTS5 lists each occurrence of a token. FTS4 only counts those of each column and language, so
+// a search adds the rowids.
 Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table) {
   const VirtualTableDefinition definition(table);
   RETURN_IF_ERROR(RunFullTextSql(connection, "SAVEPOINT s"));  // Writes the pending tokens.
@@ -176,12 +179,17 @@ Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table) {
       connection, FormatSql("CREATE VIRTUAL TABLE IF NOT EXISTS temp.tokens USING %s(main, %Q%s)",
                             definition.IsFts5() ? "fts5vocab" : "fts4aux", table.name.c_str(),
                             definition.IsFts5() ? ", instance" : "")));
-  const std::optional<std::string> language_column = definition.FindOption("languageid");
-  if (!language_column) return HashQueryResult(connection, "SELECT * FROM temp.tokens");
-  return HashQueryResult(
-      connection, fmt::format("SELECT * FROM (SELECT DISTINCT {} AS id FROM main.{}) CROSS JOIN "
-                              "temp.tokens ON languageid = id",
-                              QuoteIdentifier(*language_column), QuoteIdentifier(table.name)));
+  if (definition.IsFts5()) return HashQueryResult(connection, "SELECT * FROM temp.tokens");
+  const std::string name = QuoteIdentifier(table.name);
+  const std::string language_column =
+      QuoteIdentifier(definition.FindOption("languageid").value_or("__langid"));
+  return HashQueryResult(connection, fmt::format(R"(
+      SELECT *, iif(v.col = '*', (
+          SELECT group_concat(t.docid) FROM main.{0} t
+          WHERE t.{0} MATCH '"' || replace(v.term, '"', ' ') || '"' AND t.{1} = l.id), 0)
+      FROM (SELECT DISTINCT t.{1} AS id FROM main.{0} t) l
+      CROSS JOIN temp.tokens v ON v.languageid = l.id)",
+                                                 name, language_column));
 }
 
 Result<std::unique_ptr<PageSource>> RebuildInCopy(PageSource& pages, const SchemaEntry& table) {
@@ -192,11 +200,9 @@ Result<std::unique_ptr<PageSource>> RebuildInCopy(PageSource& pages, const Schem
 // Returns a copy of `pages` with a rebuilt index, or null if the index has those tokens already.
 Result<std::unique_ptr<PageSource>> RebuildIfDifferent(PageSource& pages,
                                                        const SchemaEntry& table) {
-  bool is_copied = false;
-  bool is_equal = false;
+  std::optional<bool> is_equal;
   auto copy = CreateModifiedCopy(pages, [&](sqlite3* connection) -> Status {
-    is_copied = true;
-    // FTS4's checksum covers the rowids and positions that HashTokens lacks. It does not suffice,
+    // FTS4's checksum covers the positions that HashTokens lacks. It does not suffice,
     // because two equal changes of a digit can cancel.
     const bool has_wrong_checksum = !VirtualTableDefinition(table).IsFts5() &&
                                     !RunFullTextCommand(connection, table, "integrity-check").ok();
@@ -209,14 +215,14 @@ Result<std::unique_ptr<PageSource>> RebuildIfDifferent(PageSource& pages,
     is_equal = !has_wrong_checksum && stored_hash == rebuilt_hash;
     return {};
   });
-  if (!is_copied) {
-    // An index with the correct checksum must not need a usable TMPDIR.
+  if (!is_equal.has_value() && !IsCheckImpossible(copy.status())) {
+    // An index with the correct checksum must not need space in TMPDIR.
     ASSIGN_OR_RETURN(const SqliteHandle source, OpenIntegrityCheckConnection(pages));
     if (RunFullTextCommand(source.get(), table, "integrity-check").ok()) {
       return MakeError(StatusCode::kUnsupported, "{}", copy.status().message());
     }
   }
-  if (is_equal) return std::unique_ptr<PageSource>();
+  if (is_equal.value_or(false)) return std::unique_ptr<PageSource>();
   return copy;
 }
 

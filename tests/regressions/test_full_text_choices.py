@@ -145,3 +145,37 @@ def test_upload_takes_choices(deployment: Deployment) -> None:
     assert send_request("PUT", f"{url}&force=true", body, token).status == 403
     assert send_request("PUT", url, body, token).status == 200
     assert deployment.run_sql("new", COUNT_BOTH_SQL) == "11"
+
+
+@pytest.mark.parametrize("options", ["", ", languageid=lang", ", order=DESC, tokenize=porter"])
+@pytest.mark.parametrize("is_exchanged", [True, False], ids=["exchanged", "control"])
+def test_rows_with_exchanged_tokens_differ(deployment: Deployment, options: str,
+                                           is_exchanged: bool) -> None:
+    """The token counts and FTS4's checksum are equal for many pairs of rowids."""
+    for rowid in range(2, 10):
+        first, second = (rowid * 2, rowid) if is_exchanged else (rowid, rowid * 2)
+        path = deployment.create_file(f"tenant{rowid}.db", f"""
+            CREATE TABLE t(price, text AS (round(price, 1)), lang DEFAULT 0);
+            INSERT INTO t(rowid, price) VALUES ({rowid}, 0.3), ({rowid * 2}, 0.4);
+            CREATE VIRTUAL TABLE f USING fts4(text, content=t{options});
+            INSERT INTO f(docid, text) VALUES ({first}, 0.3), ({second}, 0.4)""")
+        result = deployment.run_command("import", path, path.stem, exit_code=int(is_exchanged))
+        assert "--keep-full-text TABLE" in result.stderr if is_exchanged else result.stderr == ""
+
+
+@pytest.mark.parametrize("is_correct", [True, False], ids=["correct", "differing"])
+def test_trial_rebuild_without_temporary_space(deployment: Deployment, is_correct: bool) -> None:
+    """The copy fits in RLIMIT_FSIZE, but the merge of its two segments does not."""
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE t(body, text AS (trim(body)));
+        WITH c(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c WHERE i < 40000)
+          INSERT INTO t SELECT printf('%d%d%d', i * i, i * 7919, i * i * i) FROM c;
+        CREATE VIRTUAL TABLE f USING fts4(text, content=t);
+        INSERT INTO f(docid, text) SELECT rowid, text FROM t WHERE rowid % 2 = 0;
+        INSERT INTO f(docid, text) SELECT rowid, text FROM t WHERE rowid % 2 = 1;
+        DELETE FROM t WHERE rowid = 1 AND NOT {is_correct}; VACUUM""")
+    result = deployment.run_process(
+        ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", "prlimit", f"--fsize={path.stat().st_size}",
+         deployment.executable, "import", path, "acme"], exit_code=int(not is_correct))
+    assert 'check full-text table "f": "disk I/O error"' in result.stderr
+    assert deployment.run_command("list").stdout.split() == (["acme"] if is_correct else [])
