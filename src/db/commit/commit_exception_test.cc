@@ -84,8 +84,7 @@ TEST_F(CommitExceptionTest, FailedStartOfPublisherSavesNothing) {
 
 TEST_F(CommitExceptionTest, FailedStartOfProbeIsRetried) {
   EngineContext& context = node_->engine->GetContext();
-  StoreProbe probe(context.scheduler, context.store_format, context.tasks);
-  probe.SetRevoker(context.revoker);
+  StoreProbe probe(context.scheduler, context.store_format, context.revoker, context.tasks);
   throwing_runtime_.should_throw_on_spawn = true;
   EXPECT_THROW(probe.Start(), std::bad_alloc);
   EXPECT_TRUE(probe.Start().WaitUntil(runtime_.GetTime() + std::chrono::minutes(1)));

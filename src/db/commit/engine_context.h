@@ -40,7 +40,7 @@ struct EngineContext {
       : options(std::move(engine_options)), cache(std::move(shared_cache)) {
     cache->SetDiskWriteCondition([this] { return scheduler.AllowsOptionalWork(); });
     if (options.lease) {
-      lease = std::make_unique<NodeLease>(options, scheduler, store_format, revoker, shutdown);
+      lease = std::make_unique<NodeLease>(options, scheduler, revoker, shutdown);
     }
   }
 
@@ -83,9 +83,9 @@ struct EngineContext {
   StopSignal shutdown{runtime};     // Ends periodic work and refuses new writers.
   StopSignal destruction{runtime};  // Also ends the resolution of manifest writes.
   StoreFormatTracker store_format{options, scheduler};
-  StoreProbe probe{scheduler, store_format, tasks};
-  ClockCalibrator clock_calibrator{scheduler};
   LeaseRevoker revoker{scheduler, tasks, shutdown};
+  StoreProbe probe{scheduler, store_format, revoker, tasks};
+  ClockCalibrator clock_calibrator{scheduler};
   std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
   FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};
   FifoSemaphore compaction_permits{runtime, kMaxConcurrentCompactionCount};

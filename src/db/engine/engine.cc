@@ -91,7 +91,6 @@ void Engine::OpenPreloadStore() {
 }
 
 Status Engine::Start() {
-  context_.probe.SetRevoker(context_.revoker);
   OpenPreloadStore();
   if (context_.lease) context_.probe.Start();
   if (context_.options.loads_fleet_state) {

@@ -30,8 +30,7 @@ Duration GetRenewalInterval(Duration duration) { return duration * 2 / 7; }
 
 }  // namespace
 
-NodeLease::NodeLease(const EngineOptions& options, FetchScheduler& scheduler,
-                     const StoreFormatTracker& /*store_format*/, LeaseRevoker& revoker,
+NodeLease::NodeLease(const EngineOptions& options, FetchScheduler& scheduler, LeaseRevoker& revoker,
                      const StopSignal& shutdown)
     : options_(*options.lease),
       build_{options.build_version, kNewestStoreFormat},

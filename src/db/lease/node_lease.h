@@ -12,16 +12,15 @@
 
 #include <atomic>
 
+#include "db/base/engine_options.h"
 #include "db/lease/lease_revoker.h"
-#include "db/lease/store_format_tracker.h"
 
 namespace coldpage {
 
 // Thread-safe.
 class NodeLease {
  public:
-  NodeLease(const EngineOptions& options, FetchScheduler& scheduler,
-            const StoreFormatTracker& store_format, LeaseRevoker& revoker,
+  NodeLease(const EngineOptions& options, FetchScheduler& scheduler, LeaseRevoker& revoker,
             const StopSignal& shutdown);
 
   // Starts the tasks, which end with `shutdown`. Blocks until the lease is held or an earlier

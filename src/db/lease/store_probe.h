@@ -12,11 +12,9 @@ namespace coldpage {
 // for a process, or again after a failure. Thread-safe.
 class StoreProbe {
  public:
-  StoreProbe(FetchScheduler& scheduler, StoreFormatTracker& store_format, TaskGroup& tasks)
-      : scheduler_(scheduler), store_format_(store_format), tasks_(tasks) {}
-
-  // Must precede Start.
-  void SetRevoker(LeaseRevoker& revoker) { revoker_ = &revoker; }
+  StoreProbe(FetchScheduler& scheduler, StoreFormatTracker& store_format, LeaseRevoker& revoker,
+             TaskGroup& tasks)
+      : scheduler_(scheduler), store_format_(store_format), revoker_(revoker), tasks_(tasks) {}
 
   // Does not block. No manifest or lease is written before the future reports success.
   Future<Status> Start() {
@@ -44,12 +42,12 @@ class StoreProbe {
     }));
     RETURN_IF_ERROR(race_status);
     RETURN_IF_ERROR(format_status);
-    return store_format_.ExcludeOldReleases(*revoker_);
+    return store_format_.ExcludeOldReleases(revoker_);
   }
 
   FetchScheduler& scheduler_;
   StoreFormatTracker& store_format_;
-  LeaseRevoker* revoker_ = nullptr;
+  LeaseRevoker& revoker_;
   TaskGroup& tasks_;
   Mutex mutex_;
   std::optional<Future<Status>> result_ GUARDED_BY(mutex_);
