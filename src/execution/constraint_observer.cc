@@ -22,7 +22,8 @@ bool IsNestedWriteRunning(sqlite3_stmt* statement) {
 
 ConstraintObserver::ConstraintObserver(sqlite3_stmt* statement, uint32_t& error_count)
     : statement_(statement), error_count_(error_count) {
-  // SQLite allows this option after its initialization.
+  // SQLite 3.42 and later allow this option after their initialization. A test executable that is
+  // copied away from ../lib/coldpage loads the system's library, which can be older.
   static const int result_code = sqlite3_config(SQLITE_CONFIG_LOG, HandleLogMessage, nullptr);
   COLDPAGE_CHECK(result_code == SQLITE_OK);
   current_constraint_observer = this;
