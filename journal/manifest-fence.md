@@ -26,7 +26,11 @@ true, and were deleted with the code that tested them.
 | Version before finalization | 2, or 3 with settings, keys or deletes | Deleted. It only served a rollback to 0.1.0. |
 | | Always 3 | Chosen. 0.1.0 then refuses whatever this release has written. |
 | How a manifest is rewritten | In place, with the same version number | Only for a backup's copy, which has no writer. An owner would report that the store lost its manifest. |
-| | An empty takeover | Chosen. It adds no transition to the commit protocol, so the models are unchanged. |
+| | An empty takeover | Built first. A running `import` failed with `FENCED`, a node ended an active transaction after 5 s, and the extension's open transaction could not commit. |
+| | A barrier, as for selecting a time | Chosen. A writer repeats its write on top of it, and `commit.pml` already has that transition. |
+| Showing an unfinished rewrite | Read every manifest | Not built: `coldpage upgrade` would take as long as the rewrite. |
+| | A field in `format` | Not built: every writer of that object would have to keep it. |
+| | The empty object `finalizing` | Chosen. It exists from before the format changes until a run has rewritten every manifest. |
 | Names created during finalization | Read `format` before each creation | Not built: a request for each signup, and the race remains. |
 | | Wait 6 s for the lease holders before the listing | Chosen. A program without a lease can still create an unfenced name for 5 minutes. |
 | A node's check at its start | Read every lease | Not built: 200 starting nodes would send 40,000 requests to one prefix. |
@@ -52,6 +56,8 @@ Each release imported two databases, labelled and wrote one, deleted the other, 
 
 No refused command changed a manifest. The last row cannot be closed:
 [no stored object stops 0.1.0 at its start](bugs/old-node-repeats-key.md).
+
+With the profile `reference` and 4 busy CPUs, one finalization of 3,000 databases took 7.5 s, and its repetition 4.7 s.
 
 ## The upgrade under load
 

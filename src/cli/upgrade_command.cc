@@ -24,6 +24,13 @@ Status PrintUpgradeStatus(Engine& engine) {
   if (status.store_format < kNewestStoreFormat) {
     PrintLine("not finalized: `coldpage upgrade --finalize` changes to format {}, irreversibly",
               kNewestStoreFormat);
+    return {};
+  }
+  ASSIGN_OR_RETURN(const bool is_unfinished, IsFinalizationUnfinished(engine));
+  if (is_unfinished) {
+    PrintLine(
+        "finalization is running or was interrupted: `coldpage upgrade --finalize` rewrites the "
+        "remaining manifests");
   }
   return {};
 }

@@ -1,5 +1,6 @@
 """The previous release shares a store until it is finalized, and then cannot parse any manifest."""
 
+import signal
 import time
 
 import pytest
@@ -84,6 +85,34 @@ connection.execute("{INSERT_SQL}")
     program.communicate("\n")
     assert program.returncode == 1
     assert deployment.run_sql("acme", COUNT_SQL) == "2"
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_import_continues_during_finalization(deployment: Deployment, previous_release: Programs,
+                                              is_replacement: bool) -> None:
+    previous_release.create_database("acme" if is_replacement else "other")
+    path = deployment.create_file("source.db", f"{SCHEMA}; {INSERT_SQL}")
+    manifests = read_manifests(deployment)
+    with deployment.rig.inject_fault("error", method="PUT", key="*/objects/*", status=503):
+        command = deployment.start_command("import", path, "acme", "--force")
+        wait_until(lambda: read_manifests(deployment) != manifests)
+        command.send_signal(signal.SIGSTOP)
+    deployment.run_command("upgrade", "--finalize")
+    command.send_signal(signal.SIGCONT)
+    _, error_text = command.communicate()
+    assert command.returncode == 0, error_text
+    assert deployment.run_sql("acme", COUNT_SQL) == "1"
+    assert set(get_manifest_versions(read_manifests(deployment))) == {4}
+
+
+def test_status_shows_an_unfinished_finalization(deployment: Deployment,
+                                                 previous_release: Programs) -> None:
+    create_live_and_deleted_databases(previous_release)
+    with deployment.rig.inject_fault("error", method="PUT", key="*acme/manifest", status=403):
+        assert "finalize again" in deployment.run_command(
+            "upgrade", "--finalize", exit_code=1).stderr
+    assert "was interrupted" in deployment.run_command("upgrade").stdout
+    assert deployment.run_command("upgrade", "--finalize").stdout == "store format 4\n"
 
 
 def test_backup_carries_the_fence(deployment: Deployment, previous_release: Programs) -> None:

@@ -23,7 +23,8 @@ Status CheckIsNoBackup(FetchScheduler& scheduler, const Manifest& manifest) {
   return {StatusCode::kNotFound, "the store is a backup, whose source can have later commits"};
 }
 
-// Makes one attempt. An unknown outcome needs no resolution, since a barrier changes no pages.
+}  // namespace
+
 Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest& base) {
   RETURN_IF_ERROR(CheckIsNoBackup(engine.scheduler, base.manifest));
   RETURN_IF_ERROR(engine.probe.WaitForResult());
@@ -42,8 +43,6 @@ Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest
                                  .should_retry = false}));
   return DescribeSavedManifest(engine, std::move(next), request, response);
 }
-
-}  // namespace
 
 Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTracker& tracker,
                                             const std::string& selector,

@@ -13,6 +13,10 @@
 
 namespace coldpage {
 
+// Replaces `base` by a barrier, which has the manifest version of the store's features. Makes one
+// attempt. An unknown outcome needs no resolution, since a barrier changes no pages. Blocks.
+Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest& base);
+
 // Reads the manifest. If `selector` is a time, returns one in which it is settled, after waiting
 // for the next write or writing a barrier. Returns kNotFound for a future time. Blocks.
 Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTracker& tracker,

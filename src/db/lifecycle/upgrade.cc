@@ -1,7 +1,7 @@
 #include "db/lifecycle/upgrade.h"
 
 #include "db/commit/manifest_writer.h"
-#include "db/engine/exclusive_write.h"
+#include "db/commit/time_barrier.h"
 #include "db/lease/old_holders.h"
 #include "db/lifecycle/catalog.h"
 #include "fetch/retry_policy.h"
@@ -9,9 +9,23 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kManifestUpgradeConcurrency = 32;
+constexpr size_t kManifestUpgradeConcurrency = 128;
+constexpr int kMaxUpgradeAttemptCount = 10;
+constexpr Duration kUpgradeRetryDelay = std::chrono::milliseconds(20);
+// This empty object exists from before the change of the format until every manifest is rewritten.
+constexpr const char* kFinalizationMarkerKey = "finalizing";
 // Covers a lease holder's poll of the format, and a manifest write that it built before the reply.
 constexpr Duration kFormatAdoptionTime = kStoreFormatPollInterval + std::chrono::seconds(1);
+
+FetchOptions MakeUpgradeFetchOptions() {
+  return {.context = {.priority = Priority::kLarge, .reason = "upgrade"}};
+}
+
+Status SendMarkerRequest(FetchScheduler& scheduler, StoreMethod method) {
+  return scheduler
+      .Execute({.method = method, .key = kFinalizationMarkerKey}, MakeUpgradeFetchOptions())
+      .status();
+}
 
 Status StoreNewestFormat(EngineContext& context) {
   const Status holders = EndOldHolders(
@@ -24,6 +38,7 @@ Status StoreNewestFormat(EngineContext& context) {
                      kNewestStoreFormat, holders.message());
   }
   RETURN_IF_ERROR(holders);
+  RETURN_IF_ERROR(SendMarkerRequest(context.scheduler, StoreMethod::kPut));
   Status status = context.store_format.RaiseFormat(kNewestStoreFormat);
   if (!IsTransientError(status.code())) return status;
   return MakeError(StatusCode::kCommitUnknown,
@@ -31,32 +46,36 @@ Status StoreNewestFormat(EngineContext& context) {
                    kNewestStoreFormat, status.message());
 }
 
-bool NeedsUpgrade(const StoredManifest& stored) {
-  return stored.manifest.state() != Manifest::ABSENT &&
-         stored.format_version < kNewestManifestFormatVersion;
-}
-
-Status UpgradeManifest(Engine& engine, const std::string& database_name) {
+// Makes one attempt.
+Status TryUpgradeManifest(EngineContext& context, const std::string& database_name) {
   // A damaged manifest reads as absent here. No release can parse it.
   ASSIGN_OR_RETURN(const ManifestPointer stored,
-                   ReadReplaceableManifest(engine.GetScheduler(), database_name));
-  if (!NeedsUpgrade(*stored)) return {};
-  // After a takeover, the next backup would refuse to replace its copy.
-  if (stored->manifest.owner().id() == kBackupOwnerId) {
-    ASSIGN_OR_RETURN(const StoreRequest request,
-                     CreateManifestRequest(*stored, stored->manifest, engine.GetStoreFeatures()));
-    return engine.GetScheduler()
-        .Execute(request, {.context = {.priority = Priority::kLarge, .reason = "upgrade"}})
-        .status();
+                   ReadReplaceableManifest(context.scheduler, database_name));
+  if (stored->manifest.state() == Manifest::ABSENT ||
+      stored->format_version >= kNewestManifestFormatVersion) {
+    return {};
   }
-  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  // An empty takeover suffices, because every write has the version of the store's features.
-  return RunExclusiveWrite(
-      *database, /*starts_new_epoch=*/true, [](const Manifest&) { return Status(); },
-      [](WriteAccess& access) {
-        if (!NeedsUpgrade(*access.queue->GetBase())) return Status();
-        return access.queue->Publish({.is_final = true}).status();
-      });
+  // Unlike a takeover, a barrier fails no running transaction or import.
+  if (stored->manifest.owner().id() != kBackupOwnerId)
+    return WriteBarrier(context, *stored).status();
+  // A backup's copy has no writer, and keeps the version number and the times of its source.
+  ASSIGN_OR_RETURN(
+      const StoreRequest request,
+      CreateManifestRequest(*stored, stored->manifest, context.store_format.GetFeatures()));
+  return context.scheduler.Execute(request, MakeUpgradeFetchOptions()).status();
+}
+
+Status UpgradeManifest(EngineContext& context, const std::string& database_name) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = TryUpgradeManifest(context, database_name);
+    const bool is_conflict = status.code() == StatusCode::kPreconditionFailed;
+    if (attempt_count == kMaxUpgradeAttemptCount ||
+        !(is_conflict || IsTransientError(status.code()))) {
+      return is_conflict ? Status(StatusCode::kBusy, "other writes kept replacing its manifest")
+                         : status;
+    }
+    context.runtime.SleepFor(kUpgradeRetryDelay * attempt_count);
+  }
 }
 
 // Continues past a failed database.
@@ -67,7 +86,7 @@ Status UpgradeManifests(Engine& engine) {
   RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), [&](const auto& names) {
     return RunInParallel(engine.GetRuntime(), names.size(), kManifestUpgradeConcurrency,
                          [&](size_t index) {
-                           const Status status = UpgradeManifest(engine, names[index]);
+                           const Status status = UpgradeManifest(engine.GetContext(), names[index]);
                            if (status.ok()) return Status();
                            const MutexLock lock(mutex);
                            ++failure_count;
@@ -88,6 +107,13 @@ Result<UpgradeStatus> ReadUpgradeStatus(Engine& engine) {
   return status;
 }
 
+Result<bool> IsFinalizationUnfinished(Engine& engine) {
+  const Status status = SendMarkerRequest(engine.GetScheduler(), StoreMethod::kGet);
+  if (status.code() == StatusCode::kNotFound) return false;
+  RETURN_IF_ERROR(status);
+  return true;
+}
+
 Status FinalizeUpgrade(Engine& engine) {
   EngineContext& context = engine.GetContext();
   RETURN_IF_ERROR(context.probe.WaitForResult());
@@ -97,12 +123,12 @@ Status FinalizeUpgrade(Engine& engine) {
                       ? StoreNewestFormat(context)
                       : context.store_format.RaiseFormat(kNewestStoreFormat));
   // After this wait, the listing has each name that a node has created with an earlier version.
-  // The owners of active databases have then upgraded those, and so keep them.
   if (!upgrade.leases.empty()) context.runtime.SleepFor(kFormatAdoptionTime);
-  const Status status = UpgradeManifests(engine);
+  Status status = UpgradeManifests(engine);
+  if (status.ok()) status = SendMarkerRequest(context.scheduler, StoreMethod::kDelete);
   if (status.ok()) return {};
   return status.AddContext(
-      fmt::format("the store has format {}, but not every manifest is rewritten; finalize again",
+      fmt::format("the store has format {}, but its finalization is unfinished; finalize again",
                   kNewestStoreFormat));
 }
 

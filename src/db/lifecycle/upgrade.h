@@ -15,6 +15,10 @@ struct UpgradeStatus {
 // Writes nothing.
 Result<UpgradeStatus> ReadUpgradeStatus(Engine& engine);
 
+// Returns whether a call of FinalizeUpgrade has started to change the format, and none has
+// succeeded since. Writes nothing.
+Result<bool> IsFinalizationUnfinished(Engine& engine);
+
 // Gives the store kNewestStoreFormat, irreversibly, and then each manifest its version. Refuses
 // while a process that cannot read that format holds a lease, and revokes the leases of such
 // processes that have stopped. Another call continues after an error or an interruption.

@@ -146,8 +146,10 @@ TEST_F(UpgradeTest, FinalizationContinuesAfterAFailureOfEachRequest) {
     interrupted.Reconnect();
     Engine& engine = *StartProcess().engine;
     if (!status.ok()) {
+      EXPECT_TRUE(ReadStoredFormat() == 3 || GetValueOrThrow(IsFinalizationUnfinished(engine)));
       ASSERT_OK(FinalizeUpgrade(engine));
     }
+    EXPECT_VALUE(IsFinalizationUnfinished(engine), false);
     EXPECT_EQ(GetManifestVersion("live"), 4);
     EXPECT_EQ(GetManifestVersion("deleted"), 4);
     ASSERT_OK(UndeleteDatabase(engine, "deleted"));
@@ -177,6 +179,24 @@ TEST_F(UpgradeTest, FinalizationFencesEachNameOfABusyNodeAndFailsNoWrite) {
   EXPECT_EQ(GetManifestVersion(), 4);
   for (uint64_t index = 0; index < commit_count; ++index) {
     EXPECT_EQ(GetManifestVersion(fmt::format("signup{}", index)), 4) << index;
+  }
+}
+
+TEST_F(UpgradeTest, FinalizationFailsNoOpenTransaction) {
+  for (const bool is_node : {true, false}) {
+    SCOPED_TRACE(is_node);
+    DeleteObject(GetManifestKey(kTenant));
+    SetStoredFormat(3);
+    TestProcess& writer = is_node ? StartNode("a") : StartProcess();
+    ASSERT_OK(CreateDatabase(*writer.engine, kTenant));
+    ASSERT_OK(writer.Increment());
+    const auto transaction = GetValueOrThrow(writer.BeginWrite());
+    ASSERT_EQ(GetManifestVersion(), 3);
+    ASSERT_OK(FinalizeUpgrade(*StartProcess().engine));
+    EXPECT_EQ(GetManifestVersion(), 4);
+    EXPECT_OK(CommitIncrement(*transaction));
+    EXPECT_EQ(GetManifestVersion(), 4);
+    EXPECT_EQ(ReadCold(), 2);
   }
 }
 
