@@ -38,3 +38,22 @@ images and makes no flush due. Refusing requests by the resident size acts too l
 206 of 1,536 got `OVERLOADED` in the small case, against 8 before, and 311 of 12,288 in the large one, against none.
 
 `test_concurrent_commit_memory` has three kinds of writes. On 0.3.0 they peak at 642 to 1,407 MiB under a limit of 512.
+
+## Other write patterns
+
+Each ran once for 20 s, with 192 clients, `--memory-limit 256MiB`, the profile `reference` and 4 busy CPUs.
+
+| Pattern | Peak MiB |
+|---|---|
+| Rows of 100 bytes on 2,000 tenants | 218 |
+| Interactive transactions of 400 kB on 192 tenants | 236 |
+| Notes of 100 kB, with 48 of the clients on one tenant | 280 |
+| Notes of 200 kB, and 1.5 s more for each PUT | 223 |
+| Rows of 8 kB on 1,000 tenants | 360; 1,086 before the fix |
+
+**The last one is open** (`test_waiting_flush_memory`). Once the node was saturated, flushes fell from 150 to about 20 a
+second. Each due flush waits for its permit in a thread of its own, and that task keeps its database open. So the threads grew
+from 425 to 1,191, and the limit on open databases did not bound the logs below 128 KiB.
+
+Evicting databases under memory pressure, and no longer referencing those that wait for idle work, gave 363 and 305 MiB,
+since over 700 stayed open. That was not kept. Not tried: a queue of names in place of the waiting tasks.

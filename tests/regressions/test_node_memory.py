@@ -1,5 +1,6 @@
 """Requests must not take a node far past its memory limit."""
 
+import random
 import select
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -119,3 +120,27 @@ def test_concurrent_commit_memory(deployment: Deployment, write_sql: str) -> Non
             list(executor.map(lambda index: node.call_admin(
                 "PUT", f"tenant-{index}/file", path.read_bytes()), range(tenant_count)))
         run_concurrently(write_notes, tenant_count)
+
+
+@pytest.mark.load
+def test_waiting_flush_memory(deployment: Deployment) -> None:
+    """Each flush that waits for a permit has a thread, and keeps its database open."""
+    limit_mib, tenant_count, client_count, write_count = 256, 1000, 192, 50
+    content = deployment.create_file("template.db", "CREATE TABLE notes(body)").read_bytes()
+    node = deployment.start_node("--memory-limit", f"{limit_mib}MiB")
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(lambda index: node.call_admin("PUT", f"tenant-{index}/file", content),
+                          range(tenant_count)))
+    deployment.rig.set_profile("reference")
+    monitor = MemoryMonitor(node)
+
+    def write_notes(client_index: int) -> None:
+        for index in random.Random(client_index).choices(range(tenant_count), k=write_count):
+            if monitor.peak_mib > 1.1 * limit_mib:
+                return
+            reply = node.send_sql(f"tenant-{index}", "INSERT INTO notes VALUES (randomblob(8000))")
+            if reply.error_code not in (None, "OVERLOADED"):
+                raise RuntimeError(reply.error)
+
+    run_concurrently(write_notes, client_count)
+    assert monitor.peak_mib <= 1.1 * limit_mib
