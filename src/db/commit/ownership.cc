@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReservationDuration = std::chrono::milliseconds(1500);
 constexpr Duration kReadReservationDuration = std::chrono::seconds(30);
 constexpr Duration kManifestPollInterval = std::chrono::milliseconds(100);
+// Two reservations of an unleased owner can be only one round trip apart.
+constexpr Duration kReservationPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kReleaseLockTimeout = std::chrono::seconds(5);
 // Together with kReleaseLockTimeout, this is below the requester's default `takeover_timeout`.
 // Directly after a takeover it can apply twice: see LockWriterUnlessReleased.
@@ -306,17 +308,20 @@ Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& man
                                bool is_repeated, TimePoint start_time) {
   const TimePoint deadline = start_time + GetTakeoverTimeout(request);
   const Owner& owner = manifest.owner();
+  const bool is_unleased = owner.id() != 0 && owner.node_id().empty();
   const auto make_busy_error = [&](const Status& cause) {
-    return MakeError(engine_.is_isolated ? StatusCode::kFenced : StatusCode::kBusy,
-                     "node {:?} owns database {:?} and did not release it{}{}", owner.node_id(),
-                     manifest.database_name(), cause.ok() ? "" : ": ", cause.message());
+    return MakeError(
+        engine_.is_isolated ? StatusCode::kFenced : StatusCode::kBusy,
+        "{} owns database {:?} and did not release it{}{}",
+        is_unleased ? "a process with the extension" : fmt::format("node {:?}", owner.node_id()),
+        manifest.database_name(), cause.ok() ? "" : ": ", cause.message());
   };
   const auto has_wait_ended = [&] {
     return engine_.runtime.GetTime() >= deadline || StopFlag::IsCurrentSet() || engine_.is_isolated;
   };
   const auto poll_manifest = [&](const Status& cause) {
     if (has_wait_ended()) return make_busy_error(cause);
-    engine_.shutdown.SleepFor(kManifestPollInterval);
+    engine_.shutdown.SleepFor(is_unleased ? kReservationPollInterval : kManifestPollInterval);
     return reader_->GetTracker().Refresh().status();
   };
   engine_.probe.Start();

@@ -350,6 +350,7 @@ int ApplicationFile::CheckTableList(int lock_result_code) {
 int ApplicationFile::PrecheckCommit() {
   if (!GetHost().HasEarlierLocalWrite() || !GetHost().HasJournal()) return SQLITE_OK;
   Status status = commit_precheck_.CheckCommit(base_epoch_);
+  if (status.ok()) status = ReserveDatabase();
   if (status.ok()) return SQLITE_OK;
   if (status.code() != StatusCode::kFenced) return ReportError(SQLITE_IOERR_WRITE, status);
   // See KeepsReplacedTransaction. The application's own busy handler could retry without end.
@@ -506,8 +507,7 @@ Status ApplicationFile::BeginWrite(Duration lock_timeout) {
   RETURN_IF_ERROR(machine_lock_.Acquire(lock_timeout));
   RETURN_IF_ERROR(machine_lock_.WaitForReadTakeover(deadline));
   RETURN_IF_ERROR(DatabaseFile::BeginWrite(lock_timeout));
-  RecordWriteBase();
-  Status status = commit_precheck_.PreventTakeover();
+  Status status = PrepareWrite();
   if (!status.ok()) GetSession().EndTransaction();
   return status;
 }
@@ -533,11 +533,10 @@ Status ApplicationFile::UpgradeToWrite() {
     RETURN_IF_ERROR(GetSession().ReadCurrentVersion());
   }
   RETURN_IF_ERROR(DatabaseFile::UpgradeToWrite());
-  RecordWriteBase();
-  return commit_precheck_.PreventTakeover();
+  return PrepareWrite();
 }
 
-void ApplicationFile::RecordWriteBase() {
+Status ApplicationFile::PrepareWrite() {
   base_epoch_ = GetSession().GetDatabase().GetKnownEpoch();
   rewrite_timeout_ = {};
   const auto snapshot = GetSession().GetVersion().snapshot;
@@ -546,6 +545,29 @@ void ApplicationFile::RecordWriteBase() {
     const Duration busy_timeout = GetHost().GetBusyTimeout();
     rewrite_timeout_ = busy_timeout > Duration() ? busy_timeout : kDefaultRewriteTimeout;
   }
+  Status status = commit_precheck_.CanDiscardCommitResult() ? ReserveDatabase() : Status();
+  // No row has been returned, so SQLite's busy handler can repeat the statement.
+  return status.code() == StatusCode::kFenced ? Status(StatusCode::kBusy, status.message())
+                                              : status;
+}
+
+Status ApplicationFile::ReserveDatabase() {
+  if (!commit_precheck_.NeedsReservation()) return {};
+  return PublishManifest([this] { return commit_precheck_.ReserveDatabase(); });
+}
+
+Status ApplicationFile::PublishManifest(const std::function<Status()>& publish) {
+  Status status = publish();
+  // In the same epoch, nobody has replaced this writer: its takeover lost to a write of the owner.
+  // The upgrade succeeds only if that has changed no page.
+  for (int count = 0; count < kMaxRepeatedTakeoverCount && status.code() == StatusCode::kFenced &&
+                      GetSession().GetDatabase().GetKnownEpoch() == base_epoch_ &&
+                      DatabaseFile::UpgradeToWrite().ok();
+       ++count) {
+    status = publish();
+  }
+  machine_lock_.RecordCommit();
+  return status;
 }
 
 // Each takeover discards a running flush or compaction, so the next writer must wait for it.
@@ -574,16 +596,7 @@ Status ApplicationFile::SaveChanges(PageChanges& changes) {
   if (sqlite3_total_changes64(GetHost().GetHandle()) != commit_change_count_) {
     return MakeReentrantCommitError();
   }
-  Status status = DatabaseFile::SaveChanges(changes);
-  // In the same epoch, nobody has replaced this writer: its takeover lost to a write of the owner.
-  // The upgrade succeeds only if that has changed no page.
-  for (int count = 0; count < kMaxRepeatedTakeoverCount && status.code() == StatusCode::kFenced &&
-                      GetSession().GetDatabase().GetKnownEpoch() == base_epoch_ &&
-                      DatabaseFile::UpgradeToWrite().ok();
-       ++count) {
-    status = DatabaseFile::SaveChanges(changes);
-  }
-  machine_lock_.RecordCommit();
+  Status status = PublishManifest([&] { return DatabaseFile::SaveChanges(changes); });
   if (status.ok() && rewrite_timeout_ > Duration() &&
       GetSession().GetDatabase().GetKnownEpoch() != base_epoch_) {
     LogExceptions([this] { WaitForOverdueRewrite(); });

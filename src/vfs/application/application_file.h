@@ -70,7 +70,12 @@ class ApplicationFile final : public DatabaseFile {
   Status SaveChanges(PageChanges& changes) override;
   Status CheckPageChange() const override { return commit_precheck_.CheckPageChange(); }
   bool HasPublishedBase() const override { return true; }
-  void RecordWriteBase();
+  // Called when the session has taken the writer lock. An error releases it.
+  Status PrepareWrite();
+  Status ReserveDatabase();
+  // `publish` must release the session's writer lock if it fails. Afterwards, the machine's other
+  // writers read the manifest again.
+  Status PublishManifest(const std::function<Status()>& publish);
   void WaitForOverdueRewrite();
 
   const Source source_;

@@ -57,15 +57,6 @@ bool MayHaveLeaseHolder(Engine& engine) {
   return !is_empty;
 }
 
-// A node takes a database from an unleased writer at once. Without nodes, that write is spared.
-Status ReserveBesideNodes(Session& session) {
-  Engine& engine = session.GetEngine();
-  if (engine.GetContext().lease || !MayHaveLeaseHolder(engine)) return {};
-  Status status = session.ReserveDatabase();
-  if (status.code() != StatusCode::kCommitUnknown) return status;
-  return MakeError(StatusCode::kUnavailable, "the reservation is unresolved: {}", status.message());
-}
-
 }  // namespace
 
 void CommitPrecheck::BeginWrite() {
@@ -81,13 +72,16 @@ bool CommitPrecheck::CanDiscardCommitResult() const {
          std::ranges::any_of(ListBusyStatements(host_.GetHandle()), ReturnsBeforeCommit);
 }
 
-Status CommitPrecheck::PreventTakeover() {
-  Status status = CanDiscardCommitResult() ? ReserveBesideNodes(session_) : Status();
-  if (status.ok()) return {};
-  session_.EndWrite();
-  // No row has been returned, so SQLite's busy handler can repeat the statement.
-  return status.code() == StatusCode::kFenced ? Status(StatusCode::kBusy, status.message())
-                                              : status;
+bool CommitPrecheck::NeedsReservation() const {
+  Engine& engine = session_.GetEngine();
+  return !engine.GetContext().lease && MayHaveLeaseHolder(engine);
+}
+
+Status CommitPrecheck::ReserveDatabase() {
+  Status status = session_.ReserveDatabase();
+  if (!status.ok()) session_.EndWrite();
+  if (status.code() != StatusCode::kCommitUnknown) return status;
+  return MakeError(StatusCode::kUnavailable, "the reservation is unresolved: {}", status.message());
 }
 
 Status CommitPrecheck::CheckPageChange() const {
@@ -103,7 +97,7 @@ Status CommitPrecheck::CheckCommit(uint64_t base_epoch) {
   if (current.state_id == session_.GetVersion().state_id && latest &&
       (latest->manifest.epoch() == base_epoch ||
        database.GetOwnership().IsOwner(latest->manifest))) {
-    return ReserveBesideNodes(session_);
+    return {};
   }
   return MakeError(StatusCode::kFenced, "another writer took database {} over", database.GetName());
 }

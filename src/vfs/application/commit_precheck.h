@@ -15,22 +15,23 @@ class CommitPrecheck {
  public:
   CommitPrecheck(const HostConnection& host, Session& session) : host_(host), session_(session) {}
 
-  // Called when the session has taken the writer lock. Reserves the database if the application can
-  // get a result before the commit. An error releases that lock.
-  Status PreventTakeover();
+  // Returns whether the application can get a result before the commit of autocommit mode.
+  bool CanDiscardCommitResult() const;
+  // A node takes a database from an unleased writer at once. Can block for a listing of the leases.
+  bool NeedsReservation() const;
+  // See WriteTransaction. An error releases the session's writer lock.
+  Status ReserveDatabase();
+
   // Called when SQLite has taken the write lock.
   void BeginWrite();
 
-  // Returns the error of a write block if the application would get a result before the commit of
-  // autocommit mode.
+  // Returns the error of a write block if CanDiscardCommitResult().
   Status CheckPageChange() const;
   // Returns the error of a write block, or kFenced if another writer has taken the database over
-  // since `base_epoch`. Otherwise reserves it. Blocks for a manifest read.
+  // since `base_epoch`. Blocks for a manifest read.
   Status CheckCommit(uint64_t base_epoch);
 
  private:
-  bool CanDiscardCommitResult() const;
-
   const HostConnection& host_;
   Session& session_;
   Status write_block_error_;
