@@ -31,8 +31,26 @@ Three runs of 40 inserts with better-sqlite3's `get()`, on the rig's `reference`
 
 No write of the node failed.
 
+## Its effects on other writers
+
+A model that tested the first version found three regressions.
+
+| Trigger | Result | Fix |
+|---|---|---|
+| A process loops on statements that last 0.3 s, with a fast store | A node's write and a command failed after 10 s. Two reservations are one round trip apart, and the waiting writer polled every 100 ms | It polls an unleased owner's reservation after 2 ms. A command's second attempt, which has a lease, publishes its takeover first, and repeats that when it loses. Of 59 writes beside such loops, none failed, and the slowest took 3.9 s |
+| Another process of the machine runs a statement with `RETURNING` that changes nothing | An open transaction or cursor kept the earlier manifest, so its write failed | The machine's lock records a reservation as it does a commit |
+| The previous owner publishes a flush during the transaction | The reservation lost to it, and the commit failed with `SQLITE_IOERR_LOCK` | A reservation is repeated as [a commit is](extension-processes.md) |
+
+The waiting writer still has to win a race, once for each statement. Ignoring reservations after some seconds would bound its wait,
+but lose the unnoticed commit again.
+
+A reservation only delays a takeover, which the Spin models allow at any time, so they are unchanged.
+
+## What remains
+
 **Not covered:** a statement, cursor or blob that lasts over 1.5 s; the first minute of a store's first node; a takeover by a command or another
 machine in a store without leases; a node of 0.3.0, which obeys the field only without an owner; and an exclusive lock that SQLite takes
-before the commit.
+before the commit. Renewing the reservation would let an open cursor block all writers. The size limit cannot be checked before the first
+row, because the VFS sees no appended page until the commit.
 
 **Tests.** `test_reservation.py`, `test_returning_hides_failed_commit`.
