@@ -72,7 +72,7 @@ def move_to_interim_owner(nodes: list[Node]) -> Node:
 
 def announce_url(receiver: Node, node: Node, url: str) -> None:
     headers = {"Coldpage-Node-Id": node.node_id, "Coldpage-Node-Url": url,
-               "Coldpage-Version": "1", "Coldpage-Max-Format": "3"}
+               "Coldpage-Version": "1", "Coldpage-Max-Format": "4"}
     assert send_request("POST", f"{receiver.url}/internal/join", headers=headers).status == 200
 
 
