@@ -74,3 +74,22 @@ def test_delayed_request_commits_after_failed_repetition(deployment: Deployment)
             entry_node.resume()
     assert error["code"] == "SQLITE_ERROR"
     assert owner.run_sql(name, "SELECT * FROM payments") == []
+
+
+@pytest.mark.parametrize("case", ["trigger", "logged_attempt"])
+def test_delayed_request_commits_after_empty_repetition(deployment: Deployment, case: str) -> None:
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE accounts AS SELECT 0 AS balance; CREATE TABLE log(x)")
+    statements = ["UPDATE accounts SET balance = balance - 100 WHERE balance >= 100 RETURNING 1"]
+    if case == "logged_attempt":
+        statements.insert(0, "INSERT INTO log VALUES ('payment')")
+    entry_node.pause()
+    with ThreadPoolExecutor() as executor:
+        executor.submit(entry_node.send_sql, name, *statements, idempotency_key="payment")
+        try:
+            rows = owner.run_sql(name, *statements, idempotency_key="payment")
+            owner.run_sql(name, "UPDATE accounts SET balance = 100")
+        finally:
+            entry_node.resume()
+    assert (rows, owner.run_sql(name, "SELECT * FROM accounts")) == ([], [(100,)])
