@@ -68,8 +68,11 @@ paused node from a retry, so the failure must refuse both.
 | Held streams | A record for each failed statement of a transaction needs the writer lock and the owner. | None: the failure has used the baton. |
 | A client's disconnect | `CANCELLED` would be final, and would refuse the retry that follows a timeout. | With a key, it is `UNAVAILABLE`. |
 | A refused token, a missing database | A revoked token must not write, and a missing database has no manifest. | These errors are not final. |
+| A quarantine | The first version saved a record, which [crashed further nodes](bugs/key-bypasses-quarantine.md). `COMMIT_OUTCOME_UNKNOWN` would hide the cause and invite retries. | `REQUEST_QUARANTINED` is not final. |
+| 65,536 keys | The first version expired records only in a commit or a manifest write. After 71 s of failing writes had filled the list, each further one still got `OVERLOADED` 160 s later, until a commit. | Every record is preceded by the expiry. |
 
-A failed write now costs one manifest write, and waits for the writer lock as a commit does.
+A failed write now costs one manifest write, and waits for the writer lock as a commit does. So even a
+syntax error with a key ends another client's idle transaction after 2 s.
 
 With failures, `request.pml` has 1,720,955 states, and detects four more mutations. The simulator's
 SQL schedules had no keys before. They now send three attempts of a write that fails at every even row

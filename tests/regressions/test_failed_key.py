@@ -11,9 +11,11 @@ from support.deployment import Deployment
 from support.processes import wait_until
 from support.programs import Programs
 from support.streams import CLOSE_REQUEST, encode_pipeline
+from support.tokens import JWT_KEY, sign_database_token
 
 INSERT_SQL = "INSERT INTO payments VALUES (100)"
 KEY_FAILED_CODE = "IDEMPOTENCY_KEY_FAILED"
+QUARANTINED_CODE = "REQUEST_QUARANTINED"
 # It does not end while `payments` is empty.
 ENDLESS_SQL = """
     WITH RECURSIVE series(n) AS (
@@ -71,6 +73,33 @@ def test_missing_database_leaves_key_usable(node: Node) -> None:
     node.create_database("new", "CREATE TABLE payments(amount)")
     node.run_sql("new", INSERT_SQL, idempotency_key="key")
     assert node.run_sql("new", "SELECT * FROM payments") == [(100,)]
+
+
+def test_read_only_token_leaves_key_usable(deployment: Deployment) -> None:
+    deployment.environment.update(COLDPAGE_TOKEN="admin" * 8, COLDPAGE_JWT_KEY=JWT_KEY)
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE payments(amount)")
+    for access, code in [("ro", "SQLITE_READONLY"), ("rw", None)]:
+        reply = node.send_sql("acme", INSERT_SQL, token=sign_database_token("acme", access),
+                              idempotency_key="key")
+        assert reply.error_code == code
+
+
+@pytest.mark.parametrize("key", ["new", "committed"])
+def test_quarantined_database_gets_no_manifest_write(node: Node, key: str) -> None:
+    node.run_sql("acme", "INSERT INTO payments VALUES (1)", idempotency_key="committed")
+    version = node.call_admin("GET", "acme")["version"]
+    for report in (b"+acme/1", b"+acme/2"):
+        assert node.send_request("POST", "/internal/database-crashes", report).status == 200
+    assert node.send_sql("acme", INSERT_SQL, idempotency_key=key).error_code == QUARANTINED_CODE
+    assert node.call_admin("GET", "acme")["version"] == version
+
+
+def test_error_of_blocked_write_is_final(node: Node) -> None:
+    for blocks_writes, code in [("true", "PERMISSION_DENIED"), ("false", KEY_FAILED_CODE)]:
+        node.call_admin("POST", f"acme/settings?blocks_writes={blocks_writes}")
+        assert node.send_sql("acme", INSERT_SQL, idempotency_key="key").error_code == code
+    assert node.run_sql("acme", "SELECT * FROM payments") == []
 
 
 @pytest.mark.parametrize("is_disconnected, code", [(True, None), (False, KEY_FAILED_CODE)])

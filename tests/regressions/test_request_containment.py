@@ -127,15 +127,18 @@ def test_crashes_in_other_threads_quarantine_database(deployment: Deployment) ->
     library_path = deployment.work_directory / "crash.so"
     deployment.run_process(["c++", "-shared", "-fPIC", "-xc++", "-", "-o", library_path],
                            MANIFEST_CRASH_SOURCE)
+    command_prefix = ["env", f"LD_PRELOAD={library_path}"]
     for index in range(2):
-        node = deployment.start_node(node_id="node",
-                                     command_prefix=["env", f"LD_PRELOAD={library_path}"])
+        node = deployment.start_node(node_id="node", command_prefix=command_prefix)
         with start_endless_query(node, "other", 0):
             with suppress(ConnectionError):
                 node.send_sql("acme", f"INSERT INTO entries VALUES ({index})")
             wait_until(lambda: not node.is_running())
-    node = deployment.start_node(node_id="node")
+    node = deployment.start_node(node_id="node", command_prefix=command_prefix)
     assert node.send_sql("acme", "SELECT 1").error_code == "REQUEST_QUARANTINED"
+    for key in (None, "key"):  # The record of a final error would need a manifest write.
+        reply = node.send_sql("acme", "INSERT INTO entries VALUES (2)", idempotency_key=key)
+        assert reply.error_code == "REQUEST_QUARANTINED"
     with start_endless_query(node, "other", 0):
         assert node.run_sql("other", "SELECT 1") == [(1,)]
 

@@ -120,16 +120,19 @@ Status CommitQueue::RecordRequest(TrackedRequest& request, bool is_commit) {
     return MakeReplacedError(database_name_);
   }
   const bool is_absent = request.lookup.kind == RequestLookup::Kind::kAbsent;
-  if (!is_commit) {
-    if (is_absent) request_records_.RecordAbort(request.identity.id);
-    if (!is_absent || !request.is_stream_lost || !request.identity.key) return {};
-    return request_records_.RecordLostStream(*request.identity.key,
-                                             ReadClocks(engine_.scheduler).GetLatest());
+  if (!is_absent) {
+    return is_commit ? Status(StatusCode::kOverloaded, "another copy of the request may have run")
+                     : Status();
   }
-  if (!is_absent) return {StatusCode::kOverloaded, "another copy of the request may have run"};
+  // A refusal at the key limit publishes nothing, so the publisher would not expire any record.
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
   ExpireRequestRecords(request_records_, clocks);
-  return request_records_.RecordCommit(request.identity, request.position, clocks.GetLatest());
+  if (is_commit) {
+    return request_records_.RecordCommit(request.identity, request.position, clocks.GetLatest());
+  }
+  request_records_.RecordAbort(request.identity.id);
+  if (!request.has_final_error || !request.identity.key) return {};
+  return request_records_.RecordFailure(*request.identity.key, clocks.GetLatest());
 }
 
 PublishOutcome CommitQueue::Enqueue(ManifestChange change) {

@@ -56,7 +56,7 @@ Status RequestRecords::RecordCommit(const RequestIdentity& identity, SavedPositi
   return {};
 }
 
-Status RequestRecords::RecordLostStream(const IdempotencyKey& key, uint64_t now) {
+Status RequestRecords::RecordFailure(const IdempotencyKey& key, uint64_t now) {
   return InsertKeyRecord({now, GetFailureIdentifier(key)});
 }
 

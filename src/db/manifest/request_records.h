@@ -71,7 +71,7 @@ struct TrackedRequest {
   bool has_saved_commit = false;
   bool is_last_commit_saved = false;  // False if there is none.
   // Its reply will promise that no request with its key and body commits.
-  bool is_stream_lost = false;
+  bool has_final_error = false;
 };
 
 // Not thread-safe. Times are in the unit of the manifest.
@@ -94,7 +94,7 @@ class RequestRecords {
   void RecordAbort(const RequestId& id) { InsertRecord(ids_, {id.time, id.nonce}); }
   // Keeps every request with this key and body from committing.
   // Returns kOverloaded at kMaxKeyCount.
-  Status RecordLostStream(const IdempotencyKey& key, uint64_t now);
+  Status RecordFailure(const IdempotencyKey& key, uint64_t now);
   void RemoveExpiredRecords(uint64_t now);
   // Lowers the times of the keys that a wrong clock has dated after `max_time`.
   void LimitKeyTimes(uint64_t max_time);

@@ -1,5 +1,6 @@
 #include "db/engine/request_tracking.h"
 #include "tests/support/engine_fixture.h"
+#include "util/coding.h"
 
 namespace coldpage {
 namespace {
@@ -49,12 +50,33 @@ TEST_F(RequestRecordsTest, EmptyRecordRefusesADelayedCopy) {
 
 TEST_F(RequestRecordsTest, FailureRefusesOnlyTheSameKeyAndBody) {
   TrackedRequest repetition = CreateRequest(IdempotencyKey{7, 8});
-  repetition.is_stream_lost = true;
+  repetition.has_final_error = true;
   EXPECT_EQ(FenceCopies(repetition).kind, LookupKind::kAbsent);
   runtime_.SleepFor(24h - 10s);
   ASSERT_OK(tool_->Increment());
   EXPECT_EQ(CommitCopy(CreateRequest(IdempotencyKey{7, 8})), LookupKind::kKeyFailed);
   EXPECT_EQ(CommitCopy(CreateRequest(IdempotencyKey{7, 9})), LookupKind::kAbsent);
+}
+
+TEST_F(RequestRecordsTest, FailureIsRecordedOnceAFullKeyListExpires) {
+  TrackedRequest request = CreateRequest(IdempotencyKey{7, 8});
+  // The encoding is direct, because each insertion searches the whole list.
+  std::string key_records;
+  for (uint64_t index = 0; index < RequestRecords::kMaxKeyCount; ++index) {
+    AppendVarint(key_records, index == 0 ? request.identity.id.time : 0);
+    AppendFixed(key_records, index + 100);
+    key_records.append(3, '\0');
+  }
+  Manifest manifest = GetManifest();
+  manifest.mutable_request_log()->set_key_records(key_records);
+  store_.PutObject(GetManifestKey(kTenant), GetValueOrThrow(EncodeManifest(manifest)));
+  const TestProcess& node = StartNode("node");
+  request.has_final_error = true;
+  EXPECT_STATUS(FenceRequest(*node.engine, kTenant, request, false, 5s), kOverloaded);
+  runtime_.SleepFor(151s);
+  request.identity.id = CreateRequest().identity.id;
+  EXPECT_OK(FenceRequest(*node.engine, kTenant, request, false, 5s));
+  EXPECT_EQ(CommitCopy(CreateRequest(IdempotencyKey{7, 8})), LookupKind::kKeyFailed);
 }
 
 TEST_F(RequestRecordsTest, UnresolvedCommitRefusesACopy) {
@@ -123,7 +145,7 @@ TEST(RequestRecordLimitTest, FailuresDisplaceOnlyFailures) {
   RequestRecords records{Manifest()};
   ASSERT_OK(records.RecordCommit({{}, IdempotencyKey{0}}, {0, 1}, 0));
   for (uint64_t index = 1; index <= RequestRecords::kRetainedKeyCount + 1; ++index) {
-    ASSERT_OK(records.RecordLostStream({index}, 1));
+    ASSERT_OK(records.RecordFailure({index}, 1));
   }
   const auto look_up_key = [&](uint64_t key_hash, uint64_t now) {
     records.RemoveExpiredRecords(now);

@@ -141,13 +141,15 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
 
 Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   if (!query.identity) return RunPipeline(query, nullptr);
-  RequestCopy copy(engine_, replies_, streams_, query,
+  RequestCopy copy(engine_, replies_, streams_, quarantine_.GetDatabaseQuarantine(), query,
                    options_.session.connection.writer_lock_timeout);
   return copy.RunOnce([&] { return RunPipeline(query, &copy); });
 }
 
 Result<HttpResponse> QueryRunner::WaitForCachedReply(const Query& query) {
-  return RequestCopy(engine_, replies_, streams_, query, /*lock_timeout=*/{}).WaitForCachedReply();
+  return RequestCopy(engine_, replies_, streams_, quarantine_.GetDatabaseQuarantine(), query,
+                     /*lock_timeout=*/{})
+      .WaitForCachedReply();
 }
 
 Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {

@@ -17,10 +17,12 @@ uint32_t GetBodyHash(const RequestIdentity& identity) {
 
 uint64_t GetIssueTime(const Query& query) { return query.token_issue_time.value_or(UINT64_MAX); }
 
-// After these, the client keeps its key. Without a valid token or a database, no record is saved.
+// After these, the client keeps its key. Without a valid token or a database, or in a quarantine,
+// no record is saved.
 bool KeepsKeyUsable(StatusCode code) {
   return IsRetryableByClient(code) || code == StatusCode::kCommitUnknown ||
-         code == StatusCode::kTokenRevoked || code == StatusCode::kNoSuchDatabase;
+         code == StatusCode::kTokenRevoked || code == StatusCode::kNoSuchDatabase ||
+         code == StatusCode::kQuarantined;
 }
 
 StatusCode FindFirstErrorCode(const PipelineOutcome& outcome) {
@@ -33,10 +35,12 @@ StatusCode FindFirstErrorCode(const PipelineOutcome& outcome) {
 }  // namespace
 
 RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& streams,
-                         const Query& query, Duration lock_timeout)
+                         const DatabaseQuarantine& quarantine, const Query& query,
+                         Duration lock_timeout)
     : engine_(engine),
       replies_(replies),
       streams_(streams),
+      quarantine_(quarantine),
       query_(query),
       lock_timeout_(lock_timeout),
       request_{*query.identity},
@@ -120,7 +124,7 @@ Status RequestCopy::MakeCancellationError() const {
 
 bool RequestCopy::IsReplyFinal() const {
   // After a store error, an isolated node sends a detached stream to another node.
-  return request_.has_saved_commit || request_.is_stream_lost || request_.identity.is_resent ||
+  return request_.has_saved_commit || request_.has_final_error || request_.identity.is_resent ||
          query_.pipeline.baton || (query_.is_detached_stream && !query_.has_store_error);
 }
 
@@ -176,7 +180,7 @@ bool RequestCopy::NeedsFailureRecord(StatusCode code) const {
 
 Status RequestCopy::SettleRecord(StatusCode first_error_code, bool holds_writer_lock) {
   using Kind = RequestLookup::Kind;
-  request_.is_stream_lost = NeedsFailureRecord(first_error_code);
+  request_.has_final_error = NeedsFailureRecord(first_error_code);
   if (!request_.identity.is_resent) {
     if (!request_.identity.key) return {};
     if (IsAbsent()) {
@@ -185,7 +189,9 @@ Status RequestCopy::SettleRecord(StatusCode first_error_code, bool holds_writer_
     }
     // A lookup also finds the records of commits that are not saved yet.
     const bool has_record = !IsAbsent() && request_.lookup.kind != Kind::kExpired;
-    if (!has_record && !request_.is_stream_lost) return {};
+    if (!has_record && !request_.has_final_error) return {};
+    // The manifest write can crash this node too, and a client can repeat its key without limit.
+    RETURN_IF_ERROR(quarantine_.CheckDatabase(query_.database_name));
   }
   RETURN_IF_ERROR(CheckToken());
   const StreamRegistry::LockWaiter lock_waiter(streams_, query_.database_name);

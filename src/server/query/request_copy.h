@@ -14,6 +14,7 @@
 
 #include <atomic>
 
+#include "cluster/database_quarantine.h"
 #include "db/engine/engine.h"
 #include "server/query/reply_cache.h"
 #include "server/streams/stream_registry.h"
@@ -27,8 +28,8 @@ struct Query;
 class RequestCopy {
  public:
   // Requires `query.identity`.
-  RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& streams, const Query& query,
-              Duration lock_timeout);
+  RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& streams,
+              const DatabaseQuarantine& quarantine, const Query& query, Duration lock_timeout);
 
   // Calls `run_query` unless another copy determines the reply.
   Result<HttpResponse> RunOnce(const std::function<Result<HttpResponse>()>& run_query);
@@ -64,6 +65,7 @@ class RequestCopy {
   Engine& engine_;
   ReplyCache& replies_;
   StreamRegistry& streams_;
+  const DatabaseQuarantine& quarantine_;
   const Query& query_;
   const Duration lock_timeout_;
   TrackedRequest request_;
