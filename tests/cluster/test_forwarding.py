@@ -48,7 +48,7 @@ def test_misclassified_write_is_forwarded_once_more_as_write(cluster: Cluster) -
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), MockPeer) as peer:
         threading.Thread(target=peer.serve_forever, daemon=True).start()
         send_request("POST", f"{node.url}/internal/join", headers={
-            "Coldpage-Node-Id": "mock", "Coldpage-Max-Format": "3",
+            "Coldpage-Node-Id": "mock", "Coldpage-Max-Format": "4",
             "Coldpage-Node-Url": f"http://127.0.0.1:{peer.server_port}"})
         database_name = next(
             name for name in (f"tenant-{index}" for index in range(100))
