@@ -33,9 +33,15 @@ day, and the 65th preserved copy was dropped. Each now refuses, and names the wa
 | What if the replacement marker is gone? | It never expires | An interrupted run would stop deletions in an idle database for good, and a late `DELETE` of the marker would remain. Not built. |
 | | Read the lists and the objects again after the manifest write | Chosen. That manifest has no listing hash, so the next run repeats an interrupted check. |
 
-Lists of killed processes stay. Only a first copy, a replacement and a copy without a listing hash read them.
+Lists of killed processes stay. At first only a first copy, a replacement and a copy without a listing hash read them. But when a rollback
+is undone after a forced run, the source is a proven descendant and needs the objects that this run deleted, and a late `DELETE` damaged the copy.
+Every run that copies now reads the lists, for one more listing of each changed database.
 
-Two limits remain. A store that applies one answered `DELETE` twice is not detected. And if a rollback loses only a label, and 32 takeovers
+The rule for deletes also hid two rollbacks that the source's history refuted. The search for the copied version stopped at the first
+deleted database, which is another one after a forced undelete, and a copied tombstone was never compared with the history.
+
+Three limits remain. A store that applies one answered `DELETE` twice is not detected. Once the copied version has expired, a delete counts as proof
+even if it is undone later: such a manifest has the records of a purge and a new creation, which must need no option. And if a rollback loses only a label, and 32 takeovers
 that change no page follow before the next run, that equals the deletion of the label: its version stays for the restore window.
 
 The simulator runs backups in 30% of its page schedules, with late requests, purges in the destination and lost commits.

@@ -1,5 +1,6 @@
 """A backup discards only what the source has provably replaced."""
 
+import shutil
 from datetime import datetime, timezone
 
 import pytest
@@ -37,6 +38,39 @@ def query_backup(deployment: Deployment, *options: str) -> str:
                                   *options).stdout.strip()
 
 
+def run_commands(deployment: Deployment, commands: list[str]) -> None:
+    """FILE stands for a new database file."""
+    path = deployment.create_file("new.db", "DROP TABLE IF EXISTS t; " + CREATE_TABLE)
+    for command in commands:
+        deployment.run_command(*(path if word == "FILE" else word for word in command.split()))
+
+
+def roll_back_after_backup(embedded: Deployment, *commands: list[str]) -> None:
+    """The source loses `commands`, which the backup has, and then its record of their epochs."""
+    source, snapshot = (embedded.work_directory / name for name in ("source", "snapshot"))
+    shutil.copytree(source, snapshot)
+    for arguments in commands:
+        embedded.run_command(*arguments)
+    embedded.run_command("backup", BACKUP_URL)
+    shutil.rmtree(source)
+    snapshot.rename(source)
+    take_over(embedded, UNRECORDED_TAKEOVER_COUNT + len(commands))
+
+
+def delay_object_deletes(deployment: Deployment, status_code: int) -> dict[str, MockRequest]:
+    """The first DELETE of each object gets `status_code`. The caller can forward it later."""
+    requests: dict[str, MockRequest] = {}
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if (request.method == "DELETE" and "/objects/" in request.target
+                and requests.setdefault(request.target, request) is request):
+            return MockResponse(status_code)
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    return requests
+
+
 @pytest.mark.parametrize("commands", [
     [], ["compact acme", "gc acme"], ["restore acme 3"], ["import FILE acme --force"],
     ["delete acme", "undelete acme"], ["delete acme", "import FILE acme"],
@@ -45,13 +79,118 @@ def query_backup(deployment: Deployment, *options: str) -> str:
     ["delete acme --purge", "import FILE acme", "delete acme", "import FILE acme"],
 ], ids=lambda commands: "+".join(command.split()[0] for command in commands) or "write")
 def test_ordinary_schedule_needs_no_option(embedded: Deployment, commands: list[str]) -> None:
-    path = embedded.create_file("new.db", CREATE_TABLE)
     take_over(embedded, UNRECORDED_TAKEOVER_COUNT)
-    for command in commands:
-        embedded.run_command(*(path if word == "FILE" else word for word in command.split()))
+    run_commands(embedded, commands)
     take_over(embedded, 1)
     embedded.run_command("backup", BACKUP_URL)
     assert query_backup(embedded) == embedded.run_sql("acme", "SELECT x FROM t")
+
+
+@pytest.mark.parametrize("commands", [
+    ["undelete acme"], ["import FILE acme"], ["import FILE acme", "undelete acme --force"],
+], ids=["undelete", "import", "import+undelete"])
+def test_copied_delete_needs_no_option(embedded: Deployment, commands: list[str]) -> None:
+    embedded.run_command("delete", "acme")
+    embedded.run_command("backup", BACKUP_URL)
+    run_commands(embedded, commands)
+    take_over(embedded, UNRECORDED_TAKEOVER_COUNT)
+    embedded.run_command("backup", BACKUP_URL)
+    assert query_backup(embedded) == "34"
+
+
+@pytest.mark.parametrize("commands", [
+    ["delete acme", "undelete acme"], ["delete acme", "import FILE acme", "undelete acme --force"],
+    ["delete acme", "import FILE acme", "undelete acme --force", "delete acme"],
+], ids=["undelete", "forced_undelete", "forced_undelete+delete"])
+def test_undone_delete_hides_no_rollback(embedded: Deployment, commands: list[str]) -> None:
+    roll_back_after_backup(embedded, ["sql", "acme", "UPDATE t SET x = 100"])
+    run_commands(embedded, commands)
+    assert "rolled back" in embedded.run_command("backup", BACKUP_URL, exit_code=1).stderr
+    assert query_backup(embedded) == "100"
+
+
+def test_restore_hides_no_rollback_of_delete(embedded: Deployment) -> None:
+    roll_back_after_backup(embedded, ["sql", "acme", "UPDATE t SET x = 100"], ["delete", "acme"])
+    embedded.run_command("restore", "acme", "10")
+    assert "rolled back" in embedded.run_command("backup", BACKUP_URL, exit_code=1).stderr
+    embedded.run_command("undelete", "acme", "--store", BACKUP_URL)
+    assert query_backup(embedded) == "100"
+
+
+def test_delete_hides_rollback_after_expiry(embedded: Deployment) -> None:
+    roll_back_after_backup(embedded, ["sql", "acme", "UPDATE t SET x = 100"])
+    expire_history(embedded)
+    run_commands(embedded, ["delete acme", "import FILE acme", "undelete acme --force"])
+    embedded.try_command("backup", BACKUP_URL)
+    assert query_backup(embedded) == "100"
+
+
+def test_takeovers_hide_rollback_of_label(embedded: Deployment) -> None:
+    """A label and its removal are takeovers that change no page."""
+    source, snapshot = (embedded.work_directory / name for name in ("source", "snapshot"))
+    shutil.copytree(source, snapshot)
+    embedded.run_command("snapshot", "acme", "audit")
+    embedded.run_command("backup", BACKUP_URL)
+    shutil.rmtree(source)
+    snapshot.rename(source)
+    for index in range(UNRECORDED_TAKEOVER_COUNT + 1):
+        embedded.run_command("snapshot", "acme", f"label-{index}")
+    embedded.try_command("backup", BACKUP_URL)
+    assert query_backup(embedded, "--at", "audit") == "1"
+
+
+@pytest.mark.slow
+def test_undone_rollback_copies_no_listed_key(embedded: Deployment) -> None:
+    """The source's later state descends from the copy, and needs objects that a run deleted."""
+    source, earlier, later = (
+        embedded.work_directory / name for name in ("source", "earlier", "later"))
+    shutil.copytree(source, earlier)
+    run_commands(embedded, ["import FILE acme --force"])
+    embedded.run_command("backup", BACKUP_URL)
+    source.rename(later)
+    earlier.rename(source)
+    delayed_requests = delay_object_deletes(embedded, 504)
+    for _ in range(2):
+        embedded.run_command("backup", BACKUP_URL, "--force")
+    assert delayed_requests
+    shutil.rmtree(source)
+    later.rename(source)
+    backup = embedded.try_command("backup", BACKUP_URL)
+    for request in delayed_requests.values():
+        forward_request(request, embedded.rig.url)
+    embedded.run_command("verify", "acme", "--store", BACKUP_URL)
+    assert "BUSY" in backup.stderr
+
+
+def test_repeated_delete_damages_forced_backup(embedded: Deployment) -> None:
+    """A proxy sends a DELETE twice, and its first copy arrives after the reply to the second."""
+    run_commands(embedded, ["compact acme", f"backup {BACKUP_URL}"])
+    deletes: list[MockRequest] = []
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if request.method == "DELETE" and "/objects/" in request.target:
+            deletes.append(request)
+        return forward_request(request, embedded.rig.url)
+
+    embedded.environment["AWS_ENDPOINT_URL"] = embedded.start_mock(run_gateway).url
+    embedded.run_command("delete", "acme", "--purge", "--store", BACKUP_URL)
+    embedded.try_command("backup", BACKUP_URL, "--force")
+    for request in deletes:
+        forward_request(request, embedded.rig.url)
+    assert "CORRUPT" not in embedded.try_command("verify", "acme", "--store", BACKUP_URL).stderr
+
+
+@pytest.mark.slow
+def test_listed_key_blocks_only_while_source_needs_it(embedded: Deployment) -> None:
+    run_commands(embedded, ["compact acme", f"backup {BACKUP_URL}"])
+    delay_object_deletes(embedded, 503)
+    embedded.run_command("delete", "acme", "--purge", "--store", BACKUP_URL)
+    assert "BUSY" in embedded.run_command("backup", BACKUP_URL, "--force", exit_code=4).stderr
+    run_commands(embedded, [
+        "export acme FILE --force", "import FILE acme --force",
+        "gc acme --restore-window 0s --reader-grace-period 0s", f"backup {BACKUP_URL} --force"])
+    embedded.run_command("verify", "acme", "--store", BACKUP_URL)
+    assert query_backup(embedded) == "1"
 
 
 def test_purge_reaches_backup_after_many_takeovers(embedded: Deployment) -> None:

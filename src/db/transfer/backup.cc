@@ -59,19 +59,32 @@ bool IsPlaceholder(const Manifest& copy) {
   return copy.state() == Manifest::CREATING && copy.owner().id() == kBackupOwnerId;
 }
 
-// Returns the entry of `version` in `original`, or in the deleted database that had it.
-Result<FoundVersion> FindSourceVersion(FetchScheduler& source, const Manifest& original,
-                                       uint64_t version) {
+// Returns the readable entry of `version` in `original` or in one of its deleted databases. After a
+// forced undelete, the order of their deletes is not that of their versions.
+Result<std::optional<RetainedVersion>> FindSourceVersion(FetchScheduler& source,
+                                                         const Manifest& original,
+                                                         uint64_t version) {
   const FetchContext context = MakeBackupFetchOptions().context;
   ArchiveReader archive(source, context);
-  for (const DeletedDatabase& deleted : original.deleted_databases()) {
-    if (deleted.version() <= version) continue;
+  const auto find_deleted_version = [&](const DeletedDatabase& deleted) -> Result<FoundVersion> {
     ASSIGN_OR_RETURN(
         const Manifest last_manifest,
         ReadManifestCopy(source, original.database_name(), deleted.manifest_copy(), context));
     return FindVersion(archive, last_manifest, std::to_string(version));
+  };
+  const auto is_missing = [](StatusCode code) {
+    return code == StatusCode::kNotFound || code == StatusCode::kNoSuchDatabase ||
+           code == StatusCode::kSnapshotExpired || code == StatusCode::kCorrupt;
+  };
+  Result<FoundVersion> found = FindVersion(archive, original, std::to_string(version));
+  for (const DeletedDatabase& deleted : original.deleted_databases()) {
+    if (deleted.version() > version && is_missing(found.status().code())) {
+      found = find_deleted_version(deleted);
+    }
   }
-  return FindVersion(archive, original, std::to_string(version));
+  if (is_missing(found.status().code())) return std::nullopt;
+  RETURN_IF_ERROR(found);
+  return found->retained;
 }
 
 Result<Succession> FindSuccession(FetchScheduler& source, const Manifest& copy,
@@ -87,22 +100,17 @@ Result<Succession> FindSuccession(FetchScheduler& source, const Manifest& copy,
     return decide(copy.state_version() == original.state_version() &&
                   copy.state_id() == original.state_id());
   }
+  ASSIGN_OR_RETURN(const auto found, FindSourceVersion(source, original, copy.state_version()));
+  const bool is_live = copy.state() == Manifest::LIVE;
+  // The version of a tombstone selects nothing, and a correction only lowers a time.
+  if (found) {
+    return decide(is_live && found->version() == copy.state_version() &&
+                  found->time() <= copy.state_time() &&
+                  (found->last_version() == 0 || found->last_version() >= copy.version()));
+  }
   // A delete, before or after the copy, replaces every version of its database.
-  if (copy.state() != Manifest::LIVE) return Succession::kProven;
-  const Result<FoundVersion> found = FindSourceVersion(source, original, copy.state_version());
-  // A correction only lowers a time.
-  if (found.ok()) {
-    const uint64_t last_version = found->retained.last_version();
-    return decide(found->retained.version() == copy.state_version() &&
-                  found->retained.time() <= copy.state_time() &&
-                  (last_version == 0 || last_version >= copy.version()));
-  }
-  const StatusCode code = found.status().code();
-  if (code != StatusCode::kNotFound && code != StatusCode::kNoSuchDatabase &&
-      code != StatusCode::kSnapshotExpired && code != StatusCode::kCorrupt) {
-    return found.status();
-  }
-  return RecordsEpochsSince(copy, original) || original.deletion_time() > copy.deletion_time()
+  return !is_live || RecordsEpochsSince(copy, original) ||
+                 original.deletion_time() > copy.deletion_time()
              ? Succession::kProven
              : Succession::kUnproven;
 }
@@ -314,9 +322,8 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
                      WriteManifestCopy(*saved, MakePlaceholder(manifest), /*is_unfinished=*/true));
   }
   BackupObjects objects(stores_, copy, manifest);
-  RETURN_IF_ERROR(objects.CopyObjects(
-      checks_objects || copy.lineage_id() != manifest.lineage_id(),
-      /*can_need_dead_objects=*/!is_descendant || copy.backup_listing_hash() == 0));
+  RETURN_IF_ERROR(
+      objects.CopyObjects(checks_objects || copy.lineage_id() != manifest.lineage_id()));
   ASSIGN_OR_RETURN(const bool preserves_versions,
                    keeps_history && !is_current ? objects.CanLoseLoggedVersions() : false);
   if (preserves_versions) {
@@ -340,8 +347,8 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   if (is_replacement) {
     // The marker can have expired. A deletion that is not listed now will read the new manifest.
     manifest.set_backup_listing_hash(objects.ComputeListingHash());
-    RETURN_IF_ERROR(BackupObjects(stores_, copy, manifest)
-                        .CopyObjects(/*replaces_all_hints=*/false, /*can_need_dead_objects=*/true));
+    RETURN_IF_ERROR(
+        BackupObjects(stores_, copy, manifest).CopyObjects(/*replaces_all_hints=*/false));
   }
   RETURN_IF_ERROR(objects.DeleteUnneededObjects());
   RETURN_IF_ERROR(objects.CheckIsComplete());

@@ -75,7 +75,7 @@ Result<bool> BackupStores::IsListingUnchanged(const Manifest& copy) const {
   return HashListing(copy.database_name(), objects) == copy.backup_listing_hash();
 }
 
-Status BackupObjects::CopyObjects(bool replaces_all_hints, bool can_need_dead_objects) {
+Status BackupObjects::CopyObjects(bool replaces_all_hints) {
   const std::string& name = manifest_.database_name();
   std::map<std::string, ObjectRef> referenced;
   const auto add_object = [&](const ObjectName& object_name, const ObjectRef* object) {
@@ -89,8 +89,8 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints, bool can_need_dead_ob
   const auto is_referenced = [&](std::string_view key) {
     return key == GetManifestKey(name) || referenced.contains(std::string(key));
   };
-  if (can_need_dead_objects)
-    RETURN_IF_ERROR(CheckNoPendingDeletion(stores_.destination, name, is_referenced));
+  // Also a descendant can need a deleted object, if a rollback of the source was undone.
+  RETURN_IF_ERROR(CheckNoPendingDeletion(stores_.destination, name, is_referenced));
   ASSIGN_OR_RETURN(const ObjectListing copies,
                    ListObjectsByKey(stores_.destination, name, is_referenced));
   ASSIGN_OR_RETURN(const ObjectListing originals,

@@ -44,8 +44,8 @@ class BackupObjects {
       : stores_(stores), previous_(previous), manifest_(manifest) {}
 
   // Gives the destination every object that the manifest references, and the changed hints.
-  // `can_need_dead_objects` holds unless it is known to descend from a checked `previous`.
-  Status CopyObjects(bool replaces_all_hints, bool can_need_dead_objects = false);
+  // Returns kBusy if a DELETE can still reach one of those objects.
+  Status CopyObjects(bool replaces_all_hints);
 
   // These require CopyObjects.
   bool HasCopiedObjects() const { return has_copied_objects_; }
