@@ -72,6 +72,33 @@ bool IsUnstableDefault(SqlTokenizer tokenizer, const DeclaredColumn& column) {
          (IsLongNumber(token) && (token.text.starts_with('0') || IsRealLiteral(token)));
 }
 
+// Returns false only if no column of the table is generated or has an unstable default.
+bool MayHaveComputedColumn(std::string_view table_sql) {
+  const DeclaredColumn text_column{.has_text_affinity = true};  // Has the most unstable defaults.
+  SqlTokenizer tokenizer(table_sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches("AS") ||
+        (token.Matches("DEFAULT") && IsUnstableDefault(tokenizer, text_column))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns false only if each key of the index is a single name, and it has no condition.
+bool MayHaveExpression(std::string_view index_sql) {
+  SqlTokenizer tokenizer(index_sql);
+  SqlToken token = tokenizer.ReadToken();
+  while (token && !token.Matches("(")) token = tokenizer.ReadToken();
+  while (token && !token.Matches(")")) {
+    if (!tokenizer.ReadToken().IsName()) return true;
+    token = tokenizer.ReadToken();
+    if (token.MatchesAny({"ASC", "DESC"})) token = tokenizer.ReadToken();
+    if (!token.MatchesAny({",", ")"})) return true;
+  }
+  return static_cast<bool>(tokenizer.ReadToken());
+}
+
 // Versions differ in keys that a JSON encoder escapes, and in abbreviated paths that are no words.
 bool IsStableJsonPath(const SqlToken& token) {
   const std::string path = ConvertToLowerCase(token.GetUnquotedText());
@@ -342,6 +369,13 @@ std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> sche
     if (schema[table_index].type != "table") continue;
     const auto entries = entries_by_table.extract(ConvertToLowerCase(schema[table_index].name));
     if (entries.empty()) continue;
+    // Each new connection calls this function, and most indexes only copy stored values.
+    if (!MayHaveComputedColumn(schema[table_index].sql)) {
+      std::erase_if(entries.mapped(), [&](size_t entry_index) {
+        return !MayHaveExpression(schema[entry_index].sql);
+      });
+      if (entries.mapped().empty()) continue;
+    }
     const ExpressionClassifier classifier(schema[table_index].sql);
     for (const size_t entry_index : entries.mapped()) {
       const SchemaEntry& entry = schema[entry_index];

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace coldpage {
 namespace {
 
@@ -49,6 +51,38 @@ TEST(ComputedIndexTest, ListsConstraintIndexOnlyForUniqueGeneratedColumn) {
               testing::ElementsAre(testing::Field(&ComputedIndex::uses_stored_column, false)));
   EXPECT_THAT(ClassifyIndexSql(", g GENERATED ALWAYS AS (round(price)) STORED UNIQUE", ""),
               testing::ElementsAre(testing::Field(&ComputedIndex::uses_stored_column, true)));
+}
+
+// A table with a generated column is always analyzed in full.
+TEST(ComputedIndexTest, UnrelatedGeneratedColumnDoesNotChangeTheResult) {
+  std::mt19937 random(1);
+  const auto choose = [&](std::initializer_list<const char*> texts) {
+    return std::string(std::data(texts)[random() % texts.size()]);
+  };
+  const auto generate_key = [&] {
+    return choose({"name", "price", "c", "[c]", "'c'", "desc", "like", "1.5", "round(price)", ""}) +
+           choose({"", "", "", " DESC", " asc", " COLLATE NOCASE", " IS price", " IN name", "||1"});
+  };
+  constexpr int kCaseCount = 20'000;
+  int computed_count = 0;
+  for (int index = 0; index < kCaseCount; ++index) {
+    const std::string column =
+        ", c" + choose({"", " TEXT", " REAL"}) +
+        choose({"", "", " DEFAULT 0", " default TRUE", " DEFAULT (-1.0000000001)",
+                " DEFAULT (CAST(1 AS TEXT))", " as(round(price))", " AS (price) UNIQUE"});
+    std::string index_sql;
+    if (random() % 10 != 0) {
+      index_sql = "CREATE INDEX " + choose({"i", "\"(\""}) + " ON t(" + generate_key() +
+                  (random() % 2 == 0 ? "" : ", " + generate_key()) +
+                  choose({")", ")", ") -- x", ") WHERE price > 0.5", ") WHERE c", ""});
+    }
+    const size_t count = ClassifyIndexSql(column, index_sql).size();
+    ASSERT_EQ(count, ClassifyIndexSql(column + ", unrelated AS (1)", index_sql).size())
+        << column << "; " << index_sql;
+    computed_count += static_cast<int>(count);
+  }
+  EXPECT_GT(computed_count, kCaseCount / 4);
+  EXPECT_LT(computed_count, kCaseCount * 3 / 4);
 }
 
 TEST(ComputedIndexTest, ParsesExpressionsWithoutOrderAndComments) {

@@ -1,14 +1,23 @@
 #include "sql/tokenizer.h"
 
+#include <array>
 #include <charconv>
+#include <utility>
 
 namespace coldpage {
 namespace {
 
+constexpr std::array<bool, 256> kIsWordCharacter = [] {
+  std::array<bool, 256> table{};
+  for (size_t code = 0; code < table.size(); ++code) {
+    table[code] = (code >= 'a' && code <= 'z') || (code >= 'A' && code <= 'Z') ||
+                  (code >= '0' && code <= '9') || code == '_' || code == '$' || code >= 0x80;
+  }
+  return table;
+}();
+
 bool IsWordCharacter(char character) {
-  const char folded = FoldCase(character);
-  return (folded >= 'a' && folded <= 'z') || IsDigit(character) || character == '_' ||
-         character == '$' || static_cast<unsigned char>(character) >= 0x80;
+  return kIsWordCharacter[static_cast<unsigned char>(character)];
 }
 
 bool IsHexDigit(char character) {
@@ -36,17 +45,20 @@ class CharacterCursor {
     return true;
   }
 
-  bool SkipText(std::string_view expected) {
-    if (!text_.substr(offset_).starts_with(expected)) return false;
+  // `expected` is not empty.
+  [[gnu::always_inline]] bool SkipText(std::string_view expected) {
+    if (PeekCharacter() != expected[0] || !text_.substr(offset_).starts_with(expected))
+      return false;
     offset_ += expected.size();
     return true;
   }
 
+  // Inlining also inlines a `predicate` that is a function pointer.
   template <typename Predicate>
-  bool SkipWhile(Predicate predicate) {
-    const size_t start = offset_;
-    while (PeekCharacter() != '\0' && predicate(PeekCharacter())) ++offset_;
-    return offset_ != start;
+  [[gnu::always_inline]] bool SkipWhile(Predicate predicate) {
+    size_t end = offset_;
+    while (end < text_.size() && predicate(text_[end]) && text_[end] != '\0') ++end;
+    return std::exchange(offset_, end) != end;
   }
 
   bool SkipThrough(char terminator) {
