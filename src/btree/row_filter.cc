@@ -87,7 +87,13 @@ class TreeFilter {
       ASSIGN_OR_RETURN(payload, ReadPayload(pages_, header_.usable_size, cell));
       value = ReadRecordColumn(payload, filter_.column);
     }
-    return value && filter_.is_kept(ConvertToUtf8(value->bytes, header_.encoding));
+    if (!value) return false;
+    // Consecutive rows often have the same text, such as the samples of one index.
+    if (!is_last_row_kept_ || value->bytes != last_text_) {
+      last_text_ = value->bytes;
+      is_last_row_kept_ = filter_.is_kept(ConvertToUtf8(last_text_, header_.encoding));
+    }
+    return *is_last_row_kept_;
   }
 
   PageSource& pages_;
@@ -95,6 +101,8 @@ class TreeFilter {
   const RowFilter& filter_;
   uint64_t read_bytes_ = 0;
   PageOverlay overlay_;
+  std::string last_text_;  // In the encoding of the database.
+  std::optional<bool> is_last_row_kept_;
 };
 
 }  // namespace

@@ -258,8 +258,12 @@ Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHea
       if (schema_bytes > kMaxSchemaBytes) {
         return MakeError(StatusCode::kCorrupt, "the schema exceeds {} bytes", kMaxSchemaBytes);
       }
-      ASSIGN_OR_RETURN(const std::string record, ReadPayload(pages, header.usable_size, *cell));
-      entries.push_back(ParseSchemaRow(record, header.encoding));
+      std::string long_record;
+      if (cell->overflow_page_count > 0) {
+        ASSIGN_OR_RETURN(long_record, ReadPayload(pages, header.usable_size, *cell));
+      }
+      entries.push_back(
+          ParseSchemaRow(long_record.empty() ? cell->local_payload : long_record, header.encoding));
     }
     return {};
   };

@@ -30,8 +30,13 @@ bool NeedsWholeSchema(std::string_view sql) {
 
 SchemaSubset::SchemaSubset(std::span<const SchemaEntry> schema)
     : remaining_entry_count_(std::ssize(schema)) {
+  Table* table = nullptr;
   for (const SchemaEntry& entry : schema) {
-    tables_[ConvertToLowerCase(entry.table_name)].entries.push_back(&entry);
+    // Indexes usually follow their table.
+    if (table == nullptr || table->entries.back()->table_name != entry.table_name) {
+      table = &tables_[ConvertToLowerCase(entry.table_name)];
+    }
+    table->entries.push_back(&entry);
   }
   AddTablesWithPrefix("sqlite_", Access::kRead);
 }
