@@ -55,6 +55,19 @@ class Presence {
     return CountSetBits(bytes_, page_index);
   }
 
+  // Appends the block's pages in ascending order.
+  void AppendPages(PageNumber first_page, std::vector<PageNumber>& page_numbers) const {
+    if (entry_count_ < kPresenceBitmapBytes) {
+      for (const uint8_t page_index : bytes_) page_numbers.push_back(first_page + page_index);
+      return;
+    }
+    for (uint32_t page_index = 0; page_index < kBlockPageCount; ++page_index) {
+      if (entry_count_ == kBlockPageCount || ReadPacked(bytes_, page_index, 1) != 0) {
+        page_numbers.push_back(first_page + page_index);
+      }
+    }
+  }
+
  private:
   size_t entry_count_;
   std::string_view bytes_;
@@ -200,11 +213,10 @@ Result<std::vector<PageNumber>> PageMap::ListPages() const {
     ByteReader reader(data_.substr(block.offset));
     const Presence presence(reader);
     if (!reader.ok()) return MakeMalformedMapError();
-    for (uint32_t page_index = 0; page_index < kBlockPageCount; ++page_index) {
-      if (presence.FindEntryIndex(page_index)) {
-        page_numbers.push_back(block.number * kBlockPageCount + page_index);
-      }
-    }
+    presence.AppendPages(block.number * kBlockPageCount, page_numbers);
+  }
+  if (std::ranges::adjacent_find(page_numbers, std::greater_equal()) != page_numbers.end()) {
+    return MakeMalformedMapError();
   }
   return page_numbers;
 }

@@ -40,6 +40,14 @@ TEST(PageMapTest, FindsExactlyTheEntries) {
   }
 }
 
+TEST(PageMapTest, ListPagesRejectsAnUnorderedList) {
+  const std::vector<PageMapEntry> entries = {{'a', 0}, {'b', 7}};
+  std::string encoded = EncodePageMap(entries);
+  encoded.replace(encoded.find("ab"), 2, "ba");
+  EXPECT_EQ(GetValueOrThrow(PageMap::Parse(encoded)).ListPages().status().code(),
+            StatusCode::kCorrupt);
+}
+
 TEST(PageMapTest, AppendedTreesCostLessThanFourBitsAPage) {
   const std::vector<PageMapEntry> entries = GenerateEntries(100, 0);
   EXPECT_LT(EncodePageMap(entries).size(), entries.size() / 2);
