@@ -157,6 +157,8 @@ void TrackMemoryBlocks() {
   // SQLite's own statistics take a process-wide mutex for each allocation.
   COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_MALLOC, &methods) == SQLITE_OK &&
                  sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK);
+  // By default, a connection's first read allocates and touches a block of 20 pages.
+  COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0) == SQLITE_OK);
 }
 
 void TrackOpenFiles(sqlite3_vfs& vfs) {
