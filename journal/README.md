@@ -48,6 +48,7 @@ describes the present.
 - [hedging.md](hedging.md): Hedging: where to spend duplicate requests
 - [fetch-priorities.md](fetch-priorities.md): Priorities, congestion and range merging
 - [store-transport.md](store-transport.md): The store transport
+- [idle-connections.md](idle-connections.md): Ready connections on an idle node
 - [connection-pool.md](connection-pool.md): The HTTP client and its connection pool
 - [s3-review.md](s3-review.md): Review of S3Store against the AWS documentation
 - [embedded-store.md](embedded-store.md): ETags in the embedded store

@@ -86,6 +86,11 @@ void AddResourceOptions(CLI::App& command, NodeOptions& options) {
                 "The temporary files of one stream. Default: 16GiB");
   command.add_option("--threads", options.thread_count, "CPUs for queries. Default: all")
       ->check(CLI::Range(1, 1024));
+  command
+      .add_option("--store-connections", options.store_connection_count,
+                  "Connections to the store that an idle node keeps open, at most 64 without TLS. "
+                  "Default: 256")
+      ->check(CLI::Range(kMinStoreConnectionCount, size_t{4096}));
   AddDurationOption(command, "--query-timeout", options.query.query_timeout, "Default: 10m");
   AddDurationOption(command, "--transaction-idle-timeout", options.query.transaction_idle_timeout,
                     "After it, an abandoned transaction is rolled back. Default: 10s");

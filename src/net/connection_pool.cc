@@ -10,17 +10,11 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-// A firewall can drop an idle connection without a reset.
-constexpr Duration kMaxIdleTime = seconds(15);
 // Without TLS, further idle connections expire sooner, which bounds the ports of a host with many
 // processes.
 constexpr size_t kRetainedConnectionCount = 64;
 constexpr Duration kMaxSurplusIdleTime = seconds(1);
-constexpr Duration kExpiryInterval = seconds(1);
-// One round is too short for the TLS handshakes of a wide round, so a busy pool grows beforehand.
-constexpr size_t kMaxTlsGrowthFactor = 4;
-// A TLS handshake takes up to the CPU time of this many small requests.
-constexpr double kRequestsPerSpareConnection = 64;
+constexpr Duration kPromotionInterval = seconds(1);
 // Saturation for more requests than this is a lasting load, for which new connections pay off.
 constexpr size_t kMaxBurstRequestsPerConnection = 8;
 // More would delay the handshakes that requests wait for.
@@ -33,13 +27,17 @@ constexpr int kLatencyWindowSampleCount = 32;
 
 size_t SubtractSaturating(size_t left, size_t right) { return left - std::min(left, right); }
 
+bool IsClosedByServer(const PooledConnection& connection) {
+  return connection.http->GetSocket().HasEvents(POLLRDHUP);
+}
+
 }  // namespace
 
 ConnectionPool::ConnectionPool(std::function<TimePoint()> get_time, ConnectionPoolOptions options)
     : get_time_(std::move(get_time)),
       options_(std::move(options)),
-      handshake_budget_(GetMaxSpareCount()),
-      requested_connect_count_(options_.spare_connection_count),
+      spare_connection_count_(std::min(options_.min_connection_count, kRetainedConnectionCount)),
+      requested_connect_count_(spare_connection_count_),
       mean_latency_(kInitialResponseTimeout / 2) {}
 
 Duration ConnectionPool::GetResponseTimeout() const {
@@ -72,11 +70,7 @@ size_t ConnectionPool::CountConnections() const {
 
 size_t ConnectionPool::GetReservedCount(TrafficClass traffic_class) const {
   if (traffic_class == TrafficClass::kControl) return 0;
-  return options_.spare_connection_count / (traffic_class == TrafficClass::kBulk ? 4 : 16);
-}
-
-size_t ConnectionPool::GetMaxSpareCount() const {
-  return options_.spare_connection_count * (options_.uses_tls ? kMaxTlsGrowthFactor : 1);
+  return spare_connection_count_ / (traffic_class == TrafficClass::kBulk ? 4 : 16);
 }
 
 size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
@@ -92,18 +86,11 @@ size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
   return SubtractSaturating(demand, supply.idle_count + supply.opening_count + tolerated_count);
 }
 
-// The pool grows only to the size that its recent requests would keep open.
 size_t ConnectionPool::CountDueConnects() const {
   if (is_closed_) return 0;
   const Supply supply = MeasureSupply();
   if (is_saturated_) return CountRequiredConnects(supply);
-  const size_t missing_spare_count = std::max(
-      SubtractSaturating(std::min(recent_request_count_, options_.spare_connection_count),
-                         supply.idle_count + supply.opening_count),
-      SubtractSaturating(std::min(recent_request_count_, GetMaxSpareCount()), CountConnections()));
-  size_t optional_count =
-      std::max(requested_connect_count_,
-               std::min(missing_spare_count, static_cast<size_t>(handshake_budget_)));
+  size_t optional_count = requested_connect_count_;
   if (options_.uses_tls) {
     optional_count = std::min(
         optional_count, SubtractSaturating(kMaxOptionalTlsHandshakeCount, supply.opening_count));
@@ -155,11 +142,6 @@ void ConnectionPool::FailFirstRequest(const Status& error) {
 ConnectionPointer ConnectionPool::AcquireConnection(ConnectionRequest request) {
   const MutexLock lock(mutex_);
   now_ = get_time_();
-  if (request.traffic_class == TrafficClass::kInteractive) {
-    handshake_budget_ =
-        std::min<double>(handshake_budget_ + 1 / kRequestsPerSpareConnection, GetMaxSpareCount());
-  }
-  ++recent_request_count_;
   saturated_request_count_ = is_saturated_ ? saturated_request_count_ + 1 : 0;
   ServeWaitingRequests();
   ConnectionPointer connection = TakeIdleConnection(request);
@@ -208,7 +190,7 @@ void ConnectionPool::ReleaseConnection(const ConnectionPointer& connection,
     const Supply supply = MeasureSupply();
     if (disposition != Disposition::kExpired && !is_saturated_ &&
         supply.idle_count + supply.opening_count + requested_connect_count_ <
-            options_.spare_connection_count) {
+            spare_connection_count_) {
       ++requested_connect_count_;
     }
   }
@@ -236,6 +218,7 @@ void ConnectionPool::Close() {
   const MutexLock lock(mutex_);
   is_closed_ = true;
   CloseExpiredConnections();
+  timeout_probe_.reset();
 }
 
 bool ConnectionPool::BeginLookup() {
@@ -285,11 +268,7 @@ PoolAddress* ConnectionPool::BeginConnect() {
     }
   }
   if (best == nullptr) return nullptr;
-  if (requested_connect_count_ > 0) {
-    --requested_connect_count_;
-  } else if (CountRequiredConnects(MeasureSupply()) == 0) {
-    --handshake_budget_;
-  }
+  if (requested_connect_count_ > 0) --requested_connect_count_;
   ++best->connection_count;
   ++best->opening_count;
   best->health.BeginOperation(now_);
@@ -316,20 +295,44 @@ void ConnectionPool::FinishConnect(PoolAddress& address,
   });
   if (has_other_address && http.status().code() != StatusCode::kPermissionDenied) return;
   requested_connect_count_ = 0;
+  renewal_schedule_.RecordConnectFailure(now_);
   FailFirstRequest(http.status());
+}
+
+void ConnectionPool::MeasureServerTimeout() {
+  TimePoint oldest_time = now_;
+  bool has_server_closed_any = false;
+  const auto inspect_connection = [&](const PooledConnection& connection) {
+    oldest_time = std::min(oldest_time, connection.state_start_time);
+    has_server_closed_any |= IsClosedByServer(connection);
+  };
+  if (timeout_probe_) inspect_connection(*timeout_probe_);
+  for (const PoolAddress& address : addresses_) {
+    if (!address.idle_connections.empty()) inspect_connection(*address.idle_connections.front());
+  }
+  renewal_schedule_.RecordLongestIdleTime(now_ - oldest_time, has_server_closed_any);
+  if (has_server_closed_any ||
+      renewal_schedule_.GetMaxIdleTime() == RenewalSchedule::kMaxIdleTime) {
+    timeout_probe_.reset();
+  }
 }
 
 void ConnectionPool::CloseExpiredConnections() {
   size_t idle_count = 0;
   for (const PoolAddress& address : addresses_) idle_count += address.idle_connections.size();
-  const Duration max_surplus_time = options_.uses_tls ? kMaxIdleTime : kMaxSurplusIdleTime;
+  const Duration max_idle_time = renewal_schedule_.GetMaxIdleTime();
+  const Duration max_surplus_time = options_.uses_tls ? max_idle_time : kMaxSurplusIdleTime;
   for (PoolAddress& address : addresses_) {
     for (auto& connections = address.idle_connections; !connections.empty();) {
-      const PooledConnection& oldest = *connections.front();
+      const ConnectionPointer& oldest = connections.front();
       const bool has_expired =
-          now_ - oldest.state_start_time >
-          (idle_count > kRetainedConnectionCount ? max_surplus_time : kMaxIdleTime);
-      if (!is_closed_ && !has_expired && !oldest.http->GetSocket().HasEvents(POLLRDHUP)) break;
+          now_ - oldest->state_start_time >=
+          (idle_count > kRetainedConnectionCount ? max_surplus_time : max_idle_time);
+      if (!is_closed_ && !IsClosedByServer(*oldest)) {
+        if (!has_expired) break;
+        if (!timeout_probe_ && max_idle_time < RenewalSchedule::kMaxIdleTime)
+          timeout_probe_ = oldest;
+      }
       connections.pop_front();
       --address.connection_count;
       --idle_count;
@@ -338,6 +341,26 @@ void ConnectionPool::CloseExpiredConnections() {
   addresses_.remove_if([](const PoolAddress& address) {
     return !address.is_listed && address.connection_count == 0;
   });
+}
+
+void ConnectionPool::RequestRenewals() {
+  std::vector<Duration> idle_times;
+  size_t opening_count = 0;
+  for (const PoolAddress& address : addresses_) {
+    opening_count += address.opening_count;
+    for (const ConnectionPointer& connection : address.idle_connections) {
+      idle_times.push_back(now_ - connection->state_start_time);
+    }
+  }
+  idle_times.resize(idle_times.size() + opening_count, Duration::zero());
+  const size_t used_count = CountConnections() - idle_times.size();
+  const size_t min_count = options_.uses_tls ? options_.min_connection_count : 0;
+  const size_t renewal_count = renewal_schedule_.CountDueRenewals(
+      now_, options_.get_cpu_time(),
+      std::max(SubtractSaturating(min_count, used_count), spare_connection_count_),
+      std::move(idle_times));
+  requested_connect_count_ = std::max(requested_connect_count_, renewal_count);
+  options_.wake_connectors(CountDueConnects());
 }
 
 // Sustained queries would otherwise starve the uploads that commits need.
@@ -354,16 +377,22 @@ void ConnectionPool::PromoteBulkRequests() {
 TimePoint ConnectionPool::RunMaintenance() {
   const MutexLock lock(mutex_);
   now_ = get_time_();
+  const bool renews_connections = options_.min_connection_count > 0 && !is_closed_;
   if (now_ >= next_expiry_time_) {
+    if (renews_connections) MeasureServerTimeout();
     CloseExpiredConnections();
-    recent_request_count_ = recent_request_count_ * (kMaxIdleTime - kExpiryInterval) / kMaxIdleTime;
+    if (renews_connections) RequestRenewals();
+    next_expiry_time_ =
+        now_ + (renews_connections ? RenewalSchedule::kInterval : kMaxSurplusIdleTime);
+  }
+  if (now_ >= next_promotion_time_) {
     PromoteBulkRequests();
-    next_expiry_time_ = now_ + kExpiryInterval;
+    next_promotion_time_ = now_ + kPromotionInterval;
   }
   // The availability of an address changes with time.
   ServeWaitingRequests();
   if (!waiting_requests_.empty()) return now_ + kMinResponseTimeout;
-  return CountConnections() > 0 ? next_expiry_time_ : kNoDeadline;
+  return renews_connections || CountConnections() > 0 ? next_expiry_time_ : kNoDeadline;
 }
 
 }  // namespace coldpage

@@ -6,9 +6,9 @@
 //    different addresses. Unavailable addresses are used only if the server has no other.
 //  - A read takes the least recently used connection, so ordinary traffic keeps the pool open.
 //  - A request without a connection takes the first one that is opened or released.
-//  - Requests earn the handshakes of spare connections, so an unused pool costs nothing.
+//  - A pool with a minimum size replaces its idle connections before they expire.
 //
-// See journal/store-transport.md.
+// See journal/store-transport.md and journal/idle-connections.md.
 
 #include <atomic>
 #include <deque>
@@ -17,6 +17,7 @@
 
 #include "net/address_health.h"
 #include "net/http_connection.h"
+#include "net/renewal_schedule.h"
 
 namespace coldpage {
 
@@ -54,10 +55,12 @@ struct ConnectionRequest {
 };
 
 struct ConnectionPoolOptions {
-  size_t spare_connection_count = 0;  // Opened before any request.
+  size_t min_connection_count = 0;  // Kept open without requests; without TLS, at most 64.
   bool uses_tls = false;
   // Asks up to `count` connectors to call the pool. Called with the pool's mutex held.
   std::function<void(size_t count)> wake_connectors;
+  // Of the connector that calls RunMaintenance.
+  std::function<Duration()> get_cpu_time;
 };
 
 // Does no I/O other than closing sockets. Thread-safe.
@@ -94,7 +97,7 @@ class ConnectionPool {
   PoolAddress* BeginConnect();
   // kCancelled counts as neither success nor failure.
   void FinishConnect(PoolAddress& address, Result<std::unique_ptr<HttpConnection>> http);
-  // Closes the connections that have expired. Returns the time by which to call it again.
+  // Closes expired connections and requests renewals. Returns the time by which to call it again.
   TimePoint RunMaintenance();
 
  private:
@@ -108,7 +111,6 @@ class ConnectionPool {
   bool IsAvailable(const PoolAddress& address) const REQUIRES(mutex_);
   Supply MeasureSupply() const REQUIRES(mutex_);
   size_t CountConnections() const REQUIRES(mutex_);
-  size_t GetMaxSpareCount() const;
   size_t GetReservedCount(TrafficClass traffic_class) const;
   size_t CountRequiredConnects(const Supply& supply) const REQUIRES(mutex_);
   size_t CountDueConnects() const REQUIRES(mutex_);
@@ -116,23 +118,28 @@ class ConnectionPool {
   void ServeWaitingRequests() REQUIRES(mutex_);
   void FailFirstRequest(const Status& error) REQUIRES(mutex_);
   void PromoteBulkRequests() REQUIRES(mutex_);
+  void MeasureServerTimeout() REQUIRES(mutex_);
   void CloseExpiredConnections() REQUIRES(mutex_);
+  void RequestRenewals() REQUIRES(mutex_);
 
   const std::function<TimePoint()> get_time_;
   const ConnectionPoolOptions options_;
+  const size_t spare_connection_count_;  // Opened at the start, and kept beside those in use.
   std::atomic<bool> is_saturated_ = false;
   Mutex mutex_;
   TimePoint now_ GUARDED_BY(mutex_);  // Read once by each public method that needs it.
   std::list<PoolAddress> addresses_ GUARDED_BY(mutex_);
   std::map<std::pair<TrafficClass, uint64_t>, ConnectionRequest> waiting_requests_
       GUARDED_BY(mutex_);
-  double handshake_budget_ GUARDED_BY(mutex_);  // For connections that no request waits for.
-  size_t requested_connect_count_ GUARDED_BY(mutex_) = 0;  // These need no budget.
-  size_t recent_request_count_ GUARDED_BY(mutex_) = 0;     // Decays exponentially.
+  RenewalSchedule renewal_schedule_ GUARDED_BY(mutex_);
+  // An expired connection that stays open and unused, to measure the server's idle timeout.
+  ConnectionPointer timeout_probe_ GUARDED_BY(mutex_);
+  size_t requested_connect_count_ GUARDED_BY(mutex_);      // No request waits for these.
   size_t saturated_request_count_ GUARDED_BY(mutex_) = 0;  // Since saturation began.
   Duration mean_latency_ GUARDED_BY(mutex_);
   TimePoint next_lookup_time_ GUARDED_BY(mutex_);  // kNoDeadline during a lookup.
   TimePoint next_expiry_time_ GUARDED_BY(mutex_);
+  TimePoint next_promotion_time_ GUARDED_BY(mutex_);
   bool is_closed_ GUARDED_BY(mutex_) = false;
 };
 

@@ -1,25 +1,34 @@
 #include "net/connection_pool.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <random>
 #include <set>
 
 #include "tests/support/assertions.h"
 #include "util/file_descriptor.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {
 
 using namespace std::chrono_literals;
 
+// The reserve of 4 is not ready for queries.
+constexpr size_t kFullReadyCount = 256 - 4;
+
 // Plays the connectors and the server, on virtual time.
 class ConnectionPoolTest : public testing::Test {
  protected:
-  void CreatePool(size_t spare_connection_count, char address_count = 1, bool uses_tls = false) {
+  static void SetUpTestSuite() { ReserveDescriptors(); }
+
+  void CreatePool(size_t min_connection_count, char address_count = 1, bool uses_tls = false) {
     pool_ = std::make_unique<ConnectionPool>(
         [this] { return now_; },
-        ConnectionPoolOptions{spare_connection_count, uses_tls, [](size_t) {}});
+        ConnectionPoolOptions{min_connection_count, uses_tls, [](size_t) {},
+                              [this] { return cpu_time_; }});
     ListAddresses(0, address_count);
     OpenDueConnections();
   }
@@ -34,13 +43,49 @@ class ConnectionPoolTest : public testing::Test {
     pool_->RunMaintenance();
     size_t opened_count = 0;
     for (; PoolAddress* const address = pool_->BeginConnect(); ++opened_count) {
+      cpu_time_ += handshake_cpu_time_;
+      if (server_connections_.size() >= server_connection_limit_) {
+        pool_->FinishConnect(*address, Status(StatusCode::kIoError, "connection refused"));
+        continue;
+      }
       std::array<int, 2> descriptors{};
       COLDPAGE_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()) == 0);
-      server_sockets_.emplace_back(descriptors[0]);
+      server_connections_[descriptors[1]] = {FileDescriptor(descriptors[0]), now_};
       pool_->FinishConnect(
           *address, std::make_unique<HttpConnection>(std::make_unique<Socket>(descriptors[1])));
     }
     return opened_count;
+  }
+
+  struct IdlePeriod {
+    size_t connect_count = 0;
+    size_t max_interval_connect_count = 0;
+    size_t min_ready_count = SIZE_MAX;
+    size_t max_open_count = 0;
+    size_t server_close_count = 0;
+  };
+
+  // Lets `duration` pass with no request other than a lease poll in each interval.
+  IdlePeriod RunIdlePeriod(Duration duration, bool sends_polls = true) {
+    IdlePeriod period;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += RenewalSchedule::kInterval;
+      std::erase_if(server_connections_, [&](const auto& entry) {
+        pollfd request{.fd = entry.second.socket.get(), .events = POLLRDHUP};
+        if (poll(&request, 1, 0) > 0) return true;
+        const bool has_timed_out = now_ - entry.second.last_use_time >= server_idle_timeout_;
+        period.server_close_count += has_timed_out;
+        return has_timed_out;
+      });
+      const size_t connect_count = OpenDueConnections();
+      period.connect_count += connect_count;
+      period.max_interval_connect_count =
+          std::max(period.max_interval_connect_count, connect_count);
+      period.min_ready_count = std::min(period.min_ready_count, pool_->CountReadyConnections());
+      period.max_open_count = std::max(period.max_open_count, server_connections_.size());
+      if (sends_polls) FinishRequest(AcquireConnection(TrafficClass::kControl));
+    }
+    return period;
   }
 
   ConnectionPointer AcquireConnection(TrafficClass traffic_class = TrafficClass::kInteractive) {
@@ -53,6 +98,7 @@ class ConnectionPoolTest : public testing::Test {
 
   void FinishRequest(const ConnectionPointer& connection) {
     ASSERT_NE(connection, nullptr);
+    server_connections_.at(connection->http->GetSocket().GetDescriptor()).last_use_time = now_;
     pool_->RecordResponse(*connection, false);
     pool_->ReleaseConnection(connection, ConnectionPool::Disposition::kReuse);
   }
@@ -69,9 +115,18 @@ class ConnectionPoolTest : public testing::Test {
     return addresses;
   }
 
+  struct ServerConnection {
+    FileDescriptor socket;
+    TimePoint last_use_time;
+  };
+
   TimePoint now_{1h};
+  Duration cpu_time_{0};
+  Duration handshake_cpu_time_{0};
+  Duration server_idle_timeout_ = 20s;
+  size_t server_connection_limit_ = SIZE_MAX;
   std::unique_ptr<ConnectionPool> pool_;
-  std::vector<FileDescriptor> server_sockets_;
+  std::map<int, ServerConnection> server_connections_;  // By the descriptor of the client.
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Result<ConnectionPointer>> deliveries_;
 };
@@ -86,23 +141,106 @@ TEST_F(ConnectionPoolTest, PollsKeepPoolOpenWithoutHandshakes) {
   EXPECT_EQ(pool_->CountReadyConnections(), 30);
 }
 
-TEST_F(ConnectionPoolTest, UnusedPoolIsNotReplaced) {
-  CreatePool(8);
-  server_sockets_.clear();
-  now_ += 1s;
-  EXPECT_EQ(OpenDueConnections(), 0);
-  EXPECT_EQ(pool_->CountReadyConnections(), 0);
+TEST_F(ConnectionPoolTest, PoolWithoutMinimumIsNotRenewed) {
+  CreatePool(0, 1, /*uses_tls=*/true);
+  pool_->OpenConnections(8);
+  EXPECT_EQ(OpenDueConnections(), 8);
+  EXPECT_EQ(RunIdlePeriod(20s, /*sends_polls=*/false).connect_count, 0);
+  EXPECT_TRUE(server_connections_.empty());
+  EXPECT_EQ(pool_->RunMaintenance(), kNoDeadline);
 }
 
-TEST_F(ConnectionPoolTest, RequestsEarnReplacementsOfExpiredConnections) {
-  CreatePool(8);
-  // The initial budget is for 8 connections, and 128 requests earn 2.
-  for (const size_t expected_count : {8, 2, 2}) {
-    for (int request_index = 0; request_index < 128; ++request_index) RunRound(1);
-    server_sockets_.clear();
-    now_ += 1s;
-    EXPECT_EQ(OpenDueConnections(), expected_count);
+TEST_F(ConnectionPoolTest, PoolWithoutTlsKeeps64Connections) {
+  CreatePool(256);
+  const IdlePeriod period = RunIdlePeriod(1min);
+  EXPECT_EQ(period.min_ready_count, 64 - 4);
+  EXPECT_EQ(period.connect_count, 0);
+}
+
+TEST_F(ConnectionPoolTest, IdleTlsPoolKeepsItsSizeWithEvenRenewals) {
+  CreatePool(256, 8, /*uses_tls=*/true);
+  RunIdlePeriod(10s);
+  const IdlePeriod period = RunIdlePeriod(1min);
+  EXPECT_GE(period.min_ready_count, kFullReadyCount);
+  EXPECT_EQ(period.server_close_count, 0);
+  // The floor is 256 in 15 s, less 5 polls a second.
+  EXPECT_LE(period.connect_count, 60 * 14);
+  EXPECT_LE(period.max_interval_connect_count, 7);
+}
+
+TEST_F(ConnectionPoolTest, RenewsConnectionsOfABurstBeforeTheyExpireTogether) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  RunIdlePeriod(10s);
+  std::mt19937 generator(1);
+  for (int burst_index = 0; burst_index < 12; ++burst_index) {
+    RunRound(generator() % 2 == 0 ? kFullReadyCount : generator() % kFullReadyCount);
+    const IdlePeriod period = RunIdlePeriod(1s + generator() % 20 * 1s);
+    EXPECT_GE(period.min_ready_count, kFullReadyCount);
+    EXPECT_LE(period.max_interval_connect_count, 7);
+    EXPECT_LE(period.max_open_count, 2 * 256);
   }
+}
+
+TEST_F(ConnectionPoolTest, FrequentBurstsNeedNoRenewals) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  RunIdlePeriod(10s);
+  for (int burst_index = 0; burst_index < 6; ++burst_index) {
+    RunRound(kFullReadyCount);
+    EXPECT_EQ(RunIdlePeriod(5s).connect_count, 0);
+  }
+}
+
+TEST_F(ConnectionPoolTest, FollowsIdleTimeoutOfServer) {
+  CreatePool(256, 8, /*uses_tls=*/true);
+  for (const int timeout_seconds : {5, 10, 3, 30}) {
+    server_idle_timeout_ = timeout_seconds * 1s;
+    RunIdlePeriod(30s);
+    const IdlePeriod period = RunIdlePeriod(30s);
+    EXPECT_GE(period.min_ready_count, kFullReadyCount) << timeout_seconds;
+    // The server closes only the probes.
+    EXPECT_LE(period.server_close_count, timeout_seconds < 15 ? 60 : 0) << timeout_seconds;
+    EXPECT_LE(period.connect_count, 30 * 256 / (std::min(timeout_seconds, 15) - 1))
+        << timeout_seconds;
+  }
+}
+
+TEST_F(ConnectionPoolTest, RecoversFromServerRestart) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  RunIdlePeriod(10s);
+  RunRound(kFullReadyCount);
+  server_connections_.clear();
+  RunIdlePeriod(30s);
+  const IdlePeriod period = RunIdlePeriod(30s);
+  EXPECT_GE(period.min_ready_count, kFullReadyCount);
+  EXPECT_LE(period.connect_count, 30 * 14);
+}
+
+TEST_F(ConnectionPoolTest, RenewalsTakeAtMostFivePercentOfACore) {
+  handshake_cpu_time_ = 4ms;
+  server_idle_timeout_ = 5s;
+  CreatePool(256, 1, /*uses_tls=*/true);
+  RunIdlePeriod(30s);
+  const Duration cpu_time = RunIdlePeriod(100s).connect_count * handshake_cpu_time_;
+  EXPECT_GT(cpu_time, 4800ms);
+  EXPECT_LT(cpu_time, 5200ms);
+}
+
+TEST_F(ConnectionPoolTest, RetriesRefusedRenewalEvery15Seconds) {
+  server_connection_limit_ = 0;
+  CreatePool(256, 1, /*uses_tls=*/true);
+  EXPECT_EQ(RunIdlePeriod(1min, /*sends_polls=*/false).connect_count, 4);
+  server_connection_limit_ = SIZE_MAX;
+  RunIdlePeriod(25s, /*sends_polls=*/false);
+  EXPECT_GE(pool_->CountReadyConnections(), kFullReadyCount);
+}
+
+TEST_F(ConnectionPoolTest, ReturnsConnectionsToServerAtItsLimit) {
+  server_connection_limit_ = 150;
+  CreatePool(256, 1, /*uses_tls=*/true);
+  EXPECT_EQ(RunIdlePeriod(5s).max_open_count, 150);
+  // Only the polls keep connections open.
+  EXPECT_LE(RunIdlePeriod(15s).min_ready_count, 75 + 7);
+  EXPECT_TRUE(deliveries_.empty());
 }
 
 TEST_F(ConnectionPoolTest, ReservesConnectionsForEarlierClasses) {
@@ -118,16 +256,10 @@ TEST_F(ConnectionPoolTest, ReservesConnectionsForEarlierClasses) {
   EXPECT_EQ(deliveries_.begin()->first, last_request_id_);
 }
 
-TEST_F(ConnectionPoolTest, TlsPoolGrowsToTheSizeThatAllRequestsKeepOpen) {
-  CreatePool(32, 1, /*uses_tls=*/true);
-  size_t opened_count = 0;
-  for (int request_index = 0; request_index < 1000; ++request_index) {
-    now_ += 80ms;
-    FinishRequest(AcquireConnection(TrafficClass::kBulk));
-    opened_count += OpenDueConnections();
-  }
-  EXPECT_EQ(opened_count, 96);
-  EXPECT_EQ(pool_->CountReadyConnections(), 126);
+TEST_F(ConnectionPoolTest, SaturatedTlsPoolIsNotRenewed) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  pool_->SetSaturated(true);
+  EXPECT_EQ(RunIdlePeriod(20s).connect_count, 0);
 }
 
 TEST_F(ConnectionPoolTest, SaturatedTlsPoolGrowsOnlyForALongQueue) {

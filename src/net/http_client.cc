@@ -12,6 +12,12 @@ constexpr size_t kFirstInteractiveLoopIndex = 2;
 // A narrow round then wakes one thread, and a wide one uses all.
 constexpr uint64_t kConsecutiveRequestsPerLoop = 16;
 
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<HttpClient>> HttpClient::Create(const std::string& url,
@@ -31,8 +37,9 @@ HttpClient::HttpClient(std::unique_ptr<Route> route, const HttpClientOptions& op
     : route_(std::move(route)),
       pool_(std::make_shared<ConnectionPool>(
           [] { return GetSystemRuntime().GetTime(); },
-          ConnectionPoolOptions{options.spare_connection_count, route_->UsesTls(),
-                                [this](size_t count) { WakeConnectors(count); }})) {
+          ConnectionPoolOptions{options.min_connection_count, route_->UsesTls(),
+                                [this](size_t count) { WakeConnectors(count); },
+                                GetThreadCpuTime})) {
   loops_.emplace_back(*pool_, *route_, TrafficClass::kControl, options.user_agent);
   loops_.emplace_back(*pool_, *route_, TrafficClass::kBulk, options.user_agent);
   for (size_t index = 0; index < options.thread_count; ++index) {

@@ -11,7 +11,7 @@ struct HttpClientOptions {
   std::string user_agent = "coldpage";
   std::string ca_bundle_path;                    // Empty: the system's certificates.
   Environment environment = GetProcessVariable;  // For the proxy variables and SSL_CERT_DIR.
-  size_t spare_connection_count = 0;             // See ConnectionPoolOptions.
+  size_t min_connection_count = 0;               // See ConnectionPoolOptions.
   size_t thread_count = 1;                       // For interactive transfers.
   size_t handshake_thread_count = 1;
   AddressResolver resolve_address = ResolveSocketAddresses;

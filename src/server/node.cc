@@ -11,7 +11,6 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kIdleStoreConnectionCount = 64;
 constexpr size_t kMaxTransferThreadCount = 3;
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
@@ -89,7 +88,7 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
   ASSIGN_OR_RETURN(engine_options.store,
                    OpenObjectStore(options.store_url,
                                    {.user_agent = "coldpage/" + options.node_id,
-                                    .idle_connection_count = kIdleStoreConnectionCount,
+                                    .idle_connection_count = options.store_connection_count,
                                     .transfer_thread_count = std::clamp<size_t>(
                                         options.thread_count - 1, 1, kMaxTransferThreadCount)}));
   engine_options.peer_client =

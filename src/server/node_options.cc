@@ -28,13 +28,16 @@ uint64_t GetMaxCacheBytes(const std::string& cache_directory) {
 }
 
 // Clients get half of the descriptors, requests a quarter for forwarding, and temporary files an
-// eighth. Requests get half of the threads, and idle connections an eighth at most.
+// eighth. The last eighth is for store connections, which a renewal can double. Requests get half
+// of the threads, and idle connections an eighth at most.
 void DivideProcessLimits(NodeOptions& options) {
   const uint64_t descriptor_count = GetDescriptorLimit();
   const uint64_t thread_count = GetThreadLimit();
   options.max_request_count =
       std::min({options.max_request_count, thread_count / 2, descriptor_count / 4});
   options.max_temporary_file_count = descriptor_count / 8;
+  options.store_connection_count = std::min(
+      options.store_connection_count, std::max(descriptor_count / 16, kMinStoreConnectionCount));
   options.http.max_connection_count = std::min(kMaxClientConnectionCount, descriptor_count / 2);
   options.websockets.max_connection_count = options.http.max_connection_count / 2;
   options.http.max_keep_alive_worker_count =

@@ -8,6 +8,9 @@
 
 namespace coldpage {
 
+// A smaller pool would reserve no connection for leases.
+inline constexpr size_t kMinStoreConnectionCount = 16;
+
 struct NodeOptions {
   std::string store_url;
   std::string listen_address;
@@ -16,7 +19,8 @@ struct NodeOptions {
   std::string cache_directory;
   uint64_t cache_bytes = kGiB;
   uint64_t memory_limit_bytes = 2 * kGiB;
-  size_t thread_count = 0;  // The CPUs to use. Zero for all that the process may use.
+  size_t thread_count = 0;              // The CPUs to use. Zero for all that the process may use.
+  size_t store_connection_count = 256;  // Kept open while the node is idle.
 
   Credentials credentials;
   std::string tls_certificate_file;

@@ -119,7 +119,8 @@ class ObjectStore {
 
 struct StoreOptions {
   std::string user_agent = "coldpage";
-  // Idle connections that are opened beforehand, so that a cold query waits for no handshake.
+  // Connections that are kept open without requests, so that a cold query waits for no handshake.
+  // Without TLS, at most 64 are.
   size_t idle_connection_count = 0;
   // Threads for the transfers that queries wait for.
   size_t transfer_thread_count = 1;

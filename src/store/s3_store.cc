@@ -151,7 +151,7 @@ Result<std::shared_ptr<ObjectStore>> OpenS3Store(const std::string& url,
                        return ExecuteHttpRequest(request, client_options);
                      });
                    }));
-  client_options.spare_connection_count = options.idle_connection_count;
+  client_options.min_connection_count = options.idle_connection_count;
   client_options.thread_count = std::max<size_t>(options.transfer_thread_count, 1);
   // Without a pool, each request of the first rounds waits for a handshake.
   if (options.idle_connection_count == 0) {
