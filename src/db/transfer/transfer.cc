@@ -164,15 +164,16 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
   EngineContext& context = database.GetEngine();
   PageSource& pages = *file.pages;
   const uint64_t file_bytes = uint64_t{pages.GetPageCount()} * pages.GetPageSize();
-  LayoutOptions layout = context.GetLayoutOptions();
-  if (options.prefers_fast_compression && file_bytes <= kMaxFastCompressionBytes) {
-    layout.compression_level = kFastCompressionLevel;
-  }
   ASSIGN_OR_RETURN(MemoryPool::Grant memory, context.bulk_memory.ReserveWithLowPriority(
                                                  file_bytes, context.options.transfer_concurrency));
   SnapshotLoader& loader = database.GetReader().GetLoader();
   std::shared_ptr<Snapshot> snapshot;
   const auto upload_content = [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
+    // A process knows the store's format only after its first manifest write.
+    LayoutOptions layout = context.GetLayoutOptions();
+    if (options.prefers_fast_compression && file_bytes <= kMaxFastCompressionBytes) {
+      layout.compression_level = kFastCompressionLevel;
+    }
     ASSIGN_OR_RETURN(Content content,
                      PackDatabase(pages, {context.runtime, uploads, loader, memory.concurrency,
                                           context.fleet_state->GetObservedJoinColumns(),
