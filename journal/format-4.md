@@ -33,6 +33,23 @@ statement and from the fleet-wide state, which has 8 bytes for a tenant.
 - The join index embeds only what is smaller than a request's cost in a herd, and splits a section from 64 KiB instead of 1.25 MiB.
   That made the rule unnecessary that dropped optional sections to embed the rest, and it is deleted.
 
+## Keeping the hints right
+
+An independent test found no wrong answer, and these extra reads. The counts are for `suite` at 80 MB, on a node without hydration.
+
+| Case | 0.3.0 | First version | Now | Change |
+|---|---|---|---|---|
+| Import by a new process | | Often no parts | Parts | It read the store's format before the probe had ended |
+| Idle work after a wake | No read | All parts | No read | The size class lists the sections of the installed parts only |
+| Join after `RENAME TABLE` | 2 rounds | 3 rounds, 2.9 MB | 2 rounds, 0.7 MB | A commit that gives a root page to another table name needs a compaction |
+| New table on a dropped one's pages | 1 round | 2 rounds, 1.9 MB | 1 round, 70 kB | A schema change stores a reused page whole, not as a diff against another part |
+| First wake after a restore | 2 rounds | 3, or 4 with hydration | 2 rounds | Restore and undelete store the parts' hints. A stale bundle falls back to the object |
+| Each later statement on another table | 1 round | 2 rounds | 2 rounds once, then 1 | Without load, the first missing part fetches all |
+| Large commit | | All parts | No other part | The layout of a delta skips the tables whose parts are missing |
+
+These still take one round more than on 0.3.0: the fleet's first statement on a view, a wake from a disk cache that lacks the part,
+the first wake of a fork of an old version, and under load or without hydration a later statement on other tables.
+
 ## What the format leaves room for
 
 **Incremental compaction.** Each reference in the part list has its own object identity. A compaction can therefore keep the parts whose

@@ -2,7 +2,9 @@
 // otherwise uploaded groups with a segment. journal/commit-encoding.md compares the encodings.
 
 #include <algorithm>
+#include <map>
 
+#include "btree/tree.h"
 #include "format/commit_log.h"
 #include "format/page_codec.h"
 #include "format/shared_content.h"
@@ -95,14 +97,42 @@ bool ChangesSchema(const std::vector<ChangedPage>& pages, const DatabaseHeader& 
   return !old_header.ok() || old_header->schema_cookie != header.schema_cookie;
 }
 
-// `is_metadata` says that a cold query reads the page before it has any frame.
+bool HasBootParts(const ContentView& view) {
+  return view.GetBootParts() != nullptr && !view.GetBootParts()->GetReferences().empty();
+}
+
+// Returns whether the commit gives a root page to a table of another name, as ALTER TABLE RENAME
+// does. That table is then in another part of the boot segment than round 1 requests.
+bool ReassignsRootPage(Snapshot& base, PageChanges& changes, CommittedPageSource& source,
+                       const DatabaseHeader& header) {
+  if (!HasBootParts(base.GetView())) return false;
+  const std::vector<PageNumber> no_pages;
+  CommittedPageSource base_source(base, changes, no_pages);
+  const auto base_schema = ReadSchema(base_source, header);
+  const auto schema = ReadSchema(source, header);
+  if (!base_schema.ok() || !schema.ok()) return false;
+  std::map<PageNumber, uint16_t> name_ids;
+  for (const SchemaEntry& entry : *base_schema) {
+    if (entry.root_page != 0) name_ids[entry.root_page] = ComputeNameId(entry.table_name);
+  }
+  return std::ranges::any_of(*schema, [&](const SchemaEntry& entry) {
+    const auto found = name_ids.find(entry.root_page);
+    return found != name_ids.end() && found->second != ComputeNameId(entry.table_name);
+  });
+}
+
 Result<std::string> EncodeChangedPage(const ContentView& base, const ChangedPage& page,
-                                      bool is_metadata) {
+                                      bool changes_schema, PageKind kind) {
+  // A cold query reads such a page before it has any frame.
+  const bool is_metadata = changes_schema || kind == PageKind::kInterior;
   if (page.old_image.empty()) return EncodePage(page.new_image.view());
   std::string diff = EncodePageDiff(page.new_image.view(), page.old_image.view());
   const bool may_be_reused = diff.size() > page.new_image.size() / kSmallDiffDivisor ||
                              page.old_image.view().front() != page.new_image.view().front();
   if (!is_metadata && !may_be_reused) return diff;
+  // The page can pass to another table, whose queries do not read the old image's part.
+  if (changes_schema && may_be_reused && HasBootParts(base))
+    return EncodePage(page.new_image.view());
   ASSIGN_OR_RETURN(const bool depends_on_frame, base.DependsOnFrame(page.page_number));
   if (!depends_on_frame) return diff;
   // A page from the freelist gains little from its old image, and can now hold statistics.
@@ -120,7 +150,7 @@ Result<std::optional<std::string>> EncodePageDiffs(const ContentView& base,
   for (const ChangedPage& page : pages) {
     const PageKind kind = ClassifyPage(page.new_image.view(), page.page_number, header.usable_size);
     ASSIGN_OR_RETURN(const std::string encoded,
-                     EncodeChangedPage(base, page, changes_schema || kind == PageKind::kInterior));
+                     EncodeChangedPage(base, page, changes_schema, kind));
     builder.AddPage(page.page_number, encoded);
     if (builder.GetEncoded().size() > max_bytes) return std::nullopt;
   }
@@ -130,7 +160,6 @@ Result<std::optional<std::string>> EncodePageDiffs(const ContentView& base,
 // Uploads `page_numbers`, and adds the objects to `content` and to its last record.
 Status UploadPages(Snapshot& base, PageSource& source, std::vector<PageNumber> page_numbers,
                    std::string join_index_patch, const PackContext& context, Content& content) {
-  RETURN_IF_ERROR(base.LoadBootParts({.priority = Priority::kLarge}));
   ASSIGN_OR_RETURN(
       PageInventory inventory,
       PageInventory::Scan(context.runtime, source, std::move(page_numbers), context.concurrency));
@@ -176,6 +205,9 @@ Result<Content> EncodeCommit(Snapshot& base, PageChanges& changes, const PackLim
   }
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadHeaderOrDefaults(source));
   ASSIGN_OR_RETURN(std::vector<ChangedPage> pages, ReadChangedPages(base, changes, changed_pages));
+  if (ChangesSchema(pages, header) && ReassignsRootPage(base, changes, source, header)) {
+    record.set_needs_compaction(true);
+  }
   std::string patch = ComputeJoinIndexPatch(pages, header.usable_size);
   std::erase_if(pages, [](const ChangedPage& page) {
     return page.old_image.view() == page.new_image.view();

@@ -64,6 +64,7 @@ class LayoutPlanner {
   }
 
   Result<LayoutPlan> PlanDelta(const ContentView& previous) && {
+    previous_parts_ = previous.GetBootParts();
     RETURN_IF_ERROR(EmbedMetadata());
     for (const PageNumber page : inventory_.GetPages()) {
       if (inventory_.GetKind(page) == PageKind::kInterior) EmbedPages({&page, 1});
@@ -71,8 +72,11 @@ class LayoutPlanner {
     const Content& content = previous.GetContent();
     for (const PageNumber page : inventory_.GetPages()) {
       if (page > content.page_count() || content.page_size() != source_.GetPageSize()) continue;
-      ASSIGN_OR_RETURN(const PagePlacement placement, previous.GetPlacement(page));
-      if (!placement.encoded_page.empty() && IsTiny({&page, 1})) EmbedPages({&page, 1});
+      const Result<PagePlacement> placement = previous.GetPlacement(page);
+      // The transaction did not read the stored page, and a commit does not wait for its part.
+      if (IsMissingPartError(placement.status())) continue;
+      RETURN_IF_ERROR(placement);
+      if (!placement->encoded_page.empty() && IsTiny({&page, 1})) EmbedPages({&page, 1});
     }
     TakeRemainingPages(AddSequence(GROUP_ROLE_DELTA));
     return std::move(plan_);
@@ -133,7 +137,14 @@ class LayoutPlanner {
     return {};
   }
 
-  Status EmbedShadowTableInteriors(const std::vector<SchemaEntry>& schema) {
+  Status EmbedShadowTableInteriors(std::vector<SchemaEntry> schema) {
+    // A commit does not wait for the part of a virtual table that it has not used.
+    std::erase_if(schema, [&](const SchemaEntry& entry) {
+      return previous_parts_ != nullptr && IsVirtualTable(entry) &&
+             previous_parts_
+                 ->ListMissingParts(TableBucketSet().set(GetTableBucket(ComputeNameId(entry.name))))
+                 .any();
+    });
     ASSIGN_OR_RETURN(std::vector<std::vector<PageNumber>> groups,
                      ListShadowTableInteriorPages(source_, inventory_.GetHeader(), schema));
     std::ranges::stable_sort(groups, {}, &std::vector<PageNumber>::size);
@@ -349,6 +360,7 @@ class LayoutPlanner {
   PageInventory inventory_;
   std::vector<PageNumber> parent_pages_;  // Indexed by page number. Zero for a root.
   uint64_t max_embedded_page_count_ = 0;
+  const BootParts* previous_parts_ = nullptr;  // Only for a delta.
   LayoutPlan plan_;
 };
 

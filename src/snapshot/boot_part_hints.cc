@@ -8,6 +8,8 @@ std::string GetBootPartName(size_t part_count, size_t part_index) {
   return fmt::format("boot.{}.{}", part_count, part_index);
 }
 
+bool IsBootPartName(std::string_view name) { return name.starts_with("boot."); }
+
 SectionInfo DescribeBootPart(const SegmentRef& reference, size_t part_count, size_t part_index) {
   return {.name = GetBootPartName(part_count, part_index),
           .size = reference.length(),

@@ -15,6 +15,7 @@ inline constexpr uint64_t kMaxFewPartsBootBytes = 768 * kKiB;
 
 // The name of a join index section has no period.
 std::string GetBootPartName(size_t part_count, size_t part_index);
+bool IsBootPartName(std::string_view name);
 SectionInfo DescribeBootPart(const SegmentRef& reference, size_t part_count, size_t part_index);
 // Returns the parts that have pages, in order.
 std::vector<SectionInfo> ListBootParts(const ContentView& view);

@@ -6,6 +6,8 @@
 namespace coldpage {
 namespace {
 
+constexpr size_t kUploadConcurrency = 64;
+
 std::pair<uint64_t, uint64_t> GetPartPosition(const SegmentRef& reference) {
   return {reference.object_identity(), reference.offset()};
 }
@@ -70,6 +72,10 @@ Status BootPartStore::LoadParts(const ContentView& view, const TableBucketSet& b
     const BootPartSet missing_parts = InstallCachedParts(view, buckets);
     if (missing_parts.none()) return {};
     ASSIGN_OR_RETURN(const PartRequests requests, RequestParts(view, missing_parts, context));
+    // Without load, a wake takes this extra round once, and not for each further table.
+    if (!requests.reads.empty() && access_->scheduler.AllowsOptionalWork()) {
+      PrefetchParts(view, {.priority = Priority::kLarge});
+    }
     RETURN_IF_ERROR(wait_for_arrival(sections_->JoinSectionsInFlight(requests.hints)));
     Status damage;
     ObjectName damaged_object;
@@ -90,6 +96,16 @@ Status BootPartStore::LoadParts(const ContentView& view, const TableBucketSet& b
       return access_->ExplainFailedRead(damaged_object, damage);
     }
   }
+}
+
+Status BootPartStore::StoreHints(const ContentView& view) {
+  RETURN_IF_ERROR(LoadParts(view, TableBucketSet().set(), {.priority = Priority::kBackground}));
+  const std::vector<SectionInfo> parts = ListBootParts(view);
+  return RunInParallel(access_->GetRuntime(), parts.size(), kUploadConcurrency, [&](size_t index) {
+    Bytes bytes = sections_->FindSection(parts[index]);
+    // The hint of a part that the cache has evicted is left to the next repair.
+    return bytes.empty() ? Status() : sections_->StoreSection(parts[index], std::move(bytes));
+  });
 }
 
 Result<BootPartStore::PartRequests> BootPartStore::RequestParts(const ContentView& view,

@@ -25,6 +25,8 @@ class BootPartStore : public std::enable_shared_from_this<BootPartStore> {
                    const FetchContext& context);
   // Returns a bucket of each missing part that is in flight.
   TableBucketSet ListBucketsInFlight(const ContentView& view);
+  // See SnapshotLoader::StoreBootPartHints.
+  Status StoreHints(const ContentView& view);
 
  private:
   // The requests that deliver some parts.

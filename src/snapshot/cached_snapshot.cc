@@ -86,8 +86,6 @@ std::unique_ptr<PageSource> CreatePageSource(std::shared_ptr<Snapshot> snapshot,
 }
 
 SizeClass GetSizeClass(Snapshot& snapshot) {
-  // After an error, the fleet only lacks some sections until a plan records them.
-  std::ignore = snapshot.LoadBootParts({.priority = Priority::kBackground});
   std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->DescribeSections();
   std::erase_if(sections, [](const SectionInfo& section) { return section.is_embedded; });
   // Round 1 needs the size of a part only to read it in stripes.

@@ -220,7 +220,9 @@ std::function<void(Result<Bytes>)> SectionStore::ExpectSection(const SectionInfo
   if (!in_flight_.emplace(section.name, request).second) return nullptr;
   return [self = shared_from_this(), request, name = section.name,
           size = section.size](Result<Bytes> bytes) {
-    if (bytes.ok() || !request->HasListeners()) return self->FinishSection(name, std::move(bytes));
+    if (bytes.ok() || !request->HasListeners() || IsBootPartName(name)) {
+      return self->FinishSection(name, std::move(bytes));
+    }
     self->StartSectionRead({name, size},
                            self->access_->MakeRoundOptions({}, GetStripeCount(size), size, false));
   };

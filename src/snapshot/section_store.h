@@ -42,7 +42,8 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   // which are at most `max_bytes`.
   uint64_t HydrateUsedSections(const ContentView& view, uint64_t max_bytes);
   // Treats `section` as in flight until the result is called, once, with its bytes or an error.
-  // After an error, a section that a caller already waits for is read from its own key.
+  // After an error, a section that a caller already waits for is read from its own key. A part of
+  // the boot segment is not, since its object needs fewer requests and cannot be stale.
   // Returns null if the section is already requested.
   std::function<void(Result<Bytes>)> ExpectSection(const SectionInfo& section);
   // Blocks while the section is in flight.

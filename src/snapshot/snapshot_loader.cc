@@ -32,7 +32,11 @@ class CachingSnapshotLoader final : public SnapshotLoader,
   void StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
                      std::function<void(std::optional<Content>)> on_content) override {
     // A disk cache that has the boot hint also has the sections of an earlier bundle.
-    if (hints_->StartColdLoad(hint, context, std::move(on_content))) return;
+    if (hints_->StartColdLoad(hint, context, std::move(on_content))) {
+      const MutexLock lock(mutex_);
+      unrequested_sections_ = hint.sections;
+      return;
+    }
     if (hint.reads_section_bundle)
       return StartBundleRead(context, /*has_sections=*/true, UINT64_MAX);
     if (hint.copy_stripe_count == 0) return;
@@ -81,6 +85,7 @@ class CachingSnapshotLoader final : public SnapshotLoader,
                                                     previous ? &previous->GetView() : nullptr));
     std::shared_ptr<Snapshot> snapshot = CreateSnapshot(std::move(segments), std::move(view));
     SelectPreloadedParts(*snapshot);
+    RequestSectionsOfMissingParts(*snapshot, context);
     if (bundle) DeliverBundle(*bundle, *snapshot, context);
     return snapshot;
   }
@@ -120,6 +125,10 @@ class CachingSnapshotLoader final : public SnapshotLoader,
 
   Status UpdateSectionBundle(Snapshot& snapshot) override {
     return WriteSectionBundle(stores_, snapshot);
+  }
+
+  Status StoreBootPartHints(Snapshot& snapshot) override {
+    return stores_.boot_parts->StoreHints(snapshot.GetView());
   }
 
   Status CopyHints(Snapshot& snapshot, const std::string& destination_name,
@@ -190,20 +199,34 @@ class CachingSnapshotLoader final : public SnapshotLoader,
     return snapshot;
   }
 
+  // Returns whether the caches had all parts of the boot segment that are among `predicted`.
+  bool InstallPredictedParts(const ContentView& view, std::span<const SectionEstimate> predicted) {
+    const BootParts* parts = view.GetBootParts();
+    if (parts == nullptr || predicted.empty()) return true;
+    const size_t part_count = parts->GetReferences().size();
+    TableBucketSet buckets;
+    for (size_t index = 0; index < part_count; ++index) {
+      buckets[index] = std::ranges::count(predicted, GetBootPartName(part_count, index),
+                                          &SectionEstimate::name) > 0;
+    }
+    return stores_.boot_parts->InstallCachedParts(view, buckets).none();
+  }
+
+  // With a boot hint from the disk cache, the plan requests the sections that it lacks. Without a
+  // table's part, it could name them only a round later.
+  void RequestSectionsOfMissingParts(Snapshot& snapshot, const FetchContext& context) {
+    MutexLock lock(mutex_);
+    const ColdStartHint hint{.sections = std::exchange(unrequested_sections_, {})};
+    lock.unlock();
+    if (!InstallPredictedParts(snapshot.GetView(), hint.sections)) ExtendColdLoad(hint, context);
+  }
+
   void SelectPreloadedParts(Snapshot& snapshot) {
     MutexLock lock(mutex_);
     const std::vector<SectionEstimate> predicted = std::exchange(predicted_preload_sections_, {});
     lock.unlock();
     if (predicted.empty()) return;
-    if (const BootParts* parts = snapshot.GetView().GetBootParts()) {
-      const size_t part_count = parts->GetReferences().size();
-      TableBucketSet buckets;
-      for (size_t index = 0; index < part_count; ++index) {
-        buckets[index] = std::ranges::count(predicted, GetBootPartName(part_count, index),
-                                            &SectionEstimate::name) > 0;
-      }
-      stores_.boot_parts->InstallCachedParts(snapshot.GetView(), buckets);
-    }
+    InstallPredictedParts(snapshot.GetView(), predicted);
     stores_.sections->SelectPreloadedParts(snapshot.OpenJoinIndex()->DescribeSections(), predicted);
   }
 
@@ -301,6 +324,7 @@ class CachingSnapshotLoader final : public SnapshotLoader,
   std::weak_ptr<CachedSnapshot> last_snapshot_ GUARDED_BY(mutex_);
   std::optional<BundleRead> bundle_read_ GUARDED_BY(mutex_);  // Until the first snapshot.
   std::vector<SectionEstimate> predicted_preload_sections_ GUARDED_BY(mutex_);  // Likewise.
+  std::vector<SectionEstimate> unrequested_sections_ GUARDED_BY(mutex_);        // Likewise.
 };
 
 }  // namespace

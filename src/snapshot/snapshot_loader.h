@@ -61,7 +61,7 @@ struct SizeClass {
   std::optional<size_t> boot_part_count;  // Set if the boot segment has format 4.
 };
 
-// Blocks.
+// Has the sections of the installed parts only, since every wake ends with this call.
 SizeClass GetSizeClass(Snapshot& snapshot);
 
 // Reads `range` of an object of `snapshot`, which a SnapshotLoader created, past the caches. The
@@ -120,8 +120,11 @@ class SnapshotLoader {
   // Call it after an import, flush, compaction or restore, and once when the database becomes idle.
   virtual Status StoreBootHint(Snapshot& snapshot) = 0;
   // Writes the section bundle of `snapshot`, unless it would be empty. Blocks. Call it after an
-  // import or a compaction.
+  // import, a compaction or a restore.
   virtual Status UpdateSectionBundle(Snapshot& snapshot) = 0;
+  // Writes the hint of each part of the boot segment. Blocks. Call it after publishing a boot
+  // segment that this process did not write: a later one has replaced or deleted those hints.
+  virtual Status StoreBootPartHints(Snapshot& snapshot) = 0;
   // Copies the hint keys of `snapshot` to the database `destination_name`, whose content is
   // `destination_content`: the same pages under other object names. Blocks.
   virtual Status CopyHints(Snapshot& snapshot, const std::string& destination_name,

@@ -1,6 +1,7 @@
 // Databases whose boot segment has parts: what a cold process requests, and what it reads if the
 // hints are missing, stale or damaged.
 
+#include "db/lifecycle/deletion.h"
 #include "snapshot/boot_part_hints.h"
 #include "snapshot/section_bundle.h"
 #include "tests/support/engine_fixture.h"
@@ -26,6 +27,7 @@ class BootPartsTest : public EngineFixture {
           "zeroblob(200) FROM series;",
           index, 2654435761 + 7919 * (index + table_count));
     }
+    sql += "CREATE VIRTUAL TABLE words USING fts5(body)";
     const std::string path = directory_.GetPath(fmt::format("file-{}", ++import_count_));
     RunSqlOnFile(path, sql);
     file_ = ReadTestFile(path);
@@ -148,6 +150,85 @@ TEST_F(BootPartsTest, CleanupDeletesOnlyTheHintsOfPartsThatNoLongerExist) {
   collect_garbage();
   EXPECT_THAT(store_.ListKeys(GetSectionKey(kTenant, "boot.")), testing::IsEmpty());
   ExpectFileContent(MakeHint("t7"));
+}
+
+TEST_F(BootPartsTest, SizeClassReadsNoPart) {
+  const TestProcess& process = StartProcess();
+  EXPECT_EQ(GetSizeClass(*BeginRead(process, MakeHint("t7"))).boot_part_count, kFewBootPartCount);
+  EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "/objects/"), 0);
+}
+
+TEST_F(BootPartsTest, OnlyTheFirstUnpredictedPartTakesARound) {
+  const auto snapshot = BeginRead(StartProcess(), MakeHint("t7"));
+  ASSERT_OK(snapshot->LoadTableParts(GetBuckets("t8"), {}));
+  const TimePoint start_time = runtime_.GetTime();
+  for (int index = 0; index < kTableCount; ++index) {
+    ASSERT_OK(snapshot->LoadTableParts(GetBuckets(fmt::format("t{}", index)), {}));
+  }
+  EXPECT_LT(runtime_.GetTime() - start_time, kStoreDelay);
+}
+
+TEST_F(BootPartsTest, StaleBundleAndHintTakeOneMoreRound) {
+  store_.PutObject(GetSectionKey(kTenant, kBundleSectionName), "damaged");
+  store_.DeleteObject(GetSectionKey(kTenant, GetPartName("t7")));
+  EXPECT_EQ(CountRoundsUntilPartArrives({.reads_section_bundle = true}, "t7"), 2);
+}
+
+TEST_F(BootPartsTest, BootHintOnDiskRequestsThePredictedHintsOnlyIfAPartIsMissing) {
+  options_.cache.disk_directory = directory_.GetPath("cache");
+  const auto count_hint_requests = [&](const std::string& table_name) {
+    const TestProcess& process = StartProcess();
+    EXPECT_OK(BeginRead(process, MakeHint(table_name))->LoadTableParts(GetBuckets(table_name), {}));
+    const size_t request_count = process.CountRequests(StoreMethod::kGet, "/sections/");
+    EXPECT_OK(process.engine->Shutdown());
+    processes_.pop_back();
+    return request_count;
+  };
+  EXPECT_EQ(count_hint_requests("t7"), 1);
+  EXPECT_EQ(count_hint_requests("t7"), 0);
+  EXPECT_EQ(count_hint_requests("t8"), 1);
+}
+
+TEST_F(BootPartsTest, RestoreReplacesTheHintsOfParts) {
+  const std::string version = std::to_string(GetVersions().back().version);
+  const std::string old_file = file_;
+  ImportTables(kTableCount + 1);
+  ASSERT_OK(RestoreDatabase(*StartProcess().engine, kTenant, version).status());
+  file_ = old_file;
+  EXPECT_EQ(CountRoundsUntilPartArrives(MakeHint("t7"), "t7"), 1);
+  EXPECT_EQ(CountRoundsUntilPartArrives({.reads_section_bundle = true}, "t7"), 1);
+  ExpectFileContent(MakeHint("t7"));
+}
+
+TEST_F(BootPartsTest, UndeleteRestoresTheHintsOfParts) {
+  // The next compaction then changes no part.
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  for (const std::string& key : store_.ListKeys(GetSectionKey(kTenant, "boot."))) {
+    store_.DeleteObject(key);
+  }
+  ASSERT_OK(UndeleteDatabase(*StartProcess().engine, kTenant, {}).status());
+  EXPECT_EQ(CountRoundsUntilPartArrives(MakeHint("t7"), "t7"), 1);
+}
+
+TEST_F(BootPartsTest, LargeCommitReadsNoPart) {
+  TestProcess& process = StartProcess();
+  const auto transaction = GetValueOrThrow(process.BeginWrite());
+  MemoryPageChanges changes = MakeCounterChanges(*transaction->GetBase().snapshot, 1);
+  changes.page_size = transaction->GetBase().snapshot->GetPageSize();
+  changes.pages.clear();
+  std::mt19937_64 generator(1);
+  for (PageNumber page_number = 1000; page_number < 1200; ++page_number) {
+    std::string page(changes.page_size, 0);
+    std::ranges::generate(page, [&] { return static_cast<char>(generator()); });
+    file_.replace((page_number - 1) * page.size(), page.size(), page);
+    changes.pages[page_number] = Bytes(std::move(page));
+  }
+  const size_t read_count = process.CountRequests(StoreMethod::kGet, "/objects/");
+  const DatabaseVersion version = GetValueOrThrow(transaction->Commit(changes));
+  EXPECT_TRUE(version.snapshot->GetContent().log().rbegin()->has_segment());
+  EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "/objects/"), read_count);
+  ExpectFileContent();
 }
 
 TEST_F(BootPartsTest, StoreOfFormat3GetsNoParts) {

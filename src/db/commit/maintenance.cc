@@ -356,6 +356,8 @@ void Maintenance::UpdateSectionBundle() {
     GetLogger().info("cannot update the section bundle of database {}: {}", database_name_,
                      status.ToString());
   }
+  // All parts of the boot segment are now installed, so the fleet gets all new sections.
+  engine_.fleet_state->RecordSizeClass(database_name_, GetSizeClass(*snapshot));
 }
 
 void Maintenance::UpdateHydrationCopy() {

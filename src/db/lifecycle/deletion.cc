@@ -108,6 +108,8 @@ void ReinstateDatabase(const DeletedDatabase& entry, Manifest copy, Manifest& ne
 Status RebuildHints(Engine& engine, DatabaseHandle& database, const Content& content) {
   ASSIGN_OR_RETURN(const auto snapshot,
                    database.GetReader().GetLoader().LoadSnapshot(content, GetDeletionContext()));
+  // A compaction stores only the parts that it changes.
+  RETURN_IF_ERROR(database.GetReader().GetLoader().StoreBootPartHints(*snapshot));
   RecordSizeClass(database, GetSizeClass(*snapshot), /*should_store=*/true);
   return CompactDatabase(engine, database.GetName());
 }

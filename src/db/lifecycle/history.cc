@@ -150,6 +150,11 @@ Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& databas
   const auto snapshot = reader.GetLoader().LoadSnapshot(saved->manifest.content(), context);
   LogHintError(*database,
                snapshot.ok() ? reader.GetLoader().StoreBootHint(**snapshot) : snapshot.status());
+  if (snapshot.ok() &&
+      !IsSameSegment(latest->manifest.content().boot(), (*snapshot)->GetContent().boot())) {
+    LogHintError(*database, reader.GetLoader().StoreBootPartHints(**snapshot));
+    LogHintError(*database, reader.GetLoader().UpdateSectionBundle(**snapshot));
+  }
   if (snapshot.ok()) RecordSizeClass(*database, GetSizeClass(**snapshot), true);
   CompactReplayedLog(*database);
   report.published = DescribeVersion(saved->manifest, DescribeCurrentVersion(saved->manifest));
