@@ -132,6 +132,7 @@ Result<BootPartStore::PartRequests> BootPartStore::RequestParts(const ContentVie
   if (unrequested_indexes.empty()) return requests;
 
   std::vector<ObjectRange> ranges;
+  ranges.reserve(unrequested_indexes.size());
   for (const auto& [position, index] : unrequested_indexes) {
     ranges.push_back({position.first, {position.second, references[index].length()}});
   }
