@@ -7,6 +7,7 @@
 
 #include "cluster/member_directory.h"
 #include "db/engine/engine.h"
+#include "util/cancellation.h"
 #include "util/log.h"
 #include "util/runtime.h"
 
@@ -178,6 +179,7 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
   };
   probe_failed_nodes();
   const TimePoint deadline = GetSystemRuntime().GetTime() + kRoutingTimeout;
+  const TimePoint outage_deadline = GetSystemRuntime().GetTime() + FetchOptions().timeout;
   int lost_connection_count = 0;
   Status error;
   for (int attempt = 0; attempt < kMaxRoutingAttemptCount; ++attempt) {
@@ -186,6 +188,13 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
       AddFailedNode(request, membership_.GetLocalMember().node_id);
     }
     const std::optional<Hop> hop = ChooseHop(request);
+    if (!hop && IsInThrottledOutage()) {
+      // Running it here would wake another node's database, and cost requests after the outage.
+      if (error = WaitForStableStore(outage_deadline); !error.ok()) break;
+      request.history.failed_node_ids.clear();
+      probed_count = 0;
+      continue;
+    }
     if (!hop) {
       if (error.code() == StatusCode::kFenced && GetSystemRuntime().GetTime() > deadline) break;
       probe_failed_nodes();
@@ -335,6 +344,23 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
 }
 
 bool Router::IsStoreStable() const { return engine_.GetContext().lease->IsStoreStable(); }
+
+bool Router::IsInThrottledOutage() const {
+  const FetchScheduler& scheduler = engine_.GetScheduler();
+  return scheduler.GetLoadMonitor().GetBottleneck() == Bottleneck::kRequestRate &&
+         engine_.IsCutOffFromStore() && scheduler.GetUnresponsiveDuration() > Duration::zero() &&
+         is_serving_() && !IsIsolated(engine_);
+}
+
+Status Router::WaitForStableStore(TimePoint deadline) const {
+  do {
+    if (GetSystemRuntime().GetTime() >= deadline) {
+      return {StatusCode::kUnavailable, "the store throttles all requests of this node"};
+    }
+    GetSystemRuntime().SleepFor(kCancellationCheckInterval);
+  } while (!IsStoreStable() && is_serving_() && !IsIsolated(engine_));
+  return {};
+}
 
 bool Router::IsStalled() const {
   return engine_.IsCutOffFromStore() ||

@@ -12,12 +12,14 @@ class FairQueue {
  public:
   // Item IDs are unique. Returns the start tag that RemoveItem needs.
   uint64_t PushItem(uint64_t item_id, const std::string& tenant, uint64_t cost);
-  // Requires an item.
+  // These require an item.
+  uint64_t GetFirstItem() const { return items_.begin()->first.second; }
   uint64_t PopItem();
   void RemoveItem(uint64_t item_id, uint64_t start_tag);
 
   size_t GetItemCount() const { return items_.size(); }
   size_t GetItemCount(const std::string& tenant) const;
+  size_t GetTenantCount() const { return backlogs_.size(); }
 
  private:
   struct Backlog {

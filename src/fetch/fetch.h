@@ -27,10 +27,6 @@ struct Fetch {
     return request.method != StoreMethod::kGet && request.method != StoreMethod::kList;
   }
   bool IsOptional() const { return options.context.priority == Priority::kOptional; }
-  bool IsThrottled() const {
-    return state == State::kBackoff && last_error.code() == StatusCode::kThrottled &&
-           options.context.priority == Priority::kInteractive;
-  }
   int CountAttemptsInFlight() const {
     return std::ranges::count(attempts, true, &Attempt::is_in_flight);
   }

@@ -13,8 +13,6 @@ constexpr int kMaxCopyCount = 3;
 constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
 // CostInputs::spare_fraction, indexed by LoadState.
 constexpr double kSpareFractions[] = {1, 2.0 / 3, 1.0 / 32, 1.0 / 32};
-// The retries of this many tenants use all requests that a throttling store accepts.
-constexpr size_t kMaxThrottledTenantCount = 32;
 // The CPU slowdown is a mean over about this much work. One preempted thread must not dominate it.
 constexpr Duration kCpuSlowdownWindow = std::chrono::milliseconds(20);
 constexpr double kMaxCpuSlowdown = 8;
@@ -131,7 +129,9 @@ int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
   const MutexLock lock(mutex_);
   if (is_shut_down_) return 1;
   const StoreTraits traits = store_.GetTraits();
-  if (!traits.is_remote || round.request_count == 0 || throttled_fetch_counts_.size() > 1) return 1;
+  if (!traits.is_remote || round.request_count == 0 ||
+      load_monitor_.GetBottleneck() == Bottleneck::kRequestRate)
+    return 1;
   const int copy_count = hedging_policy_.ChooseCopyCount(round, MeasureCostModel(), IsSaturated());
   return std::clamp<size_t>(traits.ready_connection_count / round.request_count, 1, copy_count);
 }
@@ -173,6 +173,7 @@ Duration FetchDispatcher::GetUnresponsiveDuration() {
 void FetchDispatcher::Shutdown() {
   MutexLock lock(mutex_);
   is_shut_down_ = true;
+  if (dispatch_timer_) runtime_.CancelTimer(*dispatch_timer_);
   while (!fetches_.empty()) {
     const FetchPointer fetch = fetches_.extract(fetches_.begin()).mapped();
     CancelAttempts(*fetch);
@@ -287,7 +288,8 @@ bool FetchDispatcher::CanHedge(const Fetch& fetch) const {
 
 void FetchDispatcher::HedgeStraggler(const FetchPointer& fetch, TimePoint now) {
   fetch->hedge_time = kNoDeadline;
-  if (CanHedge(*fetch) && !IsSaturated() && hedging_policy_.AdmitLateHedge()) {
+  if (CanHedge(*fetch) && !IsSaturated() && HasToken(*fetch, now) &&
+      hedging_policy_.AdmitLateHedge()) {
     SendAttempt(fetch);
     fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
   }
@@ -313,14 +315,46 @@ bool FetchDispatcher::HasFreeSlot(const PriorityClass& priority_class) {
          std::max(model.GetInputs().high_latency, model.EstimateRoundTime());
 }
 
-// A class with a queue has an attempt in flight, whose end calls this again.
+bool FetchDispatcher::HasToken(const Fetch& fetch, TimePoint now) const {
+  return request_budget_.ComputeDelay(fetch, now) == Duration::zero();
+}
+
+// A class with a queue waits for `dispatch_timer_` or has an attempt in flight. Both call this
+// again.
 void FetchDispatcher::DispatchQueuedFetches() {
+  bool is_backlog_long = false;
   for (PriorityClass& priority_class : classes_) {
-    while (!is_shut_down_ && priority_class.queue.GetItemCount() > 0 &&
-           HasFreeSlot(priority_class)) {
-      ActivateFetch(fetches_.at(priority_class.queue.PopItem()));
+    FairQueue& queue = priority_class.queue;
+    while (!is_shut_down_ && queue.GetItemCount() > 0 && HasFreeSlot(priority_class)) {
+      const TimePoint now = runtime_.GetTime();
+      const Fetch& next = *fetches_.at(queue.GetFirstItem());
+      const Duration delay = request_budget_.ComputeDelay(next, now);
+      if (delay == Duration::zero()) {
+        ActivateFetch(fetches_.at(queue.PopItem()));
+        continue;
+      }
+      if (!next.IsWrite() && priority_class.priority < Priority::kBackground) {
+        load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kRequestRate);
+        is_backlog_long |= priority_class.priority == Priority::kInteractive &&
+                           request_budget_.IsReadBacklogLong(queue.GetTenantCount(), now);
+      }
+      ScheduleDispatch(now, delay);
+      break;
     }
   }
+  load_monitor_.SetThrottled(is_backlog_long);
+}
+
+void FetchDispatcher::ScheduleDispatch(TimePoint now, Duration delay) {
+  if (dispatch_timer_ && dispatch_time_ <= now + delay) return;
+  if (dispatch_timer_) runtime_.CancelTimer(*dispatch_timer_);
+  dispatch_time_ = now + delay;
+  dispatch_timer_ = runtime_.StartTimer(delay, [self = shared_from_this(), time = dispatch_time_] {
+    const MutexLock lock(self->mutex_);
+    if (time != self->dispatch_time_) return;
+    self->dispatch_timer_.reset();
+    self->DispatchQueuedFetches();
+  });
 }
 
 void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
@@ -339,7 +373,7 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
     const int copy_count = fetch->request.method == StoreMethod::kGet && !fetch->IsOptional()
                                ? std::min(fetch->options.copy_count, options_.max_copy_count)
                                : 1;
-    while (std::ssize(fetch->attempts) < copy_count) SendAttempt(fetch);
+    while (std::ssize(fetch->attempts) < copy_count && HasToken(*fetch, now)) SendAttempt(fetch);
     fetch->initial_copy_count = fetch->attempts.size();
   }
   if (CanHedge(*fetch)) fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
@@ -371,6 +405,7 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
     }
   }
   Attempt& attempt = fetch->attempts.emplace_back(Attempt{.start_time = runtime_.GetTime()});
+  request_budget_.RecordAttempt(*fetch, attempt.start_time);
   unresponsive_store_detector_.RecordRequest(request, attempt.start_time);
   detectors_by_method_[GetDetectorIndex(request.method)].RecordRequest(request, attempt.start_time);
   attempt.store_request_id =
@@ -422,6 +457,9 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
   const uint64_t body_size = result.ok() ? result->body.size() : 0;
   EndAttempt(fetch, attempt, body_size);
   stats_.received_bytes += body_size;
+  if (request_budget_.RecordReply(fetch, code, attempt.start_time, runtime_.GetTime())) {
+    load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kRequestRate);
+  }
   if (result.ok() && result->store_time) {
     clock_.RecordReply(*result->store_time, attempt.start_time);
   }
@@ -455,22 +493,13 @@ void FetchDispatcher::StartStallTimeout(Fetch& fetch, uint64_t byte_count) {
 void FetchDispatcher::StartBackoff(const FetchPointer& fetch, Status error) {
   LeaveState(*fetch);
   fetch->state = Fetch::State::kBackoff;
-  fetch->state_end_time = runtime_.GetTime() + ComputeBackoff(++fetch->failure_count, error.code(),
-                                                              runtime_.GenerateRandom());
+  fetch->state_end_time =
+      runtime_.GetTime() + ComputeBackoff(++fetch->failure_count, runtime_.GenerateRandom());
   fetch->last_error = std::move(error);
   if (!store_.GetTraits().has_replied) {
     fetch->deadline = std::min(fetch->deadline,
                                fetch->attempts.front().start_time + options_.first_reply_timeout);
   }
-  if (fetch->IsThrottled()) {
-    ++throttled_fetch_counts_[fetch->options.tenant];
-    if (throttled_fetch_counts_.size() > 1) {
-      load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kRequestRate);
-    }
-    load_monitor_.SetThrottled(throttled_fetch_counts_.size() > kMaxThrottledTenantCount);
-  }
-  if (fetch->last_error.code() == StatusCode::kThrottled)
-    load_monitor_.ReportLoad(LoadState::kBusy);
   ScheduleTimer(fetch);
   DispatchQueuedFetches();
 }
@@ -483,9 +512,6 @@ void FetchDispatcher::LeaveState(Fetch& fetch) {
   } else if (fetch.state == Fetch::State::kActive) {
     --priority_class.active_count;
     priority_class.active_bytes -= fetch.byte_count;
-  } else if (fetch.IsThrottled() && --throttled_fetch_counts_[fetch.options.tenant] == 0) {
-    throttled_fetch_counts_.erase(fetch.options.tenant);
-    load_monitor_.SetThrottled(throttled_fetch_counts_.size() > kMaxThrottledTenantCount);
   }
   fetch.hedge_time = fetch.state_end_time = kNoDeadline;
 }

@@ -6,6 +6,7 @@
 #include "fetch/fetch.h"
 #include "fetch/hedging_policy.h"
 #include "fetch/priority_class.h"
+#include "fetch/request_budget.h"
 #include "fetch/unresponsive_store_detector.h"
 
 namespace coldpage {
@@ -46,9 +47,11 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   CostModel MeasureCostModel() REQUIRES(mutex_);
   bool CanHedge(const Fetch& fetch) const REQUIRES(mutex_);
   bool HasFreeSlot(const PriorityClass& priority_class) REQUIRES(mutex_);
+  bool HasToken(const Fetch& fetch, TimePoint now) const REQUIRES(mutex_);
   void HedgeStraggler(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
   void EnqueueFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void DispatchQueuedFetches() REQUIRES(mutex_);
+  void ScheduleDispatch(TimePoint now, Duration delay) REQUIRES(mutex_);
   void ActivateFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void SendAttempt(const FetchPointer& fetch) REQUIRES(mutex_);
   void RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64_t body_size) REQUIRES(mutex_);
@@ -77,8 +80,10 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   // Unfinished, or with attempts in flight.
   std::map<uint64_t, FetchPointer> fetches_ GUARDED_BY(mutex_);
   std::array<PriorityClass, kPriorityCount> classes_ GUARDED_BY(mutex_);
-  // Interactive, by tenant.
-  std::map<std::string, size_t> throttled_fetch_counts_ GUARDED_BY(mutex_);
+  RequestBudget request_budget_ GUARDED_BY(mutex_);
+  // For the queued fetch that gets a token first.
+  std::optional<TimerId> dispatch_timer_ GUARDED_BY(mutex_);
+  TimePoint dispatch_time_ GUARDED_BY(mutex_);
   LatencyModel latency_model_ GUARDED_BY(mutex_);
   HedgingPolicy hedging_policy_ GUARDED_BY(mutex_);
   BandwidthModel bandwidth_model_ GUARDED_BY(mutex_);

@@ -21,6 +21,7 @@ enum class Priority {
   kLarge,        // Large exact fetches, and the uploads of a commit.
   kSpeculative,  // Whole trees, read-ahead and scans.
   kBackground,   // Flush, compaction, cleanup, hints, import and export.
+  kDeferrable,   // Preload that load does not cancel. It stays well below the store's rate limit.
   // Work that may be dropped, such as hydration. It is never hedged. Unless AllowsOptionalWork, it
   // ends with kCancelled, whether it is new, queued or in flight.
   kOptional,
@@ -52,7 +53,7 @@ struct FetchOptions {
   // conditional write can get kPreconditionFailed because its own earlier attempt applied.
   bool should_retry = true;
   // On expiry the result is kUnavailable. Each 128 KiB beyond the first MiB of the transfer adds a
-  // second. For kSpeculative and kBackground it starts when the request leaves the queue.
+  // second. From kSpeculative on, it starts when the request leaves the queue.
   Duration timeout = std::chrono::seconds(30);
 };
 

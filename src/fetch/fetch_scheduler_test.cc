@@ -205,7 +205,7 @@ TEST_F(FetchSchedulerTest, YieldsWhileThrottledAndRecovers) {
   EXPECT_EQ(scheduler_.GetLoadMonitor().GetState(), LoadState::kThrottled);
   EXPECT_EQ(scheduler_.GetLoadMonitor().GetBottleneck(), Bottleneck::kRequestRate);
   store_->SetFaultHook(nullptr);
-  runtime_.SleepFor(3s);
+  runtime_.SleepFor(5s);
   EXPECT_EQ(GetSpareFraction(), 1);
   EXPECT_TRUE(scheduler_.AllowsOptionalWork());
 }

@@ -16,7 +16,8 @@ struct ClassLimits {
 constexpr ClassLimits kClassLimits[kPriorityCount] = {
     {SIZE_MAX, UINT64_MAX, 1, SIZE_MAX}, {1024, 256 * kMiB, 1, 16'384},
     {512, 128 * kMiB, 1.0 / 8, 65'536},  {512, 128 * kMiB, 1.0 / 16, 65'536},
-    {256, 96 * kMiB, 1.0 / 32, 65'536},  {64, 128 * kMiB, 0, 65'536},
+    {256, 96 * kMiB, 1.0 / 32, 65'536},  {256, 96 * kMiB, 1.0 / 32, 65'536},
+    {64, 128 * kMiB, 0, 65'536},
 };
 constexpr size_t kMinTenantsPerFullQueue = 4;
 constexpr uint64_t kMaxQueuedUploadBytes = 2 * kGiB;

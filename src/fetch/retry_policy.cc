@@ -10,7 +10,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Backoff kErrorBackoff{milliseconds(10), milliseconds(1000)};
-constexpr Backoff kThrottledBackoff{milliseconds(50), milliseconds(1000)};
 constexpr int kMaxDoublingCount = 10;
 
 constexpr Duration kMinReadStallTimeout = milliseconds(1000);
@@ -25,9 +24,8 @@ Duration ComputeTransferTime(uint64_t byte_count, uint64_t bytes_per_second) {
 
 }  // namespace
 
-Duration ComputeBackoff(int failure_count, StatusCode code, uint64_t random_value) {
-  const Backoff& backoff = code == StatusCode::kThrottled ? kThrottledBackoff : kErrorBackoff;
-  return backoff.ComputeDelay(failure_count, random_value);
+Duration ComputeBackoff(int failure_count, uint64_t random_value) {
+  return kErrorBackoff.ComputeDelay(failure_count, random_value);
 }
 
 Duration ComputeStallTimeout(const LatencyModel& latency_model, StoreMethod method,

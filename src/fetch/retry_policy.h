@@ -11,7 +11,7 @@ inline bool IsTransientError(StatusCode code) {
 }
 
 // Returns the jittered pause after the `failure_count`th transient error of a request.
-Duration ComputeBackoff(int failure_count, StatusCode code, uint64_t random_value);
+Duration ComputeBackoff(int failure_count, uint64_t random_value);
 
 // Returns the time after which an attempt that transfers `byte_count` bytes is taken to be stalled.
 // It doubles with each stall, so that a slow store or link eventually succeeds.

@@ -52,8 +52,9 @@ std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, 
   const auto start_store_partition = [&](PartitionScope scope = PartitionScope::kAllRequests) {
     using enum PartitionKind;
     process.GetStore().SetPartition(
-        {random.DrawOneOf({kResetConnections, kDropRequests, kDropReplies, kDelayRequests}), scope,
-         environment_.scheduler.GetTime() + duration});
+        {random.DrawOneOf(
+             {kResetConnections, kThrottleRequests, kDropRequests, kDropReplies, kDelayRequests}),
+         scope, environment_.scheduler.GetTime() + duration});
   };
   switch (random.DrawIndex(environment_.config.has_bounded_drift ? 12 : 15)) {
     case 0:

@@ -87,6 +87,11 @@ void StoreConnection::AddPartitionFault(Delivery& delivery) {
     delivery.reply_delay += remaining_time;
     return;
   }
+  if (partition_.kind == PartitionKind::kThrottleRequests) {
+    delivery.error = StatusCode::kThrottled;
+    delivery.apply_delay.reset();
+    return;
+  }
   delivery.error = StatusCode::kUnavailable;
   if (partition_.kind != PartitionKind::kDropReplies) delivery.apply_delay.reset();
   if (partition_.kind != PartitionKind::kResetConnections) {

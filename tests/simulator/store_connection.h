@@ -6,6 +6,7 @@ namespace coldpage::simulator {
 
 enum class PartitionKind {
   kResetConnections,
+  kThrottleRequests,
   kDropRequests,
   kDropReplies,
   kDelayRequests,  // They arrive when the partition ends.

@@ -55,6 +55,7 @@ Result<DatabaseVersion> DatabaseHandle::BeginRead(const ReadOptions& options) {
 Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& options,
                                                            bool starts_takeover) {
   RecordUse();
+  RETURN_IF_ERROR(reader_->WaitForLeaseIfThrottled());
   if (auto version = reader_->RestoreAndReadUnderLease(options.context)) {
     ++engine_.counters.lease_read_count;
     return *std::move(version);

@@ -66,6 +66,30 @@ std::optional<DatabaseVersion> VersionReader::ReadUnderLease() const {
   return MakeVersion(manifest, loaded_.snapshot);
 }
 
+Status VersionReader::WaitForLeaseIfThrottled() const {
+  const LoadMonitor& load_monitor = engine_.scheduler.GetLoadMonitor();
+  const CancellationCheck* const is_cancelled = CancellationScope::GetCurrentCheck();
+  std::optional<TimePoint> deadline;
+  while (engine_.lease && load_monitor.GetBottleneck() == Bottleneck::kRequestRate) {
+    const ManifestPointer latest = tracker_->GetLatest();
+    const uint64_t owner_id = latest ? latest->manifest.owner().id() : 0;
+    if (!engine_.lease->IsUnconfirmed(owner_id)) break;
+    if (is_cancelled != nullptr && (*is_cancelled)()) {
+      return {StatusCode::kCancelled, "the request was stopped during a store read"};
+    }
+    const TimePoint now = engine_.runtime.GetTime();
+    if (!deadline) deadline = now + FetchOptions().timeout;
+    if (now >= *deadline || engine_.is_isolated || engine_.shutdown.IsSet()) {
+      return MakeError(StatusCode::kUnavailable,
+                       "the store throttles requests, so this node cannot confirm that it still "
+                       "owns database {:?}",
+                       database_name_);
+    }
+    engine_.lease->WaitForConfirmation(owner_id, now + kCancellationCheckInterval);
+  }
+  return {};
+}
+
 int VersionReader::ChooseManifestCopyCount(const ReadOptions& options, bool is_cold_load) const {
   const bool is_critical =
       options.hedges_manifest_reads && engine_.runtime.GetTime() < wake_end_time_.load();

@@ -49,6 +49,9 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   void ReleaseSnapshot();
   // As ReadUnderLease, but first loads a released snapshot again if its segments are cached.
   std::optional<DatabaseVersion> RestoreAndReadUnderLease(const FetchContext& context);
+  // Blocks while the store's request rate is the bottleneck, and only an unconfirmed lease prevents
+  // a lease read. One poll then replaces the manifest requests of all such reads.
+  Status WaitForLeaseIfThrottled() const;
   // `snapshot` is optional.
   void InstallVersion(const ManifestPointer& stored, std::shared_ptr<Snapshot> snapshot);
   // Ends lease reads for good in `epoch` and earlier epochs of that origin.

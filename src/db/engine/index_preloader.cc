@@ -244,7 +244,7 @@ Result<ManifestPointer> IndexPreloader::ReadCurrentManifest(const std::string& d
       database && database->GetReader().RestoreAndReadUnderLease({Priority::kOptional})) {
     return database->GetReader().GetTracker().GetLatest();
   }
-  return ReadManifest(engine_.scheduler, database_name, Priority::kBackground);
+  return ReadManifest(engine_.scheduler, database_name, Priority::kDeferrable);
 }
 
 Status IndexPreloader::RunJob(PreloadJob& job, std::atomic<uint64_t>& reserved_bytes) {
@@ -252,7 +252,7 @@ Status IndexPreloader::RunJob(PreloadJob& job, std::atomic<uint64_t>& reserved_b
   PreloadBuilder builder(engine_.scheduler, store_, name,
                          job.interruption_count < kMaxPreloadInterruptionCount
                              ? Priority::kOptional
-                             : Priority::kBackground);
+                             : Priority::kDeferrable);
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadCurrentManifest(name));
   RETURN_IF_ERROR(CheckIsLive(stored->manifest));
   PreloadSummary& summary = job.summary;

@@ -39,6 +39,7 @@ NodeLease::NodeLease(const EngineOptions& options, FetchScheduler& scheduler, Le
       revoker_(revoker),
       shutdown_(shutdown),
       state_changed_(runtime_.CreateCondition()),
+      poll_succeeded_(runtime_.CreateCondition()),
       start_result_(runtime_) {}
 
 Status NodeLease::Start(TaskGroup& tasks, std::function<void(const std::string&)> start_release) {
@@ -62,6 +63,17 @@ bool NodeLease::IsValid(uint64_t incarnation) const {
                expiry_time_.load());
   return incarnation != 0 && incarnation == incarnation_ && runtime_.GetTime() < expiry_time &&
          !is_stopped_;
+}
+
+bool NodeLease::IsUnconfirmed(uint64_t incarnation) const {
+  const TimePoint renewal_deadline = expiry_time_;
+  return incarnation != 0 && incarnation == incarnation_ && !is_stopped_ &&
+         runtime_.GetTime() < renewal_deadline && !IsValid(incarnation);
+}
+
+void NodeLease::WaitForConfirmation(uint64_t incarnation, TimePoint deadline) {
+  MutexLock lock(mutex_);
+  poll_succeeded_->WaitUntil(lock, deadline, [&] { return !IsUnconfirmed(incarnation); });
 }
 
 bool NodeLease::IsHeld() const {
@@ -136,6 +148,7 @@ void NodeLease::SendPoll(int copy_count) {
               if (incarnation != incarnation_) return;
               if (lease.IsHeldBy(incarnation)) {
                 confirmation_time_ = std::max(confirmation_time_.load(), send_time);
+                poll_succeeded_->NotifyAll();
               }
               if (lease.etag == etag || known_lease_.etag != etag) return;
               changed_lease_ = lease;

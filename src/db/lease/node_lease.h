@@ -30,6 +30,10 @@ class NodeLease {
 
   // Returns whether `incarnation` may serve a lease read now. Takes no lock.
   bool IsValid(uint64_t incarnation) const;
+  // Returns whether `incarnation` lacks only a successful poll to be valid. Takes no lock.
+  bool IsUnconfirmed(uint64_t incarnation) const;
+  // Blocks while IsUnconfirmed, at most until `deadline`. Only a poll ends the wait early.
+  void WaitForConfirmation(uint64_t incarnation, TimePoint deadline);
   // Returns whether a poll that was sent at or after `time` has found the lease live.
   bool IsConfirmedSince(TimePoint time) const { return confirmation_time_.load() >= time; }
   // Returns whether an incarnation is registered, and neither its reads nor its writes of the lease
@@ -92,6 +96,7 @@ class NodeLease {
   std::atomic<uint64_t> loss_count_ = 0;
   mutable Mutex mutex_;
   const std::unique_ptr<Condition> state_changed_;
+  const std::unique_ptr<Condition> poll_succeeded_;
   ObservedLease known_lease_ GUARDED_BY(mutex_);
   std::optional<ObservedLease> changed_lease_ GUARDED_BY(mutex_);
   Future<Status> start_result_;

@@ -18,6 +18,12 @@ class PolledLeaseTest : public EngineFixture {
   Future<Status> StartRevocation(const TestProcess& contender) {
     return contender.engine->GetContext().revoker.StartRevocation(GetManifest().owner());
   }
+  void ThrottleUntil(const TestProcess& process, TimePoint end_time) {
+    process.store->SetFaultHook([this, end_time](const StoreRequest&) {
+      return runtime_.GetTime() < end_time ? StoreFault::Fail(StatusCode::kThrottled)
+                                           : StoreFault();
+    });
+  }
   // Makes `delay_reply` decide the delay of each reply to a lease read.
   static void DelayPolls(const TestProcess& owner, std::function<Duration()> delay_reply) {
     owner.store->SetFaultHook([delay_reply = std::move(delay_reply)](const StoreRequest& request) {
@@ -45,6 +51,42 @@ TEST_F(PolledLeaseTest, RevocationEndsLeaseReadsWithinASecondAtEveryPollPhase) {
     ASSERT_OK(owner.Increment());
   }
   EXPECT_EQ(owner.engine->GetStats().lost_lease_count, 10);
+}
+
+TEST_F(PolledLeaseTest, ThrottledReadsShareOnePoll) {
+  constexpr size_t kDatabaseCount = 20;
+  TestProcess& owner = StartNode("owner");
+  const auto get_name = [](size_t index) { return fmt::format("db-{}", index % kDatabaseCount); };
+  for (size_t index = 0; index < kDatabaseCount; ++index) {
+    ASSERT_OK(CreateDatabase(*tool_->engine, get_name(index)));
+    ASSERT_OK(owner.Increment(0, get_name(index)));
+  }
+  const TimePoint outage_end_time = runtime_.GetTime() + 5s;
+  ThrottleUntil(owner, outage_end_time);
+  EXPECT_OK(RunInParallel(runtime_, 400, 400, [&](size_t index) -> Status {
+    runtime_.SleepFor(1s + index * 10ms);
+    ASSIGN_OR_RETURN(const uint64_t counter, owner.Read(get_name(index)));
+    EXPECT_EQ(counter, 1);
+    EXPECT_GE(runtime_.GetTime(), outage_end_time);
+    return {};
+  }));
+  EXPECT_LT(runtime_.GetTime(), outage_end_time + 3s);
+  EXPECT_GT(owner.engine->GetStats().lease_read_count, 350);
+}
+
+TEST_F(PolledLeaseTest, ThrottledReadSeesTheCommitOfASuccessor) {
+  TestProcess& owner = StartOwner();
+  owner.is_reachable = false;
+  ThrottleUntil(owner, runtime_.GetTime() + 8s);
+  ASSERT_OK(StartNode("successor").Increment());
+  for (int index = 0; index < 100; ++index) {
+    owner.engine->GetScheduler().Submit({.key = "other"}, {.tenant = std::to_string(index)},
+                                        [](const Result<StoreResponse>&) {});
+  }
+  runtime_.SleepFor(500ms);
+  ASSERT_EQ(owner.engine->GetScheduler().GetLoadMonitor().GetBottleneck(),
+            Bottleneck::kRequestRate);
+  EXPECT_EQ(GetValueOrThrow(owner.Read()), 2);
 }
 
 TEST_F(PolledLeaseTest, ProcessThatFindsARevocationWaitsToo) {

@@ -1,0 +1,148 @@
+#include "fetch/request_budget.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace coldpage {
+namespace {
+
+// Lowered by 10 throttled replies in a row, or by a lasting share above a third. If a tenth of the
+// replies are throttled at random, that happens about once in 10^9 requests. The minimum is a third
+// of a node's share of one S3 partition in a fleet of 200.
+constexpr AdaptiveRateLimit::Options kLimitOptions{.throttled_weight = 2,
+                                                   .max_score = 20,
+                                                   .needs_several_tenants = true,
+                                                   .accepted_rate_share = 0.85,
+                                                   .min_rate = 10,
+                                                   .doubling_time = std::chrono::seconds(2)};
+// Lowered by 3 throttled replies in about 35.
+constexpr AdaptiveRateLimit::Options kDeferrableLimitOptions{
+    .throttled_weight = 32,
+    .max_score = 65,
+    .needs_several_tenants = false,
+    .accepted_rate_share = 0.5,
+    .min_rate = 4,
+    .doubling_time = std::chrono::seconds(15)};
+
+constexpr int kLimitDurationInDoublingTimes = 3;
+constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+constexpr double kAcceptedRateWindowSeconds = 1;
+constexpr double kBucketSeconds = 0.25;
+constexpr double kMinBucketTokenCount = 8;
+constexpr double kQueryTokenShare = 0.5;
+constexpr Duration kMinDelay = std::chrono::milliseconds(1);
+
+double GetBucketTokenCount(double rate) {
+  return std::max(kMinBucketTokenCount, rate * kBucketSeconds);
+}
+
+bool IsLimited(const Fetch& fetch) { return fetch.options.context.priority != Priority::kControl; }
+
+bool IsDeferrable(const Fetch& fetch) {
+  return fetch.options.context.priority >= Priority::kDeferrable;
+}
+
+}  // namespace
+
+double AdaptiveRateLimit::GetRate(TimePoint now) const {
+  if (now >= lowering_time_ + kLimitDurationInDoublingTimes * options_.doubling_time) {
+    return kUnlimitedRate;
+  }
+  const double age = ToSeconds(now - lowering_time_) / ToSeconds(options_.doubling_time);
+  return lowered_rate_ * std::exp2(age * age);
+}
+
+double AdaptiveRateLimit::CountTokens(double rate, TimePoint now) const {
+  return std::min(token_count_ + rate * ToSeconds(now - token_time_), GetBucketTokenCount(rate));
+}
+
+Duration AdaptiveRateLimit::ComputeDelay(double reserved_share, TimePoint now) const {
+  const double rate = GetRate(now);
+  if (rate == kUnlimitedRate) return Duration::zero();
+  const double missing_count =
+      1 + reserved_share * GetBucketTokenCount(rate) - CountTokens(rate, now);
+  if (missing_count <= 0) return Duration::zero();
+  return std::max(kMinDelay,
+                  std::chrono::ceil<Duration>(std::chrono::duration<double>(missing_count / rate)));
+}
+
+void AdaptiveRateLimit::TakeToken(TimePoint now) {
+  const double rate = GetRate(now);
+  if (rate == kUnlimitedRate) return;
+  token_count_ = CountTokens(rate, now) - 1;
+  token_time_ = now;
+}
+
+double AdaptiveRateLimit::GetAcceptedRate(TimePoint now) const {
+  if (accepted_rate_ == 0) return 0;
+  return accepted_rate_ * std::exp(-ToSeconds(now - accepted_time_) / kAcceptedRateWindowSeconds);
+}
+
+void AdaptiveRateLimit::RecordAcceptedRequest(TimePoint now) {
+  accepted_rate_ = GetAcceptedRate(now) + 1 / kAcceptedRateWindowSeconds;
+  accepted_time_ = now;
+}
+
+bool AdaptiveRateLimit::RecordReply(const std::string& tenant, bool is_throttled,
+                                    TimePoint send_time, TimePoint now) {
+  // The reply to an earlier request says nothing about the current rate.
+  if (send_time < lowering_time_) return false;
+  if (!is_throttled) {
+    score_ = std::max(score_ - 1, 0);
+    return false;
+  }
+  if (score_ == 0) {
+    first_throttled_tenant_ = tenant;
+    has_several_throttled_tenants_ = false;
+  }
+  has_several_throttled_tenants_ |= tenant != first_throttled_tenant_;
+  score_ = std::min(score_ + options_.throttled_weight, options_.max_score);
+  if (score_ < options_.max_score ||
+      (options_.needs_several_tenants && !has_several_throttled_tenants_)) {
+    return false;
+  }
+  lowered_rate_ = std::max(options_.min_rate, options_.accepted_rate_share *
+                                                  std::min(GetAcceptedRate(now), GetRate(now)));
+  lowering_time_ = token_time_ = now;
+  token_count_ = 0;
+  score_ = 0;
+  return true;
+}
+
+RequestBudget::RequestBudget()
+    : limits_{AdaptiveRateLimit(kLimitOptions), AdaptiveRateLimit(kLimitOptions)},
+      deferrable_limit_(kDeferrableLimitOptions) {}
+
+Duration RequestBudget::ComputeDelay(const Fetch& fetch, TimePoint now) const {
+  if (!IsLimited(fetch)) return Duration::zero();
+  const bool needs_spare_token =
+      fetch.options.context.priority >= Priority::kBackground || fetch.CountAttemptsInFlight() > 0;
+  const Duration delay =
+      limits_[fetch.IsWrite()].ComputeDelay(needs_spare_token ? kQueryTokenShare : 0, now);
+  return IsDeferrable(fetch) ? std::max(delay, deferrable_limit_.ComputeDelay(0, now)) : delay;
+}
+
+void RequestBudget::RecordAttempt(const Fetch& fetch, TimePoint now) {
+  if (IsLimited(fetch)) limits_[fetch.IsWrite()].TakeToken(now);
+  if (IsDeferrable(fetch)) deferrable_limit_.TakeToken(now);
+}
+
+bool RequestBudget::RecordReply(const Fetch& fetch, StatusCode code, TimePoint send_time,
+                                TimePoint now) {
+  if (code == StatusCode::kUnavailable) return false;
+  const bool is_throttled = code == StatusCode::kThrottled;
+  AdaptiveRateLimit& limit = limits_[fetch.IsWrite()];
+  if (!is_throttled && IsLimited(fetch)) limit.RecordAcceptedRequest(now);
+  if (!is_throttled && IsDeferrable(fetch)) deferrable_limit_.RecordAcceptedRequest(now);
+  const bool is_lowered = limit.RecordReply(fetch.options.tenant, is_throttled, send_time, now);
+  if (fetch.IsWrite()) return false;
+  deferrable_limit_.RecordReply(fetch.options.tenant, is_throttled, send_time, now);
+  return is_lowered;
+}
+
+bool RequestBudget::IsReadBacklogLong(size_t tenant_count, TimePoint now) const {
+  return tenant_count > GetBucketTokenCount(limits_[0].GetRate(now));
+}
+
+}  // namespace coldpage

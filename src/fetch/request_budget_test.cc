@@ -1,0 +1,162 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "fetch/fetch_scheduler.h"
+#include "tests/support/manual_runtime.h"
+#include "tests/support/memory_store.h"
+
+namespace coldpage {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RequestBudgetTest : public testing::Test {
+ protected:
+  struct Outcomes {
+    size_t success_count = 0;
+    size_t throttled_count = 0;
+    size_t slow_count = 0;  // Results that took longer than one request.
+  };
+  struct Traffic {
+    Priority priority = Priority::kInteractive;
+    int requests_per_second = 100;  // A divisor of 1,000.
+    StoreMethod method = StoreMethod::kGet;
+    int copy_count = 1;
+  };
+  static constexpr Duration kLatency = 50ms;
+
+  RequestBudgetTest() {
+    store_->SetDelay(kLatency);
+    store_->PutObject("key", "body");
+  }
+
+  void ThrottleRequests(std::function<bool(const StoreRequest&)> is_throttled) {
+    store_->SetFaultHook([this, is_throttled](const StoreRequest& request) {
+      if (!is_throttled(request)) return StoreFault();
+      ++throttled_count_;
+      return StoreFault::Fail(StatusCode::kThrottled);
+    });
+  }
+  // The store accepts a burst of one second of requests.
+  void LimitStoreRate(int requests_per_second) {
+    ThrottleRequests([this, cost = Duration(1s) / requests_per_second,
+                      refill_time = runtime_.GetTime()](const StoreRequest&) mutable {
+      const TimePoint next_time = std::max(refill_time, runtime_.GetTime()) + cost;
+      if (next_time > runtime_.GetTime() + 1s) return true;
+      refill_time = next_time;
+      return false;
+    });
+  }
+  void SubmitRequest(const Traffic& traffic, const std::string& tenant) {
+    scheduler_.Submit({.method = traffic.method, .key = "key"},
+                      {.context = {traffic.priority},
+                       .tenant = tenant,
+                       .copy_count = traffic.copy_count,
+                       .should_retry = traffic.priority != Priority::kControl},
+                      [this, priority = traffic.priority,
+                       start_time = runtime_.GetTime()](const Result<StoreResponse>& result) {
+                        Outcomes& outcomes = outcomes_[priority];
+                        outcomes.success_count += result.ok();
+                        outcomes.throttled_count +=
+                            result.status().code() == StatusCode::kThrottled;
+                        outcomes.slow_count += runtime_.GetTime() - start_time > kLatency;
+                      });
+  }
+  // Resets the counters, and then sends the requests of 50 tenants at even intervals.
+  void SendTraffic(std::chrono::milliseconds duration, const std::vector<Traffic>& mix) {
+    outcomes_.clear();
+    throttled_count_ = 0;
+    for (int time_ms = 0; time_ms < duration.count(); ++time_ms) {
+      for (const Traffic& traffic : mix) {
+        if (time_ms % (1000 / traffic.requests_per_second) != 0) continue;
+        SubmitRequest(traffic, std::to_string(random_() % 50));
+      }
+      runtime_.SleepFor(1ms);
+    }
+  }
+  LoadState GetLoadState() const { return scheduler_.GetLoadMonitor().GetState(); }
+
+  ManualRuntime runtime_;
+  std::mt19937 random_{1};
+  size_t throttled_count_ = 0;
+  std::map<Priority, Outcomes> outcomes_;
+  const std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>(runtime_);
+  FetchScheduler scheduler_{runtime_, store_};
+};
+
+TEST_F(RequestBudgetTest, RandomThrottlingDelaysNoRequest) {
+  ThrottleRequests([this](const StoreRequest&) { return random_() % 10 == 0; });
+  for (int index = 0; index < 500; ++index) {
+    SendTraffic(40ms, {{Priority::kInteractive, 1000}, {Priority::kBackground, 100}});
+    ASSERT_EQ(GetLoadState(), LoadState::kIdle);
+    ASSERT_EQ(scheduler_.GetStats().queued_count, 0);
+  }
+}
+
+TEST_F(RequestBudgetTest, RetriesDoNotMultiplyRequestsInAnOutage) {
+  ThrottleRequests([](const StoreRequest&) { return true; });
+  SendTraffic(1s, {{}});
+  SendTraffic(10s, {{}});
+  EXPECT_LT(throttled_count_, 150);
+  EXPECT_EQ(GetLoadState(), LoadState::kThrottled);
+  EXPECT_EQ(scheduler_.ChooseCopyCount({}), 1);
+
+  store_->SetFaultHook(nullptr);
+  SendTraffic(7s, {{}});
+  EXPECT_EQ(GetLoadState(), LoadState::kIdle);
+  SendTraffic(1s, {{Priority::kInteractive, 1000}});
+  EXPECT_EQ(outcomes_[Priority::kInteractive].slow_count, 0);
+}
+
+TEST_F(RequestBudgetTest, OverloadUsesTheStoreLimitAndLeavesRoomForControlRequests) {
+  LimitStoreRate(100);
+  const std::vector<Traffic> mix = {{.requests_per_second = 200, .copy_count = 2},
+                                    {Priority::kControl, 10},
+                                    {Priority::kBackground, 50}};
+  SendTraffic(5s, mix);
+  SendTraffic(20s, mix);
+  EXPECT_GT(outcomes_[Priority::kInteractive].success_count, 1600);
+  EXPECT_LT(outcomes_[Priority::kBackground].success_count, 20);
+  EXPECT_EQ(outcomes_[Priority::kControl].slow_count, 0);
+  EXPECT_LT(outcomes_[Priority::kControl].throttled_count, 40);
+  EXPECT_LT(throttled_count_, 500);
+}
+
+TEST_F(RequestBudgetTest, DeferrableRequestsStayBelowTheStoreLimit) {
+  LimitStoreRate(100);
+  const std::vector<Traffic> mix = {{Priority::kInteractive, 20}, {Priority::kDeferrable, 200}};
+  SendTraffic(10s, mix);
+  SendTraffic(60s, mix);
+  EXPECT_LT(outcomes_[Priority::kInteractive].slow_count, 24);
+  EXPECT_GT(outcomes_[Priority::kDeferrable].success_count, 2400);
+}
+
+TEST_F(RequestBudgetTest, OneThrottledReplyDoesNotSlowOptionalWork) {
+  ThrottleRequests([this](const StoreRequest&) { return throttled_count_ == 0; });
+  SendTraffic(2s, {{Priority::kOptional, 200}});
+  EXPECT_EQ(outcomes_[Priority::kOptional].slow_count, 1);
+}
+
+TEST_F(RequestBudgetTest, ThrottledWritesDoNotLimitReads) {
+  ThrottleRequests([](const StoreRequest& request) { return request.method == StoreMethod::kPut; });
+  const std::vector<Traffic> mix = {{}, {Priority::kLarge, 200, StoreMethod::kPut}};
+  SendTraffic(1s, mix);
+  SendTraffic(5s, mix);
+  EXPECT_LT(throttled_count_, 75);
+  EXPECT_EQ(outcomes_[Priority::kInteractive].slow_count, 0);
+  EXPECT_EQ(GetLoadState(), LoadState::kIdle);
+}
+
+TEST_F(RequestBudgetTest, OneThrottledTenantDoesNotLimitOthers) {
+  ThrottleRequests([](const StoreRequest& request) { return request.key == "hot"; });
+  for (int index = 0; index < 200; ++index) {
+    scheduler_.Submit({.key = "hot"}, {.tenant = "hot"}, [](const Result<StoreResponse>&) {});
+  }
+  SendTraffic(5s, {{}});
+  EXPECT_EQ(outcomes_[Priority::kInteractive].slow_count, 0);
+  EXPECT_EQ(GetLoadState(), LoadState::kIdle);
+}
+
+}  // namespace
+}  // namespace coldpage
