@@ -87,6 +87,7 @@ describes the present.
 
 - [admission-control.md](admission-control.md): Admission control
 - [herd.md](herd.md): A herd of wakes
+- [full-link.md](full-link.md): Hedging while the link is full
 - [http-threading.md](http-threading.md): HTTP threading
 - [caches.md](caches.md): Memory and disk caches
 - [fetch-memory.md](fetch-memory.md): Memory of fetches and of idle databases

@@ -75,7 +75,7 @@ LoadState BandwidthModel::RecordProgress(Transfer& transfer, uint64_t received_b
     return LoadState::kIdle;
   }
   if (transfer.stall_seconds > 0 || previous_delay_seconds > ToSeconds(kMaxDelayBeforeStall)) {
-    return LoadState::kBusy;
+    return LoadState::kSaturated;
   }
   // Congestion delays every report. A retransmission or a preempted thread delays only one.
   transfer.stall_seconds = transfer.delay_seconds;

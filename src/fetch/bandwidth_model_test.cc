@@ -132,7 +132,7 @@ TEST_F(BandwidthModelTest, OnlyTheSecondStallOfATransferShowsLoad) {
   EXPECT_EQ(model.RecordProgress(transfer, 256 * kKiB, start_time + 3ms), LoadState::kIdle);
   EXPECT_EQ(model.RecordProgress(transfer, 512 * kKiB, start_time + 60ms), LoadState::kIdle);
   EXPECT_EQ(model.RecordProgress(transfer, 768 * kKiB, start_time + 63ms), LoadState::kIdle);
-  EXPECT_EQ(model.RecordProgress(transfer, kMiB, start_time + 120ms), LoadState::kBusy);
+  EXPECT_EQ(model.RecordProgress(transfer, kMiB, start_time + 120ms), LoadState::kSaturated);
 }
 
 TEST_F(BandwidthModelTest, GraduallyGrowingDelayIsNotAStall) {
@@ -140,7 +140,7 @@ TEST_F(BandwidthModelTest, GraduallyGrowingDelayIsNotAStall) {
   const TimePoint start_time = runtime_.GetTime();
   BandwidthModel::Transfer transfer = model.StartTransfer(start_time);
   EXPECT_EQ(model.RecordProgress(transfer, 32 * kKiB, start_time + 12ms), LoadState::kIdle);
-  EXPECT_EQ(model.RecordProgress(transfer, 64 * kKiB, start_time + 24ms), LoadState::kBusy);
+  EXPECT_EQ(model.RecordProgress(transfer, 64 * kKiB, start_time + 24ms), LoadState::kSaturated);
 }
 
 TEST_F(BandwidthModelTest, CancelsSlowOptionalTransfersBeforeTheyEnd) {

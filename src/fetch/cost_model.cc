@@ -49,12 +49,16 @@ Duration CostModel::EstimateCpuTime(Duration nominal_time) const {
 }
 
 Duration CostModel::GetPrice(FetchSize size) const {
-  const double handshake_count =
-      size.request_count * (1 - inputs_.spare_fraction) * kHandshakesPerSaturatedRequest;
-  const double cpu_seconds = ToSeconds(EstimateFetchCpuTime(size)) +
-                             handshake_count * ToSeconds(inputs_.connection_setup_time);
-  return ToBoundedDuration(cpu_seconds / std::pow(inputs_.spare_fraction, kLoadPriceExponent) +
-                           size.request_count * kFeeSecondsPerRequest);
+  const double request_spare_fraction =
+      std::max(inputs_.spare_fraction, inputs_.min_request_spare_fraction);
+  const double handshake_seconds = (1 - request_spare_fraction) * kHandshakesPerSaturatedRequest *
+                                   ToSeconds(inputs_.connection_setup_time);
+  const double request_seconds = (kCpuSecondsPerRequest + handshake_seconds) /
+                                     std::pow(request_spare_fraction, kLoadPriceExponent) +
+                                 kFeeSecondsPerRequest;
+  const double byte_seconds =
+      kCpuSecondsPerByte / std::pow(inputs_.spare_fraction, kLoadPriceExponent);
+  return ToBoundedDuration(size.request_count * request_seconds + size.byte_count * byte_seconds);
 }
 
 Duration CostModel::EstimateFetchCost(FetchSize size) const {

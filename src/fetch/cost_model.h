@@ -40,7 +40,9 @@ struct CostInputs {
   size_t ready_connection_count = SIZE_MAX;
   Duration connection_setup_time{0};
   double spare_fraction = 1;  // In (0, 1]. Falls under load, congestion and throttling.
-  double cpu_slowdown = 1;    // The elapsed time of CPU work, divided by its nominal time.
+  // If higher, replaces `spare_fraction` in the price of requests, as when only the link is full.
+  double min_request_spare_fraction = 0;
+  double cpu_slowdown = 1;  // The elapsed time of CPU work, divided by its nominal time.
 };
 
 // Converts rounds, requests, bytes and CPU work to one unit, so that plans can be compared. It is

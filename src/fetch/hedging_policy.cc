@@ -14,6 +14,8 @@ constexpr double kMeanTimeWeight = 0.2;
 constexpr double kMaxMeanTimeExcessRequestCount = 200;
 // Of the price of a first copy. A duplicate is not decoded, and a large one is cancelled.
 constexpr double kDuplicatePriceFraction = 0.9;
+// Likewise on a full link, whose prices are high enough to stop speculation (journal/full-link.md).
+constexpr double kFullLinkDuplicatePriceFraction = 0.2;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
 constexpr double kMaxPriceDoublingCount = 6;
 // The budget covers this mean number of distinct requests for each query. It would end hedging on a
@@ -38,13 +40,13 @@ constexpr double kMaxLateHedgeBurstCount = 16;
 }  // namespace
 
 int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
-                                   bool is_saturated) {
+                                   Bottleneck bottleneck) {
   if (options_.max_copy_count == 1 || round.priority >= Priority::kBackground ||
       round.request_count == 0) {
     return 1;
   }
   const FetchSize size{round.request_count, round.byte_count};
-  if (is_saturated) {
+  if (bottleneck > Bottleneck::kLink) {
     const bool is_cheap = size.request_count == 1 && size.byte_count <= kMaxSaturatedHedgeBytes;
     return 1 + (round.is_last_round && is_cheap && !latency_model_.AreCopiesCorrelated());
   }
@@ -61,8 +63,7 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
         round.request_count <= 2 && ++correlated_round_count_ % kCorrelatedRoundsPerProbe == 0;
     return is_probe ? 2 : 1;
   }
-  const double copy_price_ms = kDuplicatePriceFraction * ToMilliseconds(cost_model.GetPrice(size)) *
-                               std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling);
+  const double copy_price_ms = GetCopyPriceMs(size, cost_model, bottleneck);
   const double slack_ms = GetTargetSlackMs(round);
   // The mean gets only the part of the request budget that the tail leaves. Under load it has no
   // weight, because the CPU time of its duplicates raises the tail latency.
@@ -87,6 +88,17 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
 int HedgingPolicy::GetUsefulCopyCount() const {
   const bool can_hedge = !latency_model_.AreCopiesCorrelated();
   return can_hedge ? options_.max_copy_count : 1;
+}
+
+double HedgingPolicy::GetCopyPriceMs(FetchSize size, const CostModel& cost_model,
+                                     Bottleneck bottleneck) const {
+  // The request budget limits the store's fees, to which a herd adds little.
+  if (bottleneck == Bottleneck::kLink) {
+    size.byte_count = std::min(size.byte_count, size.request_count * kMaxFullLinkDrainBytes);
+    return kFullLinkDuplicatePriceFraction * ToMilliseconds(cost_model.GetPrice(size));
+  }
+  return kDuplicatePriceFraction * ToMilliseconds(cost_model.GetPrice(size)) *
+         std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling);
 }
 
 double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {

@@ -5,6 +5,10 @@
 
 namespace coldpage {
 
+// On a full link, the other copies of a larger reply are cancelled when one copy starts to arrive.
+// Each then costs its connection and about this many bytes.
+inline constexpr uint64_t kMaxFullLinkDrainBytes = 64 * kKiB;
+
 // Decides when a GET is sent more than once. Not thread-safe.
 //
 // A round gets the copy count that minimizes the expected time by which its query exceeds a target,
@@ -18,7 +22,7 @@ class HedgingPolicy {
       : latency_model_(latency_model), options_(options) {}
 
   int ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
-                      bool is_saturated);
+                      Bottleneck bottleneck);
   // Returns the most copies that ChooseCopyCount gives a round in order to shorten it.
   int GetUsefulCopyCount() const;
 
@@ -33,6 +37,7 @@ class HedgingPolicy {
   void RecordRequest(bool is_query_request, bool is_duplicate);
 
  private:
+  double GetCopyPriceMs(FetchSize size, const CostModel& cost_model, Bottleneck bottleneck) const;
   double GetTargetSlackMs(const RoundDescription& round) const;
   double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count,
                             double mean_time_weight) const;

@@ -26,4 +26,9 @@ void LoadMonitor::ReportLoad(LoadState state, Bottleneck bottleneck) {
   if (busy_end_time_.exchange(end_time) <= now) on_load_start_();
 }
 
+void LoadMonitor::ReportSurge() {
+  if (GetBottleneck() == Bottleneck::kNone) surge_start_time_ = runtime_.GetTime();
+  ReportLoad(LoadState::kSaturated, Bottleneck::kLink);
+}
+
 }  // namespace coldpage

@@ -38,6 +38,10 @@ class LoadMonitor {
   // Keeps the state at or above `state`, which is at most kSaturated, for a second. `bottleneck` is
   // the cause of kSaturated, and is not kNone.
   void ReportLoad(LoadState state, Bottleneck bottleneck = Bottleneck::kCpu);
+  // Reports a surge of wakes. The other nodes probably have it too, so the link is a bottleneck.
+  void ReportSurge();
+  // Returns the time of the last ReportSurge that found the process unsaturated.
+  TimePoint GetSurgeStartTime() const { return surge_start_time_; }
   void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
 
  private:
@@ -47,6 +51,7 @@ class LoadMonitor {
   // Indexed by Bottleneck, from kLink.
   std::array<std::atomic<TimePoint>, 3> saturated_end_times_ = {TimePoint::min(), TimePoint::min(),
                                                                 TimePoint::min()};
+  std::atomic<TimePoint> surge_start_time_ = TimePoint::min();
   std::atomic<bool> is_throttled_ = false;
 };
 

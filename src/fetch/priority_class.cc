@@ -41,11 +41,13 @@ Status PriorityClass::CheckQueueLimits(const std::string& tenant, uint64_t uploa
                    queue.GetItemCount(), queue.GetItemCount(tenant), queued_upload_bytes);
 }
 
-bool PriorityClass::HasFreeSlot(LoadState load_state) const {
+bool PriorityClass::HasFreeSlot(Bottleneck bottleneck) const {
   const ClassLimits& limits = GetLimits(priority);
-  const double share = load_state >= LoadState::kSaturated ? limits.saturated_share : 1;
-  return in_flight_count < share * limits.max_in_flight_count &&
-         active_bytes < share * limits.max_active_bytes;
+  // A full link has room for the many small ranges of a wide join.
+  const double request_share = bottleneck > Bottleneck::kLink ? limits.saturated_share : 1;
+  const double byte_share = bottleneck != Bottleneck::kNone ? limits.saturated_share : 1;
+  return in_flight_count < request_share * limits.max_in_flight_count &&
+         active_bytes < byte_share * limits.max_active_bytes;
 }
 
 }  // namespace coldpage

@@ -17,7 +17,7 @@ constexpr uint64_t kMaxInteractiveUploadBytes = 256 * kKiB;
 // A new TLS connection costs more CPU than receiving this. See journal/connection-pool.md.
 constexpr uint64_t kMaxTlsDrainBytes = 2 * kMiB;
 // A request is cancelled to free bandwidth, so less of its reply is received than of a duplicate.
-constexpr uint64_t kMaxCancelledTlsDrainBytes = 128 * kKiB;
+constexpr uint64_t kMaxCancelledTlsDrainBytes = 64 * kKiB;
 // The handshakes of one thread run one after another.
 constexpr size_t kMaxTlsHandshakesPerRound = 4;
 // The CPU time of a handshake is 1 to 5 ms, depending on the system's key exchange group.

@@ -17,8 +17,10 @@ constexpr std::chrono::duration<double, std::micro> kColdStepCost(1);
 constexpr size_t kCostHistoryCount = 4096;
 constexpr int kCostWindowCount = 8;
 
-// Wakes start at once while the CPUs could finish them in this time, and are paced beyond it. A
-// longer wait for a slot is load too, and a request loses a slot that it holds for longer: some
+// Wakes start at once while the CPUs could finish them in this time, and are paced beyond it. The
+// store's varying latency spreads their work over a longer time.
+constexpr Duration kUnpacedWakeTime = milliseconds(60);
+// A longer wait for a slot is load, and a request loses a slot that it holds for longer: some
 // SQLite instructions, such as an integrity check, never call the progress handler.
 constexpr Duration kTargetDelay = milliseconds(20);
 // The running wakes may need this much time of each CPU. It exceeds the duration of a wake, so that
@@ -30,6 +32,8 @@ constexpr Duration kBusyReservedTime = milliseconds(30);
 // Wakes accumulate when the transfer threads lack CPU time, which no wait for a slot shows. Above
 // this reserved time, their duplicates only lengthen that backlog (journal/mechanisms.md).
 constexpr Duration kSaturatedReservedTime = milliseconds(170);
+// A full link saves bytes by more requests, for which the CPUs have no time above this.
+constexpr Duration kMaxFullLinkReservedTime = milliseconds(100);
 // A burst may queue for long. The limit falls with the age of the backlog, to its minimum.
 constexpr Duration kMaxQueueDelay = milliseconds(1500);
 constexpr Duration kMinQueueDelay = milliseconds(100);
@@ -60,8 +64,7 @@ Status AdmissionController::Ticket::Admit() {
   is_wake_ = request_.wake && tenant.request_count == 0;
   // Wakes that do not overlap are one client's loop, at any rate.
   if (is_wake_ && controller_.surge_detector_.RecordArrival(now) && controller_.wake_count_ > 0) {
-    // The other nodes probably have the same surge, and share the store's bandwidth.
-    controller_.load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kLink);
+    controller_.load_monitor_.ReportSurge();
   }
   expected_cost_ = is_wake_ ? controller_.GetCostHistory(*this).mean : controller_.mean_cost_;
   if (is_wake_) {
@@ -248,7 +251,7 @@ void AdmissionController::StartWakes(TimePoint now) {
   // In a lasting backlog, finished wakes set the rate, so that no estimate limits the throughput.
   const bool is_paced = now - queues_[kWakeClass].backlog_start_time < kMaxReservedTime;
   while (queues_[kWakeClass].ticket_count != 0) {
-    if ((is_paced && wake_finish_time_ > now + kTargetDelay) ||
+    if ((is_paced && wake_finish_time_ > now + kUnpacedWakeTime) ||
         wake_count_ >= options_.max_wake_count ||
         DivideAmongCpus(reserved_cost_) >= kMaxReservedTime ||
         load_monitor_.GetState() == LoadState::kThrottled) {
@@ -258,14 +261,15 @@ void AdmissionController::StartWakes(TimePoint now) {
       return;
     }
     Ticket& wake = *PopTicket(kWakeClass, SIZE_MAX, now);
-    wake_finish_time_ = std::clamp(wake_finish_time_, now, now + kTargetDelay) +
+    wake_finish_time_ = std::clamp(wake_finish_time_, now, now + kUnpacedWakeTime) +
                         DivideAmongCpus(wake.expected_cost_);
     wake.reserved_cost_ = wake.expected_cost_;
     reserved_cost_ += wake.expected_cost_;
     ++wake_count_;
     const Duration reserved_time = DivideAmongCpus(reserved_cost_);
     UpdateMeanCost(mean_reserved_time_, reserved_time, 2 * kCostWindowCount);
-    if (reserved_time > kSaturatedReservedTime) {
+    const bool is_link_bottleneck = load_monitor_.GetBottleneck() == Bottleneck::kLink;
+    if (reserved_time > (is_link_bottleneck ? kMaxFullLinkReservedTime : kSaturatedReservedTime)) {
       load_monitor_.ReportLoad(LoadState::kSaturated);
     } else if (std::min(reserved_time, mean_reserved_time_) > kBusyReservedTime) {
       load_monitor_.ReportLoad(LoadState::kBusy);

@@ -168,13 +168,13 @@ TEST_F(AdmissionControllerTest, SustainedBacklogRefusesOnlyTheTenantThatCausesIt
 
 TEST_F(AdmissionControllerTest, WakesOfABurstStartInOrderOfTheirStepCounts) {
   RunRepeatedly(MakeWake("x", 30ms));
-  StartRequest(MakeWake("a", 30ms));
+  for (int index = 0; index < 3; ++index) StartRequest(MakeWake("a", 30ms));
   StartRequest(MakeWake("e", 4ms, 1e9));
   StartRequest(MakeWake("d", 4ms, 4000));
   StartRequest(MakeWake("b", 4ms, 16));
   StartRequest(MakeWake("c", 4ms, 250));
   WaitForRequests();
-  EXPECT_EQ(run_order_, "abcde");
+  EXPECT_EQ(run_order_, "aaabcde");
 }
 
 TEST_F(AdmissionControllerTest, QueuesABurstAndBoundsTheWakesOnAStalledStore) {
@@ -213,6 +213,17 @@ TEST_F(AdmissionControllerTest, AccumulatingWakesSaturateTheNodeBeforeAnyWakeQue
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kSaturated);
   start_periodic_wakes(200ms);
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kBusy);
+}
+
+TEST_F(AdmissionControllerTest, ASmallSurgeStartsAtOnceAndOnlyALargeOneLacksCpuTime) {
+  StartWakes(12, 1s);
+  EXPECT_EQ(start_count_, 12);
+  EXPECT_EQ(load_monitor_.GetBottleneck(), Bottleneck::kLink);
+  for (int index = 0; index < 12; ++index) {
+    runtime_.SleepFor(10ms);
+    StartWakes(1, 1s);
+  }
+  EXPECT_EQ(load_monitor_.GetBottleneck(), Bottleneck::kCpu);
 }
 
 TEST_F(AdmissionControllerTest, NoWakeStartsWhileTheStoreThrottles) {

@@ -1,0 +1,60 @@
+# Hedging while the link is full
+
+## Problem
+
+A herd gives each of 200 nodes about eight wakes, and they share 25 MB/s for each node. `LoadMonitor` had one saturated state for
+that, for busy CPUs and for a throttling store. It allowed one copy of each request and priced a request like 150 kB, so gaps were large.
+Two unhedged rounds of 40 to 150 ms never meet 300 ms at p99. Meanwhile the first three wakes of each node, which arrive before
+the surge is detected, sent three copies of everything, and TLS received all of them.
+
+## Floor
+
+In a herd of 30 wakes on 100 MB/s, the link carries 11 MB during the 110 ms in which the replies of a round arrive. Round 1 of the reference
+schema has about 250 kB, or 7.5 MB. A cancelled copy costs up to 64 KiB, so two copies take about 12 MB and three about 17. With two copies
+of six requests, a round ends after 114 ms at the median and 146 ms at p99. So the p99 of two rounds cannot be far below 280 ms.
+
+## Design
+
+`LoadMonitor` names the bottleneck: the link, the CPUs or the store's request rate. The last two keep the earlier policy. For the link:
+
+- Bytes keep their saturated price, and a request costs as much as about 16 KiB. Gaps and speculation follow from the cost model.
+- The ordinary hedging policy chooses the copies, at a fifth of that price, for at most 64 KiB of each request. It therefore hedges
+  round 1, and round 2 if it is late and not too large. Duplicates leave 32 connections to first copies.
+- When one copy of a reply above 64 KiB starts, the others are cancelled. That costs their connections.
+- A reply above 16 KiB gets at most two copies. A node without load sends its third copy 5 ms after the start of the query, if no surge has shown by then.
+  Delaying only that copy, instead of all duplicates, leaves steady wakes nearly unchanged.
+- Large fetches and speculation wait until two high latencies after the start of a surge, and then have a limit of bytes, but not of requests.
+- A hydration that falls behind shows a full link. It is the only early sign of a herd that is spread over a second.
+- Wakes start at once up to 60 ms of each CPU, instead of 20. Above 100 ms of running wakes, the CPUs count as the bottleneck.
+
+## Measurements
+
+`coldpage-bench herd --tls --node-arg=--threads=2 --idle-s 1.2` on 8 CPUs of a machine whose load average was 40 to 100. Each row is one run with 274 wakes
+besides scans, so a p99 is the third slowest wake, and differences under 20 ms are noise.
+
+| Reference schema, cold, at once | p50 | p95 | p99 |
+|---|---|---|---|
+| Before (110 wakes) | 257 | 413 | 546 |
+| Prices, hedging, cancellation, deferred scans and pacing, with up to three copies | 213, 215 | 278, 288 | 319, 315 |
+| And two copies of larger replies in round 1, at three times the price for bytes | 216 | 276 | 296 |
+| **Chosen** | 225 | 286 | 300 |
+| A request as 4 KiB, and duplicates at 0.4 of the price | 228 | 290 | 322 |
+| Duplicates at 0.1 of the price, and 16 reserved connections | 217 | 285 | 330 |
+| Replies up to 128 KiB are received instead of cancelled | 225 | 298 | 320 |
+
+The parts of the second row were not measured separately.
+
+| Spread over 1 s | p50 | p95 | p99 |
+|---|---|---|---|
+| A late hydration only cancels optional work | 204 | 314 | 412 |
+| **It shows a full link** | 216 | 288 | 317 |
+
+The slowest wakes that remain are joins with 20 to 120 ranges and about 1 MB in round 2, whose duplicates would cost more than they gain, and
+statements with three rounds. In a spread herd they are wakes on a node that has seen no late transfer yet.
+
+## Failures
+
+- The saturated limit of 64 large requests made a join of 300 small ranges take four rounds, or 640 ms. So a full link limits only bytes.
+- Keeping the link's state for 3 s instead of 1 s gained nothing at 2.5 wakes a second and 25 MB/s for each node: 305 against 291 ms.
+- Cancelling a duplicate before its reply starts does not save its first 64 KiB on the simulated store. So the copy count must be right when it is sent.
+- The sizes above which the join index stores a section separately, or in parts, were not varied.

@@ -1,0 +1,118 @@
+// What a FetchScheduler sends while the link is its bottleneck, compared with other bottlenecks.
+
+#include <gtest/gtest.h>
+
+#include "fetch/fetch_scheduler.h"
+#include "tests/support/manual_runtime.h"
+#include "tests/support/memory_store.h"
+
+namespace coldpage {
+namespace {
+
+using namespace std::chrono_literals;
+
+class FullLinkTest : public testing::Test {
+ protected:
+  // The scheduler observes latencies from 40 to 150 ms.
+  FullLinkTest() {
+    store_->PutObject("object", std::string(kMiB, 'x'));
+    for (int index = 0; index < 128; ++index) {
+      store_->SetDelay(40ms + index * 41 % 111 * 1ms);
+      EXPECT_OK(scheduler_.Execute({.key = "object", .range = ByteRange{0, 1}}, {}));
+    }
+    store_->SetDelay(100ms);
+    store_->ResetCounters();
+  }
+
+  void SubmitRead(uint64_t byte_count, const FetchOptions& options) {
+    scheduler_.Submit({.key = "object", .range = ByteRange{0, byte_count}}, options,
+                      [](Result<StoreResponse> result) { EXPECT_OK(result); });
+  }
+  FetchOptions MakeNewQueryOptions() {
+    return {.context = {.trace = std::make_shared<QueryTrace>(runtime_.GetTime())},
+            .copy_count = 3};
+  }
+  uint64_t CountRequests() const { return store_->GetCounters().request_count; }
+  void TearDown() override { runtime_.SleepFor(10s); }
+
+  ManualRuntime runtime_;
+  const std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>(runtime_);
+  FetchScheduler scheduler_{runtime_, store_};
+  LoadMonitor& monitor_ = scheduler_.GetLoadMonitor();
+};
+
+TEST_F(FullLinkTest, HedgesFirstRoundsAndLateLastRoundsUnlessTheCpusAreBusyToo) {
+  const RoundDescription first_round{
+      .request_count = 4, .byte_count = 200 * kKiB, .is_last_round = false};
+  RoundDescription last_round{.request_count = 6, .byte_count = 100 * kKiB, .elapsed_time = 50ms};
+  monitor_.ReportSurge();
+  EXPECT_GT(scheduler_.ChooseCopyCount(first_round), 1);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(last_round), 1);
+  last_round.elapsed_time = 140ms;
+  EXPECT_GT(scheduler_.ChooseCopyCount(last_round), 1);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(
+                {.request_count = 60, .byte_count = 2 * kMiB, .elapsed_time = 140ms}),
+            1);
+  monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kCpu);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 1);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(last_round), 1);
+}
+
+TEST_F(FullLinkTest, PrefersRequestsToGapsUnlessTheCpusAreBusyToo) {
+  std::vector<ObjectRange> ranges;
+  for (uint64_t index = 0; index < 20; ++index) ranges.push_back({1, {index * 32 * kKiB, kKiB}});
+  monitor_.ReportSurge();
+  EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 20);
+  monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kCpu);
+  EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 1);
+}
+
+TEST_F(FullLinkTest, SendsTheThirdCopyOfALargeReplyOnlyIfNoSurgeFollows) {
+  for (const bool has_surge : {false, true}) {
+    store_->ResetCounters();
+    SubmitRead(kKiB, MakeNewQueryOptions());
+    SubmitRead(100 * kKiB, MakeNewQueryOptions());
+    runtime_.SleepFor(4ms);
+    EXPECT_EQ(CountRequests(), 3 + 2);
+    if (has_surge) monitor_.ReportSurge();
+    runtime_.SleepFor(1s);
+    EXPECT_EQ(CountRequests(), has_surge ? 3 + 2 : 3 + 3);
+  }
+}
+
+TEST_F(FullLinkTest, HedgesAStragglerWhoseThirdCopyWasOmitted) {
+  store_->SetDelay(400ms);
+  SubmitRead(100 * kKiB, MakeNewQueryOptions());
+  monitor_.ReportSurge();
+  runtime_.SleepFor(100ms);
+  EXPECT_EQ(CountRequests(), 2);
+  runtime_.SleepFor(100ms);
+  EXPECT_EQ(CountRequests(), 3);
+}
+
+TEST_F(FullLinkTest, ScansWaitForTheFirstTwoRoundsOfASurge) {
+  monitor_.ReportSurge();
+  runtime_.SleepFor(100ms);
+  monitor_.ReportSurge();
+  SubmitRead(kMiB, {.context = {Priority::kLarge}});
+  SubmitRead(kMiB, {.context = {Priority::kSpeculative}});
+  SubmitRead(kKiB, {});
+  runtime_.SleepFor(170ms);
+  EXPECT_EQ(CountRequests(), 1);
+  runtime_.SleepFor(30ms);
+  EXPECT_EQ(CountRequests(), 3);
+  monitor_.ReportSurge();
+  SubmitRead(kMiB, {.context = {Priority::kLarge}});
+  EXPECT_EQ(CountRequests(), 4);
+}
+
+TEST_F(FullLinkTest, LimitsTheBytesOfLargeFetchesButNotTheirRequests) {
+  monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kLink);
+  for (int index = 0; index < 300; ++index) SubmitRead(1, {.context = {Priority::kLarge}});
+  EXPECT_EQ(CountRequests(), 300);
+  for (int index = 0; index < 30; ++index) SubmitRead(kMiB, {.context = {Priority::kLarge}});
+  EXPECT_EQ(CountRequests(), 300 + 16);
+}
+
+}  // namespace
+}  // namespace coldpage
