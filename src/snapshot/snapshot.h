@@ -3,12 +3,16 @@
 #include <memory>
 #include <span>
 
+#include "btree/tree.h"
 #include "fetch/fetch_scheduler.h"
 #include "format/boot_parts.h"
 #include "join_index/reader/join_index.h"
 #include "util/future.h"
+#include "util/mutex.h"
 
 namespace coldpage {
+
+using SharedSchema = std::shared_ptr<const std::vector<SchemaEntry>>;
 
 // One immutable version of a database, read through the caches. Thread-safe.
 //
@@ -61,6 +65,22 @@ class Snapshot {
   // arrived or failed.
   virtual Future<Status> FetchSections(std::span<const SectionInfo> sections,
                                        const FetchContext& context) = 0;
+
+  // Lets other readers use `schema`, the result of ReadSchema on this snapshot, for as long as the
+  // caller keeps it. The snapshot holds no strong reference, so the caller accounts for its memory.
+  void ShareSchema(const SharedSchema& schema) {
+    const MutexLock lock(schema_mutex_);
+    schema_ = schema;
+  }
+  // Returns null if no reader has the schema.
+  SharedSchema FindSharedSchema() {
+    const MutexLock lock(schema_mutex_);
+    return schema_.lock();
+  }
+
+ private:
+  Mutex schema_mutex_;
+  SharedSchema::weak_type schema_ GUARDED_BY(schema_mutex_);
 };
 
 // Adapts `snapshot` to PageSource. Its requests use `context`.

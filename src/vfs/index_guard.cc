@@ -146,7 +146,9 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
   index_version_ = ParseIndexVersion(first_page.view());
   const uint32_t schema_cookie = LoadBigEndian32(&first_page.view()[kSchemaCookieOffset]);
   if (schema_cookie_ != schema_cookie) {
-    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
+    const SharedSchema schema = version.snapshot->FindSharedSchema();
+    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
+                     schema ? ListComputedIndexes(*schema) : ReadComputedIndexes(*pages));
     indexes_.clear();
     for (const ComputedIndex& index : indexes) indexes_[index.root_page] = index;
     schema_cookie_ = schema_cookie;

@@ -133,6 +133,23 @@ TEST_P(SchemaSubsetTest, RepeatedGrowthEndsInTheWholeSchema) {
   EXPECT_TRUE(subset.ContainsTable("payments"));
 }
 
+TEST(SharedSchemaTest, OnlyConnectionsOfOneSnapshotShareAndKeepItsSchema) {
+  const std::shared_ptr<Snapshot> snapshot = GetShopDatabase().GetPacked().LoadColdSnapshot();
+  const std::shared_ptr<Snapshot> other_snapshot = GetShopDatabase().GetPacked().LoadColdSnapshot();
+  {
+    PlannerConnection first;
+    PlannerConnection second;
+    ASSERT_TRUE(first.Attach(snapshot, {}));
+    ASSERT_TRUE(second.Attach(snapshot, {}));
+    EXPECT_EQ(&first.GetSchema(), snapshot->FindSharedSchema().get());
+    EXPECT_EQ(&first.GetSchema(), &second.GetSchema());
+    // The parsed schema remains, but was not read from that snapshot.
+    ASSERT_TRUE(second.Attach(other_snapshot, {}));
+    EXPECT_EQ(other_snapshot->FindSharedSchema(), nullptr);
+  }
+  EXPECT_EQ(snapshot->FindSharedSchema(), nullptr);
+}
+
 TEST(HostDefinitionTest, StatementsArePlannedWithPlaceholders) {
   const TemporaryDirectory directory;
   RunSqlOnFile(directory.GetPath("file"), R"sql(

@@ -140,7 +140,7 @@ bool PlannerConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchCo
   }
   // The connection is immutable. EXPLAIN reads no pages once the schema is loaded, but a virtual
   // table does, and caches them.
-  const bool has_virtual_tables = std::ranges::any_of(schema_, IsVirtualTable);
+  const bool has_virtual_tables = schema_ && std::ranges::any_of(*schema_, IsVirtualTable);
   if (IsConnectionUsable() && header_.page_size == previous.page_size &&
       header_.schema_cookie == previous.schema_cookie &&
       (header_.change_counter == previous.change_counter ||
@@ -186,13 +186,17 @@ void PlannerConnection::CloseConnection() {
   overlay_charge_ = {};
   subset_ = {};
   shadow_tables_.clear();
-  schema_.clear();
+  schema_.reset();
   schema_charge_ = {};
 }
 
 bool PlannerConnection::LoadSchema() {
-  Result<std::vector<SchemaEntry>> schema = ReadSchema(*this, header_);
-  if (!schema.ok()) return false;
+  SharedSchema schema = snapshot_->FindSharedSchema();
+  if (!schema) {
+    Result<std::vector<SchemaEntry>> entries = ReadSchema(*this, header_);
+    if (!entries.ok()) return false;
+    schema = std::make_shared<const std::vector<SchemaEntry>>(*std::move(entries));
+  }
   size_t schema_bytes = 0;
   for (const SchemaEntry& entry : *schema) {
     // The factor covers the entry's share of `subset_`.
@@ -200,10 +204,11 @@ bool PlannerConnection::LoadSchema() {
                     entry.name.size() + entry.sql.size();
   }
   if (!schema_charge_.TryRaiseTo(schema_bytes)) return false;
-  schema_ = *std::move(schema);
-  shadow_tables_ = FindShadowTables(schema_);
+  schema_ = std::move(schema);
+  snapshot_->ShareSchema(schema_);
+  shadow_tables_ = FindShadowTables(*schema_);
   statistics_checksum_ = ComputeStatisticsChecksum();
-  subset_ = SchemaSubset(schema_);
+  subset_ = SchemaSubset(*schema_);
   return true;
 }
 
@@ -264,15 +269,15 @@ const SchemaEntry* PlannerConnection::FindOwningVirtualTable(const SchemaEntry& 
 }
 
 const SchemaEntry* PlannerConnection::FindSchemaEntry(PageNumber root_page) const {
-  const auto entry = std::ranges::find(schema_, root_page, &SchemaEntry::root_page);
-  return entry == schema_.end() ? nullptr : &*entry;
+  const auto entry = std::ranges::find(*schema_, root_page, &SchemaEntry::root_page);
+  return entry == schema_->end() ? nullptr : &*entry;
 }
 
 const SchemaEntry* PlannerConnection::FindSchemaEntry(const std::string& name) const {
-  const auto entry = std::ranges::find_if(schema_, [&](const SchemaEntry& candidate) {
+  const auto entry = std::ranges::find_if(*schema_, [&](const SchemaEntry& candidate) {
     return candidate.type == "table" && sqlite3_stricmp(candidate.name.c_str(), name.c_str()) == 0;
   });
-  return entry == schema_.end() ? nullptr : &*entry;
+  return entry == schema_->end() ? nullptr : &*entry;
 }
 
 StatementHandle PlannerConnection::Prepare(const std::string& sql) {

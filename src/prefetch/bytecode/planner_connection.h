@@ -43,7 +43,7 @@ class PlannerConnection : private PageSource {
   // The functions below require a successful Attach.
   Snapshot& GetSnapshot() const { return *snapshot_; }
   const DatabaseHeader& GetHeader() const { return header_; }
-  const std::vector<SchemaEntry>& GetSchema() const { return schema_; }
+  const std::vector<SchemaEntry>& GetSchema() const { return *schema_; }
   const SchemaEntry* FindSchemaEntry(PageNumber root_page) const;
   const SchemaEntry* FindSchemaEntry(const std::string& name) const;
   // Returns null unless `tree` is a shadow table, or an index of one.
@@ -85,7 +85,7 @@ class PlannerConnection : private PageSource {
   std::shared_ptr<Snapshot> snapshot_;
   FetchContext context_;
   DatabaseHeader header_;
-  std::vector<SchemaEntry> schema_;
+  SharedSchema schema_;  // Null unless LoadSchema has succeeded.
   std::map<std::string_view, ShadowTableOwner> shadow_tables_;
   MemoryCharge schema_charge_;
   SchemaSubset subset_;
