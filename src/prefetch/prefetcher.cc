@@ -232,19 +232,18 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   }
   const FetchContext section_context{context.priority, context.trace, "join index"};
   // The request for a missed page overlaps the rest of a long plan.
-  const auto predict_first_batch = [&](size_t page_count) {
-    pass.batch = pass.plan->PredictBatch(page_count, !has_missed_page);
+  const auto predict_first_batch = [&] {
+    pass.batch = pass.plan->PredictBatch(GetFirstBatchPageCount(), !has_missed_page);
   };
   const auto run_again = [&] {
     pass.plan = std::make_shared<Plan>(connection_, programs, GetPlanOptions());
-    predict_first_batch(GetFirstBatchPageCount());
+    predict_first_batch();
   };
 
   const Future<Status> arrival = snapshot_->FetchSections(requested_sections, section_context);
   const bool has_arrived = arrival.IsReady();
-  // Learned frames can have made the sections unnecessary. One absent page shows that they have
-  // not.
-  predict_first_batch(has_arrived ? GetFirstBatchPageCount() : 1);
+  predict_first_batch();
+  // Learned frames can have made the sections unnecessary.
   if (!has_arrived &&
       (!pass.batch.is_last || !pass.batch.pages.empty() || pass.plan->HasUnknownSeeks())) {
     if (!WaitForArrival(arrival)) return pass;
