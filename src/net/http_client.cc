@@ -2,6 +2,7 @@
 
 #include "util/cancellation.h"
 #include "util/future.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {
@@ -11,12 +12,6 @@ constexpr size_t kBulkLoopIndex = 1;
 constexpr size_t kFirstInteractiveLoopIndex = 2;
 // A narrow round then wakes one thread, and a wide one uses all.
 constexpr uint64_t kConsecutiveRequestsPerLoop = 16;
-
-Duration GetThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 }  // namespace
 

@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "util/runtime.h"
+
 namespace coldpage {
 
 // Raises the limit on open files to its maximum, and grows the descriptor table once. Call it
@@ -20,5 +22,7 @@ uint64_t GetDescriptorLimit();
 uint64_t GetThreadLimit();
 // Returns the number of CPUs in the affinity mask of the calling thread.
 size_t GetAvailableCpuCount();
+// Returns the CPU time that the calling thread has used.
+Duration GetThreadCpuTime();
 
 }  // namespace coldpage

@@ -14,6 +14,7 @@
 #include "server/query/request_identity.h"
 #include "server/streams/moved_stream.h"
 #include "util/exceptions.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {

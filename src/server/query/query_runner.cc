@@ -3,7 +3,6 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
-#include <ctime>
 
 #include "db/commit/routing_state.h"
 #include "db/engine/settings.h"
@@ -15,6 +14,7 @@
 #include "server/streams/moved_stream.h"
 #include "sql/tokenizer.h"
 #include "sqlite_guard/statement_watch.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {
@@ -118,12 +118,6 @@ void Query::ResolveStatelessBaton() {
 Status MakeQueryTimeoutError(Duration timeout) {
   return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
                    ToMilliseconds(timeout));
-}
-
-Duration GetThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,

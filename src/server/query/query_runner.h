@@ -64,8 +64,6 @@ struct Query {
 };
 
 Status MakeQueryTimeoutError(Duration timeout);
-// Returns the CPU time that the calling thread has used.
-Duration GetThreadCpuTime();
 
 // Runs Hrana pipelines on this node. Thread-safe.
 class QueryRunner {
