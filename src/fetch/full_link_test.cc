@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fetch/fetch_scheduler.h"
+#include "tests/support/assertions.h"
 #include "tests/support/manual_runtime.h"
 #include "tests/support/memory_store.h"
 
