@@ -79,6 +79,20 @@ SQL schedules had no keys before. They now send three attempts of a write that f
 count: 2,000 schedules passed with 4,441 final errors and 3,907 confirmations. Without the record, seed 6
 saves a failed write.
 
+## A success without a change is final
+
+`UPDATE ... WHERE balance >= 100` returned no rows to a repetition, and the delayed first attempt then debited
+the balance ([the bug](bugs/key-commits-after-empty-success.md)). Such a success now saves the same record as a failure.
+
+| Question | Options | Choice |
+|---|---|---|
+| The record | That of a commit would make a repetition get `PARTIALLY_SAVED`, from which a client concludes that the debit is saved. A third kind would be ignored by version 0.3.0. | That of a failure. Its meaning is the same: nothing was saved, and nothing will be. |
+| The reply to a repetition | Always `IDEMPOTENCY_KEY_FAILED` gives an error after each lost reply, where 0.3.0 gave a result. | The cached reply, and that code without one. The cache is indexed by key and body, because another body can still commit under the key. |
+| `BEGIN` and a write, without `COMMIT` | A record costs a manifest write under the writer lock, and refuses a transaction that restarts with the same keys. | None if no attempt can commit. The first version exempted any number of writes, but after the conflict of `INSERT OR ROLLBACK` the next write commits by itself. So only one write is exempt. |
+
+Each write with a key that changes nothing now costs one manifest write. `request.pml` needed no change, since its
+failure stands for any final reply without a commit. Half of the simulator's keyed writes now use `INSERT OR IGNORE`.
+
 ## Not done
 
 A write whose node dies between its commit and its reply still gets an error, because the row count

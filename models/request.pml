@@ -176,7 +176,7 @@ proctype run_copy(byte copy; byte id; bool is_resent) {
        publish();
        forbidden_mask = forbidden_mask | 3;
        break }
-  /* The reply is an error that is not retryable, and says that no attempt commits. */
+  /* The reply is a final error or a success without a change, so no attempt may commit. */
   :: atomic { HAS_KEY && commit_count == 0 && is_open[node] && !is_expired && !is_duplicate ->
        add_record();
 #ifndef MUTATE_NO_FAILURE_RECORD

@@ -123,6 +123,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [read-with-committed-key.md](read-with-committed-key.md): A read on a held stream did not ignore its idempotency key
 - [repeated-key-skips-running-request.md](repeated-key-skips-running-request.md): The repetition of a key got a definite error while the first request still ran
 - [key-bypasses-quarantine.md](key-bypasses-quarantine.md): A write with an idempotency key crashed nodes despite a quarantine
+- [key-commits-after-empty-success.md](key-commits-after-empty-success.md): A delayed write committed after its repetition had changed nothing
 - [repeated-key-waits-for-idle-transaction.md](repeated-key-waits-for-idle-transaction.md): A repeated key waited for the whole idle timeout of a transaction
 - [held-stream-gets-fenced.md](held-stream-gets-fenced.md): A held stream got `FENCED` instead of `STREAM_EXPIRED`
 - [resumed-admin-request.md](resumed-admin-request.md): A resumed node applied an admin request again

@@ -1,4 +1,4 @@
-"""Which errors end an idempotency key, and which leave it usable."""
+"""Which replies end an idempotency key, and which leave it usable."""
 
 import http.client
 from contextlib import closing, contextmanager
@@ -14,6 +14,7 @@ from support.streams import CLOSE_REQUEST, encode_pipeline
 from support.tokens import JWT_KEY, sign_database_token
 
 INSERT_SQL = "INSERT INTO payments VALUES (100)"
+DELETE_SQL = "DELETE FROM payments WHERE amount = 100 RETURNING amount"
 KEY_FAILED_CODE = "IDEMPOTENCY_KEY_FAILED"
 QUARANTINED_CODE = "REQUEST_QUARANTINED"
 # It does not end while `payments` is empty.
@@ -43,12 +44,58 @@ def node(deployment: Deployment) -> Node:
 
 
 @pytest.mark.parametrize("sql, code", [
-    ("SELECT * FROM missing", "SQLITE_ERROR"), ("DELETE FROM payments WHERE amount = 1", None)])
-def test_read_or_success_saves_no_failure(node: Node, sql: str, code: str | None) -> None:
+    ("SELECT * FROM missing", "SQLITE_ERROR"), ("SELECT * FROM payments", None),
+    ("PRAGMA table_info(payments)", None)])
+def test_read_saves_no_record(node: Node, sql: str, code: str | None) -> None:
     version = node.call_admin("GET", "acme")["version"]
     for _ in range(2):
         assert node.send_sql("acme", sql, idempotency_key="key").error_code == code
     assert node.call_admin("GET", "acme")["version"] == version
+
+
+@pytest.mark.parametrize("statements", [
+    [DELETE_SQL], ["BEGIN", DELETE_SQL, "COMMIT"], [DELETE_SQL, "BEGIN", "SELECT 1"]])
+def test_write_without_change_is_final(deployment: Deployment, node: Node,
+                                       statements: list[str]) -> None:
+    def send_attempt(entry_node: Node) -> str | None:
+        return entry_node.open_stream("acme").send_sql(*statements,
+                                                       idempotency_key="key").error_code
+
+    assert send_attempt(node) is None
+    node.run_sql("acme", INSERT_SQL)
+    version = node.call_admin("GET", "acme")["version"]
+    assert send_attempt(node) is None
+    assert node.call_admin("GET", "acme")["version"] == version
+    node.terminate()
+    node = deployment.start_node("--drain-time", "0s")
+    assert send_attempt(node) == KEY_FAILED_CODE
+    assert node.run_sql("acme", "SELECT * FROM payments") == [(100,)]
+
+
+def test_other_body_follows_write_without_change(node: Node) -> None:
+    for _ in range(2):
+        assert node.run_sql("acme", DELETE_SQL, idempotency_key="key") == []
+        assert node.run_sql("acme", f"{INSERT_SQL} RETURNING 1", idempotency_key="key") == [(1,)]
+    assert node.run_sql("acme", "SELECT * FROM payments") == [(100,)]
+
+
+@pytest.mark.parametrize("requests", [[["BEGIN IMMEDIATE", INSERT_SQL]], [["BEGIN"], [INSERT_SQL]]])
+def test_transaction_restarts_with_same_keys(node: Node, requests: list[list[str]]) -> None:
+    for last_sql in ("ROLLBACK", "COMMIT"):
+        stream = node.open_stream("acme")
+        for index, statements in enumerate([*requests, [last_sql]]):
+            assert stream.send_sql(*statements, idempotency_key=f"key{index}").error is None
+    assert node.run_sql("acme", "SELECT * FROM payments") == [(100,)]
+
+
+def test_attempt_cannot_commit_after_rollback_conflict(node: Node) -> None:
+    statements = ("BEGIN", "INSERT OR ROLLBACK INTO payments VALUES (100)",
+                  "INSERT INTO payments VALUES (1)")
+    stream = node.open_stream("acme")
+    assert stream.send_sql(*statements, idempotency_key="key").error is None
+    stream.run_sql("ROLLBACK", INSERT_SQL)
+    node.open_stream("acme").send_sql(*statements, idempotency_key="key")
+    assert node.run_sql("acme", "SELECT * FROM payments") == [(100,)]
 
 
 @pytest.mark.slow
@@ -58,6 +105,14 @@ def test_error_after_retryable_error_is_not_final(node: Node) -> None:
         assert node.send_sql("acme", *statements, idempotency_key="key").error_code == "SQLITE_BUSY"
     assert node.send_sql("acme", *statements, idempotency_key="key").error_code == "SQLITE_ERROR"
     assert node.run_sql("acme", "SELECT * FROM payments") == [(100,)]
+
+
+def test_unsaved_success_is_not_final(deployment: Deployment, node: Node) -> None:
+    with deployment.rig.inject_fault("error", method="PUT", status=403, key="*/manifest"):
+        reply = node.send_sql("acme", DELETE_SQL, idempotency_key="key")
+    assert reply.error_code == "COMMIT_OUTCOME_UNKNOWN"
+    node.run_sql("acme", INSERT_SQL)
+    assert node.run_sql("acme", DELETE_SQL, idempotency_key="key") == [(100,)]
 
 
 def test_unsaved_failure_is_not_final(deployment: Deployment, node: Node) -> None:
@@ -132,16 +187,18 @@ def test_repetition_ends_idle_transaction(node: Node) -> None:
     assert stream.send_sql(INSERT_SQL, idempotency_key="key").error_code == "STREAM_EXPIRED"
 
 
-def test_previous_release_refuses_failed_key(deployment: Deployment,
-                                             previous_release: Programs) -> None:
+@pytest.mark.parametrize("sql, first_code", [
+    (INSERT_SQL, "SQLITE_ERROR"), ("DROP TABLE IF EXISTS payments", None)])
+def test_previous_release_refuses_failed_key(deployment: Deployment, previous_release: Programs,
+                                             sql: str, first_code: str | None) -> None:
     previous_release.create_database("acme")
     node = deployment.start_node("--drain-time", "0s")
-    assert node.send_sql("acme", INSERT_SQL, idempotency_key="key").error_code == "SQLITE_ERROR"
+    assert node.send_sql("acme", sql, idempotency_key="key").error_code == first_code
     node.terminate()
     for executable, code in [(previous_release.executable, "STREAM_EXPIRED"),
                              (None, KEY_FAILED_CODE)]:
         node = deployment.start_node("--drain-time", "0s", executable=executable)
         node.run_sql("acme", "CREATE TABLE IF NOT EXISTS payments(amount)")
-        assert node.send_sql("acme", INSERT_SQL, idempotency_key="key").error_code == code
+        assert node.send_sql("acme", sql, idempotency_key="key").error_code == code
         assert node.run_sql("acme", "SELECT * FROM payments") == []
         node.terminate()

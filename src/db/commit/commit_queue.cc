@@ -131,7 +131,7 @@ Status CommitQueue::RecordRequest(TrackedRequest& request, bool is_commit) {
     return request_records_.RecordCommit(request.identity, request.position, clocks.GetLatest());
   }
   request_records_.RecordAbort(request.identity.id);
-  if (!request.has_final_error || !request.identity.key) return {};
+  if (!request.has_final_reply || !request.identity.key) return {};
   return request_records_.RecordFailure(*request.identity.key, clocks.GetLatest());
 }
 

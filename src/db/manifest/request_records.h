@@ -9,7 +9,8 @@
 //  3. Removing a record raises `min_request_time` above the id of every request that it refuses. A
 //     request below that time commits only in a commit queue that admitted it before.
 //  4. All commits of a request are in one commit queue, so a saved takeover makes a record final.
-//  5. The empty record of a key and body, which is that of a failure, refuses both together.
+//  5. The empty record of a key and body, called a failure, refuses both together. It follows every
+//     final reply without a commit, including the success of a write that changes nothing.
 
 #include <deque>
 #include <memory>
@@ -52,7 +53,7 @@ struct RequestLookup {
     kAborted,    // The id has an empty record, so no copy of it commits.
     kCommitted,  // Another copy, or a request with the same key and body, has committed.
     kKeyReused,  // A request with the same key and another body has committed.
-    kKeyFailed,  // A request with the same key and body has failed, or has lost its stream.
+    kKeyFailed,  // A request with the same key and body has ended without a commit.
   };
 
   Kind kind = Kind::kAbsent;
@@ -70,8 +71,8 @@ struct TrackedRequest {
   bool may_have_committed = false;  // A commit was saved or has an unknown outcome.
   bool has_saved_commit = false;
   bool is_last_commit_saved = false;  // False if there is none.
-  // Its reply will promise that no request with its key and body commits.
-  bool has_final_error = false;
+  // It has no commit, and its reply will promise that no request with its key and body commits.
+  bool has_final_reply = false;
 };
 
 // Not thread-safe. Times are in the unit of the manifest.

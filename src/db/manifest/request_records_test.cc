@@ -50,7 +50,7 @@ TEST_F(RequestRecordsTest, EmptyRecordRefusesADelayedCopy) {
 
 TEST_F(RequestRecordsTest, FailureRefusesOnlyTheSameKeyAndBody) {
   TrackedRequest repetition = CreateRequest(IdempotencyKey{7, 8});
-  repetition.has_final_error = true;
+  repetition.has_final_reply = true;
   EXPECT_EQ(FenceCopies(repetition).kind, LookupKind::kAbsent);
   runtime_.SleepFor(24h - 10s);
   ASSERT_OK(tool_->Increment());
@@ -71,7 +71,7 @@ TEST_F(RequestRecordsTest, FailureIsRecordedOnceAFullKeyListExpires) {
   manifest.mutable_request_log()->set_key_records(key_records);
   store_.PutObject(GetManifestKey(kTenant), GetValueOrThrow(EncodeManifest(manifest)));
   const TestProcess& node = StartNode("node");
-  request.has_final_error = true;
+  request.has_final_reply = true;
   EXPECT_STATUS(FenceRequest(*node.engine, kTenant, request, false, 5s), kOverloaded);
   runtime_.SleepFor(151s);
   request.identity.id = CreateRequest().identity.id;

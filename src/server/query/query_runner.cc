@@ -226,8 +226,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
       HasError(outcome, StatusCode::kUnavailable) || HasError(outcome, StatusCode::kCommitUnknown);
   // The commit queue returns kOverloaded for a commit whose key has a record.
   if (is_read_with_key && !HasError(outcome, StatusCode::kOverloaded)) copy->IgnoreKey();
-  if (copy != nullptr)
-    RETURN_IF_ERROR(copy->ConfirmOutcome(outcome, stream.session->HoldsWriterLock()));
+  if (copy != nullptr) RETURN_IF_ERROR(copy->ConfirmOutcome(outcome, *stream.session));
   for (const StatementOutcome& statement : outcome.statements) {
     if (!statement.error) continue;
     metrics_.RecordStatementError(statement.error->code);

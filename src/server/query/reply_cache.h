@@ -18,7 +18,7 @@ class ReplyCache {
   static constexpr Duration kRetention =
       std::chrono::milliseconds(RequestRecords::kMinKeyRetention);
 
-  // RequestId::nonce or IdempotencyKey::key_hash, and the database's name.
+  // RequestId::nonce or a hash of an IdempotencyKey, and the database's name.
   using Key = std::pair<uint64_t, std::string>;
   using KeyLock = std::shared_ptr<void>;
 

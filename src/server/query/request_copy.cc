@@ -32,6 +32,21 @@ StatusCode FindFirstErrorCode(const PipelineOutcome& outcome) {
   return StatusCode::kOk;
 }
 
+// Returns whether a query without a baton writes only inside a transaction that it does not end.
+bool WritesOnlyInOpenTransaction(const Query& query) {
+  const Pipeline& pipeline = query.pipeline;
+  size_t write_count = 0;
+  for (const StatementSettings& settings : pipeline.settings) {
+    if (settings.analysis.ends_transaction) return false;
+    write_count += settings.analysis.is_repeatable ? 0 : 1;
+  }
+  if (write_count != 1) return false;  // A second write commits after a ROLLBACK conflict.
+  std::string_view first_sql = pipeline.statements.front().sql;
+  const StatementKind first_kind = ConsumeStatement(first_sql).kind;
+  return query.stream_state.has_empty_transaction || first_kind == StatementKind::kBegin ||
+         first_kind == StatementKind::kBeginWithLock;
+}
+
 }  // namespace
 
 RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& streams,
@@ -46,7 +61,8 @@ RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& st
       request_{*query.identity},
       id_key_(request_.identity.id.nonce, query.database_name),
       shared_key_(request_.identity.key ? request_.identity.key->key_hash : id_key_.first,
-                  query.database_name) {}
+                  query.database_name),
+      shared_reply_key_(shared_key_.first ^ GetBodyHash(request_.identity), query.database_name) {}
 
 Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpResponse>()>& run_query) {
   Result<ReplyCache::KeyLock> lock = replies_.LockKey(shared_key_, query_.is_client_disconnected);
@@ -59,8 +75,10 @@ Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpRespons
   Result<HttpResponse> response = query_.allows_writes ? RunUnlessRecorded(run_query) : run_query();
   const bool has_results = response.ok() && response->status_code == 200;
   if (has_results && IsReplyFinal() && response->body.size() <= ReplyCache::kMaxReplyBytes) {
-    // A key that has saved nothing can run again.
-    replies_.AddReply(request_.is_last_commit_saved ? shared_key_ : id_key_,
+    // After an error, the records decide the reply to a repetition.
+    const bool is_shared = request_.is_last_commit_saved ||
+                           (request_.has_final_reply && first_error_code_ == StatusCode::kOk);
+    replies_.AddReply(is_shared ? shared_reply_key_ : id_key_,
                       {*response, GetBodyHash(request_.identity), GetIssueTime(query_)});
   }
   lock->reset();  // Two nodes can ask each other for the reply.
@@ -88,7 +106,7 @@ Status RequestCopy::CheckToken() const {
 std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
   std::optional<ReplyCache::Reply> reply = replies_.FindReply(id_key_);
   if (!reply && request_.identity.key && query_.allows_writes) {
-    reply = replies_.FindReply(shared_key_);
+    reply = replies_.FindReply(shared_reply_key_);
   }
   // Another token can be for an earlier or later database of the same name.
   if (!reply || reply->body_hash != GetBodyHash(request_.identity) ||
@@ -124,7 +142,7 @@ Status RequestCopy::MakeCancellationError() const {
 
 bool RequestCopy::IsReplyFinal() const {
   // After a store error, an isolated node sends a detached stream to another node.
-  return request_.has_saved_commit || request_.has_final_error || request_.identity.is_resent ||
+  return request_.has_saved_commit || request_.has_final_reply || request_.identity.is_resent ||
          query_.pipeline.baton || (query_.is_detached_stream && !query_.has_store_error);
 }
 
@@ -147,7 +165,7 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
   if (request_.may_have_committed || is_routed_again) return response;
 
   if (!settlement_ && is_abandoned_) settlement_ = MakeCancellationError();
-  if (!settlement_) settlement_ = SettleRecord(code, /*holds_writer_lock=*/false);
+  if (!settlement_) settlement_ = SettleRecord(code, /*session=*/nullptr);
   if (settlement_->ok()) return IsAbsent() ? std::move(response) : MakeLookupResponse();
   const bool is_true_of_all_copies =
       !request_.identity.is_resent &&
@@ -164,23 +182,28 @@ void RequestCopy::IgnoreKey() {
   if (IsKeyReused()) request_.lookup = {};
 }
 
-Status RequestCopy::ConfirmOutcome(const PipelineOutcome& outcome, bool holds_writer_lock) {
+Status RequestCopy::ConfirmOutcome(const PipelineOutcome& outcome, const SqlSession& session) {
   if (request_.may_have_committed || !query_.allows_writes) return {};
   if (is_abandoned_) return MakeCancellationError();
-  settlement_ = SettleRecord(FindFirstErrorCode(outcome), holds_writer_lock);
+  settlement_ = SettleRecord(FindFirstErrorCode(outcome), &session);
   RETURN_IF_ERROR(*settlement_);
   return IsAbsent() ? Status() : Status(StatusCode::kAlreadyExists, "the request has a record");
 }
 
-bool RequestCopy::NeedsFailureRecord(StatusCode code) const {
-  if (!request_.identity.key || code == StatusCode::kOk || KeepsKeyUsable(code)) return false;
-  if (query_.pipeline.baton) return code == StatusCode::kNotFound;
+bool RequestCopy::NeedsEmptyKeyRecord(const SqlSession* session) const {
+  if (!request_.identity.key || KeepsKeyUsable(first_error_code_)) return false;
+  if (query_.pipeline.baton) return first_error_code_ == StatusCode::kNotFound;
+  // No attempt can commit, and a client can repeat its transaction from BEGIN with the same keys.
+  if (session != nullptr && !session->IsAutocommit() && WritesOnlyInOpenTransaction(query_)) {
+    return false;
+  }
   return ClassifyPipeline(query_.pipeline) == PipelineEffect::kCanCommit;
 }
 
-Status RequestCopy::SettleRecord(StatusCode first_error_code, bool holds_writer_lock) {
+Status RequestCopy::SettleRecord(StatusCode first_error_code, const SqlSession* session) {
   using Kind = RequestLookup::Kind;
-  request_.has_final_error = NeedsFailureRecord(first_error_code);
+  first_error_code_ = first_error_code;
+  request_.has_final_reply = NeedsEmptyKeyRecord(session);
   if (!request_.identity.is_resent) {
     if (!request_.identity.key) return {};
     if (IsAbsent()) {
@@ -189,12 +212,13 @@ Status RequestCopy::SettleRecord(StatusCode first_error_code, bool holds_writer_
     }
     // A lookup also finds the records of commits that are not saved yet.
     const bool has_record = !IsAbsent() && request_.lookup.kind != Kind::kExpired;
-    if (!has_record && !request_.has_final_error) return {};
+    if (!has_record && !request_.has_final_reply) return {};
     // The manifest write can crash this node too, and a client can repeat its key without limit.
     RETURN_IF_ERROR(quarantine_.CheckDatabase(query_.database_name));
   }
   RETURN_IF_ERROR(CheckToken());
   const StreamRegistry::LockWaiter lock_waiter(streams_, query_.database_name);
+  const bool holds_writer_lock = session != nullptr && session->HoldsWriterLock();
   return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
 }
 
@@ -208,9 +232,10 @@ Result<HttpResponse> RequestCopy::MakeLookupResponse() const {
     if (query_.pipeline.baton || query_.is_detached_stream) {
       return MakeStreamExpiredResponse("a request with the same Idempotency-Key found it closed");
     }
-    return MakeErrorResponse(422, {"IDEMPOTENCY_KEY_FAILED",
-                                   "a request with this Idempotency-Key and body has failed and "
-                                   "saved nothing; to run it again, send it with a new key"});
+    return MakeErrorResponse(
+        422, {"IDEMPOTENCY_KEY_FAILED",
+              "a request with this Idempotency-Key and body saved nothing, because it "
+              "failed or changed no data; to run it again, send it with a new key"});
   }
   if (lookup.kind == Kind::kKeyReused) {
     return MakeErrorResponse(422,

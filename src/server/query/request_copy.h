@@ -9,8 +9,8 @@
 //  3. A reply names the last commit of an idempotency key only once its record is final.
 //  4. A forwarded copy is not cancelled while another copy waits for its reply. If it is cancelled
 //     before a commit, it leaves neither a reply nor a record, so a later copy runs the request.
-//  5. A write with a key whose first error is not retryable replies only once no request with that
-//     key and body can commit. On a held stream, the use of the baton ensures that.
+//  5. A write with a key replies with a success or a final error only once no other request with
+//     that key and body can commit. On a held stream, the use of the baton ensures that.
 
 #include <atomic>
 
@@ -47,7 +47,7 @@ class RequestCopy {
   // Call it after the statements of a read, so that the key still applies to an unexpected commit.
   void IgnoreKey();
   // Call it after the statements. After an error, discard their outcome and close the stream.
-  Status ConfirmOutcome(const PipelineOutcome& outcome, bool holds_writer_lock);
+  Status ConfirmOutcome(const PipelineOutcome& outcome, const SqlSession& session);
 
  private:
   // For an effect that no statement precedes. A resent copy passes, since it must report the
@@ -55,10 +55,10 @@ class RequestCopy {
   Status CheckToken() const;
   std::optional<HttpResponse> FindCachedReply() const;
   Result<HttpResponse> RunUnlessRecorded(const std::function<Result<HttpResponse>()>& run_query);
-  // Returns whether a reply whose first error is `code` needs the record of a failure.
-  bool NeedsFailureRecord(StatusCode code) const;
-  // Fences the other copies if the reply depends on them.
-  Status SettleRecord(StatusCode first_error_code, bool holds_writer_lock);
+  // Returns whether invariant 5 needs a record, given that the request has committed nothing.
+  bool NeedsEmptyKeyRecord(const SqlSession* session) const;
+  // Fences the other copies if the reply depends on them. `session` is null after an HTTP error.
+  Status SettleRecord(StatusCode first_error_code, const SqlSession* session);
   Result<HttpResponse> MakeLookupResponse() const;
   bool IsAbsent() const { return request_.lookup.kind == RequestLookup::Kind::kAbsent; }
 
@@ -70,10 +70,12 @@ class RequestCopy {
   const Duration lock_timeout_;
   TrackedRequest request_;
   const ReplyCache::Key id_key_;
-  const ReplyCache::Key shared_key_;  // Of the idempotency key, or else `id_key_`.
+  const ReplyCache::Key shared_key_;        // Of the idempotency key, or else `id_key_`.
+  const ReplyCache::Key shared_reply_key_;  // Also of the body, since a key can have several.
   std::atomic<TimePoint> disconnect_time_ = kNoDeadline;
-  std::atomic<bool> is_abandoned_ = false;  // Cancelled, although another copy can follow.
-  std::optional<Status> settlement_;        // The result of SettleRecord.
+  std::atomic<bool> is_abandoned_ = false;         // Cancelled, although another copy can follow.
+  StatusCode first_error_code_ = StatusCode::kOk;  // The argument of SettleRecord.
+  std::optional<Status> settlement_;               // The result of SettleRecord.
 };
 
 }  // namespace coldpage

@@ -16,9 +16,9 @@ Token GetToken(const ClientRequest& request) {
 }  // namespace
 
 void KeyedWriter::StartWrite() {
-  std::vector<ClientRequest> requests =
-      CreateStream({StatementType::kInsert,
-                    "INSERT INTO log(token) SELECT iif(count(*) % 2, {token}, NULL) FROM log"});
+  std::string sql = environment_.random.DrawChance(0.5) ? "INSERT" : "INSERT OR IGNORE";
+  sql += " INTO log(token) SELECT iif(count(*) % 2, {token}, NULL) FROM log";
+  std::vector<ClientRequest> requests = CreateStream({StatementType::kInsert, sql});
   generator_.AssignTokens(requests);
   for (int index = 0; index < kAttemptCount; ++index) {
     const Duration delay =
@@ -35,7 +35,9 @@ void KeyedWriter::CheckReplies(std::span<const Row> saved_rows) const {
   for (const ClientRequest& attempt : attempts_) {
     if (HasRetryableCode(attempt) || HasUnknownOutcome(attempt)) continue;
     const std::string code = attempt.error_code + GetOnlyStep(attempt).reply.error_code;
-    const bool is_confirmed = code.empty() || code == kPartiallySavedCode;
+    const bool is_unchanged = GetOnlyStep(attempt).reply.affected_row_count == 0;
+    if (is_unchanged) environment_.recorder.CountEvent("path: key without a change");
+    const bool is_confirmed = (code.empty() && !is_unchanged) || code == kPartiallySavedCode;
     const bool is_saved = std::ranges::count(saved_rows, GetToken(attempt), &Row::token) != 0;
     environment_.recorder.CountEvent(is_confirmed ? "path: confirmed key" : "path: failed key");
     if (is_saved == is_confirmed) continue;

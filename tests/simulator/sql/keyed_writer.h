@@ -5,8 +5,8 @@
 
 namespace coldpage::simulator {
 
-// Sends overlapping attempts of one write under one idempotency key. The write fails whenever the
-// table's row count is even, so its attempts can have different results.
+// Sends overlapping attempts of one write under one idempotency key. The write fails or is ignored
+// whenever the table's row count is even, so its attempts can have different results.
 class KeyedWriter {
  public:
   KeyedWriter(World& world, SqlClient& client, RequestGenerator& generator)
@@ -14,7 +14,8 @@ class KeyedWriter {
 
   // Does not block.
   void StartWrite();
-  // Reports a write that is saved despite a final error, or is confirmed and not saved.
+  // Reports a write that is saved despite a final reply without a change, or is confirmed and not
+  // saved.
   void CheckReplies(std::span<const Row> saved_rows) const;
 
  private:
