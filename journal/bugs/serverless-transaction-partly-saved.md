@@ -46,7 +46,12 @@ it keeps the last `base_url`, which must be absolute.
 ends. There, a missing baton counts as the aborted one. The packaged HAProxy adds the header when it terminates TLS. The driver assumes autocommit mode after the loss, so it
 wraps a queued batch in `BEGIN` and `COMMIT`. That reset the aborted baton, so only a `BEGIN` without other statements does that now.
 
-**Cost.** If the `ROLLBACK` of a shared connection is lost too, its statements fail until the next `ROLLBACK` or `BEGIN`.
+**Second fix.** A model testing the first stated another database's URL, as one header object for several connections does. The transaction failed, and the
+connection's later writes were saved in that other database. A malformed URL broke the connection without naming the header. Both are now refused before `BEGIN`
+(`test_stated_url_redirects_no_write`, `test_stated_url_is_validated`). A URL that does not end in `/db/NAME` cannot be checked.
+
+**Cost.** If the `ROLLBACK` of a shared connection is lost too, or is not sent after a lost `COMMIT`, its statements fail until the next `ROLLBACK` or `BEGIN`.
+A proxy cannot map `/db/A` to `/db/B` for a client that states the first URL.
 
 **Open.** Without the header, the loss remains. These sources of the URL were rejected by argument:
 

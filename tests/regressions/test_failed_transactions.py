@@ -307,6 +307,41 @@ def test_missing_reply_with_stated_url_saves_nothing(deployment: Deployment, api
     assert get_labels(entry_node, name) == ["repeated", "autocommit"]
 
 
+STATED_URL_SOURCE = """
+import { connect } from "@tursodatabase/serverless";
+const [url, statedUrl] = process.argv.slice(2);
+const database = connect({ url, requestHeaders: { "Coldpage-Database-Url": statedUrl } });
+const insert = () => database.run("INSERT INTO entries VALUES (random())");
+await database.transaction(insert)().catch(() => {});
+await insert().catch(() => {});
+"""
+
+
+@pytest.mark.parametrize("stated_name, row_count", [("acme", 2), ("other", 0)])
+def test_stated_url_redirects_no_write(deployment: Deployment, stated_name: str,
+                                       row_count: int) -> None:
+    node = deployment.start_node()
+    for name in ("acme", "other"):
+        node.create_database(name, SCHEMA_SQL)
+    deployment.run_javascript(STATED_URL_SOURCE, f"{node.url}/db/acme/",
+                              f"{node.url}/db/{stated_name}/")
+    assert (len(get_labels(node, "acme")), get_labels(node, "other")) == (row_count, [])
+
+
+@pytest.mark.parametrize("stated_url, status", [
+    ("libsql://127.0.0.1/db/acme/", 200), ("https://127.0.0.1/db/prefix/acme", 200),
+    ("https://127.0.0.1", 200), ("127.0.0.1/db/acme", 400), ("/", 400),
+    ("https://127.0.0.1/db/acme?tls=1", 400), ("https://127.0.0.1/db/other", 400)])
+def test_stated_url_is_validated(deployment: Deployment, stated_url: str, status: int) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA_SQL)
+    body = {"requests": [make_sequence_request("BEGIN"), {"type": "get_autocommit"}]}
+    response = node.send_request("POST", "/db/acme/v3/pipeline",
+                                 json.dumps(body, separators=(",", ":")).encode(),
+                                 headers={"Coldpage-Database-Url": stated_url})
+    assert (response.status, b"Coldpage-Database-Url" in response.body) == (status, status == 400)
+
+
 def test_serverless_request_is_lost_in_proxy(deployment: Deployment) -> None:
     node = deployment.start_node("--transaction-idle-timeout", "2s")
     node.create_database("acme", SCHEMA_SQL)

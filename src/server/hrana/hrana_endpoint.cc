@@ -130,6 +130,9 @@ class RoutedQuery {
     }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     DescribeClient(query_.pipeline);
+    if (query_.pipeline.has_serverless_client) {
+      RETURN_IF_ERROR(CheckDatabaseUrl(exchange_, query_.database_name));
+    }
     ReplaceDroppedBaton(exchange_, query_.pipeline);
     // A refusal repeats the baton, which the load balancer would then accept again.
     if (auto refusal =

@@ -1,5 +1,7 @@
 #include "server/http/serverless_client.h"
 
+#include <algorithm>
+
 #include "format/keys.h"
 #include "server/api/json_writer.h"
 
@@ -17,6 +19,13 @@ constexpr std::string_view kAutocommitRequest = R"(},{"type":"get_autocommit"}])
 constexpr std::string_view kDatabaseUrlField = "Coldpage-Database-Url";
 constexpr std::string_view kPathPrefix = "/db/";
 constexpr std::string_view kTransactionSegment = "/transaction";
+constexpr std::string_view kDriverSchemes[] = {"https://", "http://", "libsql://", "turso://"};
+
+// Returns the stated URL without trailing slashes.
+std::string GetDatabaseUrl(const HttpExchange& exchange) {
+  const std::string_view url = exchange.GetHead().FindField(kDatabaseUrlField);
+  return std::string(url.substr(0, url.find_last_not_of('/') + 1));
+}
 
 char GetMarker(std::string_view baton) {
   return IsHeldBaton(baton) ? baton[baton.rfind('_') - 1] : '\0';
@@ -110,9 +119,26 @@ void ReplaceDroppedBaton(const HttpExchange& exchange, Pipeline& pipeline) {
   if (!pipeline.baton && UsesTransactionUrl(exchange)) pipeline.baton = MakeAbortedBaton(exchange);
 }
 
+Status CheckDatabaseUrl(const HttpExchange& exchange, std::string_view database_name) {
+  if (exchange.GetHead().FindField(kDatabaseUrlField).empty()) return {};
+  const std::string url = GetDatabaseUrl(exchange);
+  const size_t name_offset = url.rfind('/') + 1;
+  const bool names_other_database =
+      url.substr(0, name_offset).ends_with(kPathPrefix) && url.substr(name_offset) != database_name;
+  const auto has_scheme = [&](std::string_view scheme) { return url.starts_with(scheme); };
+  if (std::ranges::any_of(kDriverSchemes, has_scheme) &&
+      url.find_first_of("?#") == std::string::npos && !names_other_database) {
+    return {};
+  }
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "{} must be the URL of this database, with a scheme and without a query, such as "
+      "https://HOST/db/{}",
+      kDatabaseUrlField, database_name);
+}
+
 void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response) {
-  std::string url(exchange.GetHead().FindField(kDatabaseUrlField));
-  url.erase(url.find_last_not_of('/') + 1);
+  std::string url = GetDatabaseUrl(exchange);
   if (url.empty() || response.status_code != 200) return;
   const bool has_transaction = HasMarker(FindHeldBaton(response.body));
   if (has_transaction == UsesTransactionUrl(exchange)) return;

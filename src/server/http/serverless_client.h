@@ -34,6 +34,8 @@ bool IsAbortedBaton(std::string_view baton);
 std::string_view RemoveTransactionSegment(std::string_view endpoint);
 // Gives the aborted baton to a request for a transaction's URL that has no baton.
 void ReplaceDroppedBaton(const HttpExchange& exchange, Pipeline& pipeline);
+// Refuses a stated URL that the driver cannot use, or that would send it to another database.
+Status CheckDatabaseUrl(const HttpExchange& exchange, std::string_view database_name);
 // Moves the driver to the transaction's URL, or back, if the baton of `response` requires that.
 void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response);
 
