@@ -168,8 +168,9 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
   was_turned_off_ |= actions.foreign_keys_value == false;
 
   if (IsRowChange(keyword) &&
-      !RecordCheckResult(kept_rows_.CheckInsert(connection_, actions.insert_target_names),
-                         callbacks)) {
+      !RecordCheckResult(
+          kept_rows_.CheckInsert(connection_, actions.insert_target_names, sqlite3_sql(statement)),
+          callbacks)) {
     return;
   }
   if ((are_actions_disabled_ || !orphan_checks_.empty()) && !IsEnforced() &&

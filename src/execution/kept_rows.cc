@@ -15,6 +15,18 @@ Status MakeKeptRowsError(const QualifiedTableName& parent, std::string_view tabl
                    parent.table_name, table_name, conflict);
 }
 
+Status MakeCopyError(const QualifiedTableName& parent, std::string_view table_name,
+                     std::string_view copy_name) {
+  return MakeKeptRowsError(parent, table_name,
+                           fmt::format("restoring its copy {} would duplicate them", copy_name));
+}
+
+// Returns the schema of `table`, and "temp" if that is open.
+std::set<std::string> ListSourceSchemas(sqlite3* connection, const QualifiedTableName& table) {
+  if (sqlite3_db_readonly(connection, "temp") == -1) return {table.schema_name};
+  return {table.schema_name, "temp"};
+}
+
 }  // namespace
 
 Status KeptRows::AddTables(sqlite3* connection, const QualifiedTableName& parent,
@@ -31,30 +43,48 @@ void KeptRows::RecordRename(const std::string& old_name, const std::string& new_
 }
 
 void KeptRows::RecordRollback() {
-  for (auto& [name, table] : tables_) table.allows_inserts = false;
+  for (auto& [name, table] : tables_) table.source_names.reset();
 }
 
-Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& target_names) {
+Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& target_names,
+                             std::string_view sql) {
   for (auto& [name, table] : tables_) {
-    if (table.allows_inserts || !target_names.contains(name)) continue;
-    RETURN_IF_ERROR(CheckHasNoCopy(connection, name));
+    if (!target_names.contains(name) || (table.source_names && table.source_names->empty())) {
+      continue;
+    }
     ASSIGN_OR_RETURN(const bool has_rows, HasRows(connection, {table.parent.schema_name, name}));
-    if (has_rows && !table.was_turned_off) {
+    if (!has_rows) {
+      table.source_names.emplace();
+      continue;
+    }
+    if (!table.was_turned_off) {
+      RETURN_IF_ERROR(CheckHasNoCopy(connection, name));
       return MakeKeptRowsError(table.parent, name,
                                "the same transaction or script cannot insert into it");
     }
-    table.allows_inserts = true;
+    if (!table.source_names) {
+      ASSIGN_OR_RETURN(table.source_names, ListCopiesAndViews(connection, name));
+    }
+    SqlTokenizer tokenizer(sql);
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      if (!token.IsName()) continue;
+      const std::string source_name = ConvertToLowerCase(token.GetUnquotedText());
+      if (table.source_names->contains(source_name)) {
+        return MakeCopyError(table.parent, name, source_name);
+      }
+    }
   }
   return {};
 }
 
-Status KeptRows::CheckHasNoCopy(sqlite3* connection, const std::string& table_name) const {
+Result<std::set<std::string>> KeptRows::ListCopies(sqlite3* connection,
+                                                   const std::string& table_name) const {
   const QualifiedTableName& parent = tables_.at(table_name).parent;
   const QualifiedTableName table{parent.schema_name, table_name};
+  std::set<std::string> copy_names;
   ASSIGN_OR_RETURN(const bool has_rows, HasRows(connection, table));
-  if (!has_rows) return {};
-  for (const std::string& schema_name : std::set<std::string>{table.schema_name, "temp"}) {
-    if (sqlite3_db_readonly(connection, schema_name.c_str()) == -1) continue;  // It is not open.
+  if (!has_rows) return copy_names;
+  for (const std::string& schema_name : ListSourceSchemas(connection, table)) {
     ASSIGN_OR_RETURN(const auto names, ListTableNames(connection, schema_name));
     for (const std::string& name : names) {
       const QualifiedTableName other{schema_name, ConvertToLowerCase(name)};
@@ -62,26 +92,43 @@ Status KeptRows::CheckHasNoCopy(sqlite3* connection, const std::string& table_na
       if (other.table_name == parent.table_name || tables_.contains(other.table_name)) continue;
       ASSIGN_OR_RETURN(const bool is_copy,
                        IsCopyOfTable(connection, other, table, /*needs_all_columns=*/true));
-      if (!is_copy) continue;
-      return MakeKeptRowsError(parent, table_name,
-                               fmt::format("restoring its copy {} would duplicate them", name));
+      if (is_copy) copy_names.insert(other.table_name);
     }
   }
-  return {};
+  return copy_names;
+}
+
+Result<std::set<std::string>> KeptRows::ListCopiesAndViews(sqlite3* connection,
+                                                           const std::string& table_name) const {
+  ASSIGN_OR_RETURN(auto names, ListCopies(connection, table_name));
+  if (names.empty()) return names;
+  for (const std::string& schema : ListSourceSchemas(connection, tables_.at(table_name).parent)) {
+    ASSIGN_OR_RETURN(
+        const auto view_names,
+        QueryFirstColumn(connection,
+                         fmt::format("SELECT name FROM {}.sqlite_schema WHERE type = 'view'",
+                                     QuoteIdentifier(schema))));
+    for (const std::string& name : view_names) names.insert(ConvertToLowerCase(name));
+  }
+  return names;
+}
+
+Status KeptRows::CheckHasNoCopy(sqlite3* connection, const std::string& table_name) const {
+  ASSIGN_OR_RETURN(const auto names, ListCopies(connection, table_name));
+  if (names.empty()) return {};
+  return MakeCopyError(tables_.at(table_name).parent, table_name, *names.begin());
 }
 
 Status KeptRows::CheckCommit(sqlite3* connection, std::string_view remaining_sql) {
   if (tables_.empty()) return {};
-  std::set<std::string> target_names;
   while (HasStatement(remaining_sql)) {
-    const SqlTokenizer tokenizer(ConsumeStatement(remaining_sql).text);
-    if (!tokenizer.PeekToken().MatchesAny({"DELETE", "UPDATE"})) {
-      target_names.insert(ReadRowChangeTarget(tokenizer).name);
-    }
+    const std::string_view sql = ConsumeStatement(remaining_sql).text;
+    const SqlTokenizer tokenizer(sql);
+    if (tokenizer.PeekToken().MatchesAny({"DELETE", "UPDATE"})) continue;
+    RETURN_IF_ERROR(CheckInsert(connection, {ReadRowChangeTarget(tokenizer).name}, sql));
   }
-  RETURN_IF_ERROR(CheckInsert(connection, target_names));
   for (const auto& [name, table] : tables_) {
-    if (table.allows_inserts || table.was_turned_off) continue;
+    if (table.source_names || table.was_turned_off) continue;
     RETURN_IF_ERROR(CheckHasNoCopy(connection, name));
   }
   return {};

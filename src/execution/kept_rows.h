@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "execution/table_queries.h"
@@ -13,7 +14,7 @@ namespace coldpage {
 class KeptRows {
  public:
   // Call it for each DROP TABLE `parent` without actions. With `was_turned_off`, the SQL has turned
-  // foreign keys off, so only an insert beside a copy of the table shows that it expects the
+  // foreign keys off, so only an insert from a copy of the table shows that it expects the
   // actions anyway.
   Status AddTables(sqlite3* connection, const QualifiedTableName& parent, bool was_turned_off);
   // The old name stays included, because ROLLBACK TO can restore it.
@@ -21,8 +22,9 @@ class KeptRows {
   // Call it after ROLLBACK TO, which can restore deleted rows.
   void RecordRollback();
 
-  // Checks a statement that inserts into the tables `target_names`.
-  Status CheckInsert(sqlite3* connection, const std::set<std::string>& target_names);
+  // Checks the statement `sql`, which inserts into the tables `target_names`.
+  Status CheckInsert(sqlite3* connection, const std::set<std::string>& target_names,
+                     std::string_view sql);
   // No state outlasts the commit. So no statement of `remaining_sql` may insert into those tables,
   // and no copy of one may remain, from which a later request could restore it.
   Status CheckCommit(sqlite3* connection, std::string_view remaining_sql);
@@ -31,9 +33,17 @@ class KeptRows {
   struct Table {
     QualifiedTableName parent;  // The table is in the same schema.
     bool was_turned_off = false;
-    bool allows_inserts = false;  // Since the drop, an insert has passed the check.
+    // What an insert must not name. The first insert sets it, since the table then differs from its
+    // copies.
+    std::optional<std::set<std::string>> source_names;
   };
 
+  // The names are in lower case.
+  Result<std::set<std::string>> ListCopies(sqlite3* connection,
+                                           const std::string& table_name) const;
+  // If there is a copy, any view can read it.
+  Result<std::set<std::string>> ListCopiesAndViews(sqlite3* connection,
+                                                   const std::string& table_name) const;
   // Fails if another table is a copy of the table.
   Status CheckHasNoCopy(sqlite3* connection, const std::string& table_name) const;
 

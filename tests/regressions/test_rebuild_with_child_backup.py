@@ -178,3 +178,23 @@ def test_large_copy_without_index_is_found(deployment: Deployment, column_count:
           INSERT INTO payments(deal, value0) SELECT 1, n FROM s;
         {BACKUP}""")
     assert "its copy saved" in str(node.send_sql("acme", "BEGIN", *REBUILD, "COMMIT").error)
+
+
+@pytest.mark.parametrize("insert_sql, is_refused", [
+    ("INSERT INTO refunds VALUES (1, 60)", False),
+    ("INSERT INTO refunds SELECT id, 60 FROM deals", False),
+    ("INSERT INTO refunds SELECT payment, cents FROM [History]", True),
+    ("INSERT INTO refunds SELECT * FROM old_refunds", True)])
+def test_off_pragma_allows_new_rows_beside_history(deployment: Deployment, insert_sql: str,
+                                                   is_refused: bool) -> None:
+    """A history with one version of each row equals a copy."""
+    node = deployment.start_node()
+    node.create_database("acme", f"""{SCHEMA};
+        CREATE TABLE history AS SELECT 1 AS version, * FROM refunds;
+        CREATE VIEW old_refunds AS SELECT payment, cents FROM history""")
+    script = ";".join(["PRAGMA foreign_keys = OFF", *REBUILD, "INSERT INTO refunds VALUES (1, 70)",
+                       insert_sql])
+    directory = deployment.write_files("migrations", {"1_rebuild.sql": script})
+    stderr = deployment.try_command("sql", "acme", "--migrations", directory).stderr
+    assert (REFUSAL_TEXT in stderr) == is_refused
+    assert node.run_sql("acme", "SELECT count(*) FROM refunds") == [(1 if is_refused else 3,)]

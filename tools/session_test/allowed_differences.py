@@ -26,6 +26,9 @@ CASCADE_TARGETS_SQL = """
       FROM target, main.sqlite_schema child, pragma_foreign_key_list(child.name, 'main') key
       WHERE key."table" = target.name AND key.on_delete = 'CASCADE')
     SELECT name FROM target WHERE name != ?1"""
+VIEW_NAMES_SQL = """
+    SELECT name FROM main.sqlite_schema WHERE type = 'view'
+    UNION ALL SELECT name FROM sqlite_temp_schema WHERE type = 'view'"""
 TABLE_NAMES_SQL = """
     SELECT 'main', name FROM main.sqlite_schema WHERE type = 'table' AND rootpage
     UNION ALL SELECT 'temp', name FROM sqlite_temp_schema WHERE type = 'table' AND rootpage"""
@@ -51,7 +54,7 @@ class AllowedDifferences:
         self.checks_all_tables = False
         self.has_turned_off_foreign_keys = False  # In this transaction or script.
         self.parent_by_kept_table: dict[str, str] = {}
-        self.insertable_table_names: set[str] = set()
+        self.source_names_by_table: dict[str, set[str]] = {}  # An insert must not name them.
         self.tables_kept_after_pragma: set[str] = set()
         self.later_statements: list[Statement] = []  # Of the running script.
         connection.configure_foreign_keys(True)  # Difference: defaults.
@@ -204,27 +207,37 @@ class AllowedDifferences:
         if actions - {"NO ACTION", "RESTRICT"}:
             names = {str(row[0]) for row in self.connection.query_rows(CASCADE_TARGETS_SQL, name)}
             self.parent_by_kept_table.update(dict.fromkeys(names, name))
-            self.insertable_table_names -= names
+            for table_name in names:
+                self.source_names_by_table.pop(table_name, None)
             self.tables_kept_after_pragma -= names
             if self.has_turned_off_foreign_keys:
                 self.tables_kept_after_pragma |= names
         return outcome
 
     def has_kept_rows(self, name: str) -> bool:
-        return name not in self.insertable_table_names and bool(
+        return self.source_names_by_table.get(name) != set() and bool(
             self.connection.query_rows(
                 "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ?", name)
             and self.connection.query_rows(f"SELECT 1 FROM main.{name} LIMIT 1"))
 
-    def restores_kept_rows(self, target_names: set[str]) -> bool:
+    def restores_kept_rows(self, target_names: set[str], sql: str) -> bool:
         for name in sorted(target_names & self.parent_by_kept_table.keys()):
-            if self.has_kept_rows(name) and (name not in self.tables_kept_after_pragma
-                                             or self.has_copy(name)):
+            if not self.has_kept_rows(name):
+                self.source_names_by_table[name] = set()
+                continue
+            if name not in self.tables_kept_after_pragma:
                 return True
-            self.insertable_table_names.add(name)
+            if name not in self.source_names_by_table:
+                names = self.list_copies(name)
+                if names:
+                    names |= {str(row[0]) for row in self.connection.query_rows(VIEW_NAMES_SQL)}
+                self.source_names_by_table[name] = names
+            if self.source_names_by_table[name].intersection(re.findall(r"\w+", sql)):
+                return True
         return False
 
-    def has_copy(self, name: str) -> bool:
+    def list_copies(self, name: str) -> set[str]:
+        copy_names = set()
         condition = " AND ".join(
             f"copy.{column!s} IS +original.{column!s} COLLATE BINARY" for column, in
             self.connection.query_rows("SELECT name FROM pragma_table_info(?, 'main')", name))
@@ -236,14 +249,15 @@ class AllowedDifferences:
                         SELECT count(*) = (SELECT count(*) FROM {other})
                           AND min(EXISTS (SELECT 1 FROM {other} copy WHERE {condition}))
                         FROM main.{name} original""") == [(1,)]:
-                    return True
-        return False
+                    copy_names.add(str(other_name))
+        return copy_names
 
     def is_commit_refused(self) -> bool:
         matches = (INSERT_PATTERN.match(later.sql) for later in self.later_statements)
         return (self.has_new_orphans()
-                or self.restores_kept_rows({match[1] for match in matches if match})
-                or any(self.has_kept_rows(name) and self.has_copy(name)
+                or any(self.restores_kept_rows({match[1]}, match.string)
+                       for match in matches if match)
+                or any(self.has_kept_rows(name) and self.list_copies(name)
                        for name in self.parent_by_kept_table.keys()
                        - self.tables_kept_after_pragma))
 
@@ -266,7 +280,7 @@ class AllowedDifferences:
             with self.connection.refuse_commit():
                 return self.connection.execute_statement(statement)
         if (self.parent_by_kept_table and DML_PATTERN.match(sql)
-                and self.restores_kept_rows(self.connection.list_insert_targets(sql))):
+                and self.restores_kept_rows(self.connection.list_insert_targets(sql), sql)):
             raise SqlError("SQLITE_CONSTRAINT")
         if DML_PATTERN.match(sql) and self.connection.configure_foreign_keys():
             self.update_checked_tables()
@@ -274,7 +288,7 @@ class AllowedDifferences:
         outcome = self.connection.execute_statement(statement)
         if sql.startswith("ROLLBACK TO"):
             self.has_restored_parents = False
-            self.insertable_table_names.clear()
+            self.source_names_by_table.clear()
             if self.read_schema_version() <= self.schema_version_before_drop:
                 self.orphans_before_drop.clear()
                 self.parent_by_kept_table.clear()
