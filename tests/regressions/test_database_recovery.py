@@ -161,7 +161,11 @@ def check_delete_is_refused_or_reversible(deployment: Deployment) -> None:
 @pytest.mark.slow
 def test_delete_irreversible_without_force(deployment: Deployment) -> None:
     path = deployment.create_file("earlier.db", "CREATE TABLE notes AS SELECT 'earlier' AS body")
-    for _ in range(64):
+    for index in range(64):
+        # A creation waits until 5 s after the last delete, so each iteration advances the clocks.
+        clock_prefix = deployment.make_clock_prefix(10 * index)
+        deployment.environment["LD_PRELOAD"] = clock_prefix[-1].partition("=")[2]
+        deployment.restart_rig("--profile", "instant", command_prefix=clock_prefix)
         deployment.run_command("import", path, "acme")
         deployment.run_command("delete", "acme")
     deployment.create_database("acme", NOTES_SCHEMA)
