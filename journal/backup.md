@@ -25,7 +25,7 @@ day, and the 65th preserved copy was dropped. Each now refuses, and names the wa
 |---|---|---|
 | What proves that the source continues the copy? | Only the copied version in its history | Every run would need an option with a short restore window or a lost leaf, and a purge would not propagate. |
 | | Also an unbroken record of the epochs since the copy's | Chosen. Barriers take version numbers without an epoch, and so could hide a rollback: each record now counts the unchanged versions before it. |
-| | Also a later delete of the database | Chosen. It would have replaced the lost commits too. |
+| | Also a later delete of the database | Chosen, and later limited to irreversible deletes. It would have replaced the lost commits too. |
 | | A record of every epoch | Any takeover can follow a rollback, so no bounded summary is enough, and a manifest would grow with each command. Not built. |
 | When does a key leave its list? | When the process ends, or after a day | The former rule. A paused process and a late `DELETE` both damaged a copy. |
 | | The whole list stays after one unanswered `DELETE` | Each throttled cleanup would leave up to 2,000 keys. Not built. |
@@ -40,12 +40,43 @@ Every run that copies now reads the lists, for one more listing of each changed 
 The rule for deletes also hid two rollbacks that the source's history refuted. The search for the copied version stopped at the first
 deleted database, which is another one after a forced undelete, and a copied tombstone was never compared with the history.
 
-Three limits remain. A store that applies one answered `DELETE` twice is not detected. Once the copied version has expired, a delete counts as proof
-even if it is undone later: such a manifest has the records of a purge and a new creation, which must need no option. And if a rollback loses only a label, and 32 takeovers
-that change no page follow before the next run, that equals the deletion of the label: its version stays for the restore window.
-
 The simulator runs backups in 30% of its page schedules, with late requests, purges in the destination and lost commits.
 40,000 schedules passed, with 139,767 successful runs, 2,540 refusals without proof and 212 for a pending deletion.
+
+## Records of creations and removed labels
+
+After 32 takeovers, three rollbacks still looked like ordinary use, and an unforced run discarded the only copy. The rule is now that the
+source must account for everything in the copy. `RecordCreationsAndRemovals` adds the missing evidence to each manifest write.
+
+| The rollback lost | It looked like | Evidence |
+|---|---|---|
+| A label | Its removal | `removed_labels` has hashes of the last 256 labels that left the manifest. A nonce tells labels of one name and version apart |
+| A commit, whose version then expired before a reversible or undone delete | A purge and a new creation | A delete counts only if each database in the manifest, live or deleted, has a `creation_version` after the copy |
+| A commit and a delete, whose version number a later delete took | An undelete | The source has the copied delete, has undone it, or is past its restore window. This needs no new field |
+
+| Other option | Verdict |
+|---|---|
+| No field: a delete is proof while no version since the copy has expired | The version number of a tombstone is in no history, so one lost commit stays hidden. Not built. |
+| Mark undeletes instead of creations | An undelete by 0.3.0 would count as proof. `creation_version` is tied to `lineage_id`, so that release invalidates it. Not built. |
+| Keep an unproven label in the copy | A removed label would keep its rows in the backup for good. Not built. |
+| Set the fields in each operation | Built first. It needed six sites, and missed `import --update`. |
+
+That costs about 6 bytes in a manifest, and up to 1 KB once labels are removed. Release 0.3.0 adds no records, so its label removals and
+its creations after a purge prove nothing. A reversible delete no longer lifts the refusal of a run that is over a restore window late.
+
+## A DELETE that is applied twice
+
+This bug is open. A store or proxy repeats a `DELETE` after its reply, and a forced run has copied that key meanwhile. The next run
+repairs the copy, if the source still has the object. Two prototypes never wrote such a key again. Both passed
+`test_repeated_delete_damages_forced_backup`, and both made a destination unusable for a recovery on a correct store.
+
+| Option | Result |
+|---|---|
+| Never remove a key from its list | Failed 2 of 13 tests. After a rollback, the source needs objects that ordinary runs have expired, so `--force` fails with `BUSY` for good (`test_forced_backup_follows_rollback_past_expiry`). Every store also keeps a list for each batch of deletions, and each run reads those of a changed database. |
+| No lists: refuse a missing key that the destination's manifest has sealed | Failed 3 of 13 tests: the same two, and the recovery of a lost manifest, whose keys are sealed but were never deleted. |
+| Keep a list until the signatures of its requests expire | That bounds a proxy, but not a store. It delays a recovery by 15 minutes, and is another timeout. Not built. |
+| `DELETE` with `If-Match` | S3 has it, but the new copy has equal bytes, and so an equal ETag. Not built. |
+| New keys for the copies | The complete fix. Archived manifest copies contain the names, so each later run would have to rewrite the history. Not built. |
 
 ## Measurements
 

@@ -30,6 +30,7 @@ Those comparisons missed a lost label or delete, and a lost commit whose number 
 Over 32 takeovers and the expiry of that version leave no evidence: a bounded manifest then equals that of an ordinary database with a
 monthly backup. A run now [refuses both](../backup.md#proof-instead-of-timeouts), and `--accept-unproven-history` continues the monthly one. A record of each run in the source
 would break the promise that a backup writes only `store-id` there.
+A lost label, and a lost commit before a reversible delete, needed [more records](../backup.md#records-of-creations-and-removed-labels).
 A backup by an earlier release ignores the recorded refusal: in a run, 68d8f78 exited with 0 and replaced the copy. That has no test, since the tests
 build only a23bdae, which has no `backup`.
 

@@ -7,6 +7,7 @@ import pytest
 
 from support.deployment import Deployment
 from support.http_mock import MockRequest, MockResponse, forward_request
+from support.programs import Programs
 from support.rig import BACKUP_URL, STORE_URL
 from support.tokens import TOKEN_ENVIRONMENT, create_token
 
@@ -45,7 +46,8 @@ def run_commands(deployment: Deployment, commands: list[str]) -> None:
         deployment.run_command(*(path if word == "FILE" else word for word in command.split()))
 
 
-def roll_back_after_backup(embedded: Deployment, *commands: list[str]) -> None:
+def roll_back_after_backup(embedded: Deployment, *commands: list[str],
+                           takeover_count: int = UNRECORDED_TAKEOVER_COUNT + 2) -> None:
     """The source loses `commands`, which the backup has, and then its record of their epochs."""
     source, snapshot = (embedded.work_directory / name for name in ("source", "snapshot"))
     shutil.copytree(source, snapshot)
@@ -54,7 +56,7 @@ def roll_back_after_backup(embedded: Deployment, *commands: list[str]) -> None:
     embedded.run_command("backup", BACKUP_URL)
     shutil.rmtree(source)
     snapshot.rename(source)
-    take_over(embedded, UNRECORDED_TAKEOVER_COUNT + len(commands))
+    take_over(embedded, takeover_count)
 
 
 def delay_object_deletes(deployment: Deployment, status_code: int) -> dict[str, MockRequest]:
@@ -117,26 +119,92 @@ def test_restore_hides_no_rollback_of_delete(embedded: Deployment) -> None:
     assert query_backup(embedded) == "100"
 
 
-def test_delete_hides_rollback_after_expiry(embedded: Deployment) -> None:
+def check_backup_is_unproven(embedded: Deployment) -> None:
+    refusal = embedded.run_command("backup", BACKUP_URL, exit_code=1)
+    assert "--accept-unproven-history" in refusal.stderr
+
+
+@pytest.mark.parametrize("commands", [
+    ["delete acme"], ["delete acme", "import FILE acme"],
+    ["delete acme", "import FILE acme", "undelete acme --force"],
+], ids=["delete", "import", "forced_undelete"])
+def test_delete_hides_rollback_after_expiry(embedded: Deployment, commands: list[str]) -> None:
     roll_back_after_backup(embedded, ["sql", "acme", "UPDATE t SET x = 100"])
     expire_history(embedded)
-    run_commands(embedded, ["delete acme", "import FILE acme", "undelete acme --force"])
-    embedded.try_command("backup", BACKUP_URL)
+    run_commands(embedded, commands)
+    check_backup_is_unproven(embedded)
     assert query_backup(embedded) == "100"
 
 
-def test_takeovers_hide_rollback_of_label(embedded: Deployment) -> None:
-    """A label and its removal are takeovers that change no page."""
-    source, snapshot = (embedded.work_directory / name for name in ("source", "snapshot"))
-    shutil.copytree(source, snapshot)
-    embedded.run_command("snapshot", "acme", "audit")
+@pytest.mark.parametrize("commands", [
+    ["delete acme --purge", "import FILE acme", "import FILE acme --force",
+     "import FILE acme --update", "delete acme", "undelete acme"],
+    ["delete acme", "import FILE acme"],
+], ids=["purge", "expired_delete"])
+def test_irreversible_delete_proves_expired_history(embedded: Deployment,
+                                                    commands: list[str]) -> None:
+    run_commands(embedded, commands)
+    take_over(embedded, UNRECORDED_TAKEOVER_COUNT)
+    expire_history(embedded)
     embedded.run_command("backup", BACKUP_URL)
-    shutil.rmtree(source)
-    snapshot.rename(source)
-    for index in range(UNRECORDED_TAKEOVER_COUNT + 1):
-        embedded.run_command("snapshot", "acme", f"label-{index}")
-    embedded.try_command("backup", BACKUP_URL)
-    assert query_backup(embedded, "--at", "audit") == "1"
+    assert query_backup(embedded) == "34"
+
+
+def test_undelete_by_old_release_hides_no_rollback(deployment: Deployment,
+                                                   previous_release: Programs) -> None:
+    """That release leaves the `creation_version` of the later database in the manifest."""
+    deployment.environment["COLDPAGE_STORE"] = f"file://{deployment.work_directory}/source"
+    previous_release.create_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    roll_back_after_backup(deployment, ["sql", "acme", "UPDATE t SET x = 100"])
+    expire_history(deployment)
+    run_commands(deployment, ["delete acme", "import FILE acme"])
+    previous_release.run_command("undelete", "acme", "--force")
+    check_backup_is_unproven(deployment)
+    assert query_backup(deployment) == "100"
+
+
+def test_undone_delete_hides_no_rollback_of_deleted_database(embedded: Deployment) -> None:
+    """Both deletes have one version number, which selects nothing in the source."""
+    roll_back_after_backup(embedded, ["sql", "acme", "UPDATE t SET x = 100"], ["delete", "acme"],
+                           takeover_count=1)
+    run_commands(embedded, ["delete acme", "undelete acme"])
+    take_over(embedded, UNRECORDED_TAKEOVER_COUNT)
+    check_backup_is_unproven(embedded)
+    embedded.run_command("undelete", "acme", "--store", BACKUP_URL)
+    assert query_backup(embedded) == "100"
+
+
+def rotate_labels(embedded: Deployment, label_count: int) -> None:
+    """A label and its removal are takeovers that change no page."""
+    for _ in range(label_count):
+        run_commands(embedded, ["snapshot acme hourly", "snapshot acme hourly --delete"])
+
+
+@pytest.mark.parametrize("commands", [
+    [], ["restore acme 2"], ["delete acme", "import FILE acme"],
+], ids=["current", "replaced", "deleted"])
+def test_takeovers_hide_rollback_of_label(embedded: Deployment, commands: list[str]) -> None:
+    """The source records the removal of other labels with the name and version of the lost one."""
+    rotate_labels(embedded, 1)
+    roll_back_after_backup(embedded, ["snapshot", "acme", "hourly"], takeover_count=0)
+    rotate_labels(embedded, UNRECORDED_TAKEOVER_COUNT // 2 + 1)
+    run_commands(embedded, commands)
+    check_backup_is_unproven(embedded)
+    assert query_backup(embedded, "--at", "hourly") == "1"
+
+
+@pytest.mark.parametrize("commands", [
+    ["snapshot acme audit --delete"], ["snapshot acme audit --delete", "restore acme 2"],
+    ["delete acme --force", "import FILE acme"], ["delete acme --force", "undelete acme"],
+    ["delete acme --force --purge", "import FILE acme"],
+], ids=["removal", "removal+restore", "delete", "undelete", "purge"])
+def test_copied_label_needs_no_option(embedded: Deployment, commands: list[str]) -> None:
+    run_commands(embedded, ["snapshot acme audit", f"backup {BACKUP_URL}", *commands])
+    rotate_labels(embedded, UNRECORDED_TAKEOVER_COUNT // 2 + 1)
+    embedded.run_command("backup", BACKUP_URL)
+    versions = embedded.run_command("versions", "acme", "--store", BACKUP_URL).stdout
+    assert ("audit" in versions) == ("undelete acme" in commands)
 
 
 @pytest.mark.slow
@@ -160,6 +228,18 @@ def test_undone_rollback_copies_no_listed_key(embedded: Deployment) -> None:
         forward_request(request, embedded.rig.url)
     embedded.run_command("verify", "acme", "--store", BACKUP_URL)
     assert "BUSY" in backup.stderr
+
+
+def test_forced_backup_follows_rollback_past_expiry(embedded: Deployment) -> None:
+    """The source needs objects that an ordinary run has deleted in the destination."""
+    expiry_options = ["--restore-window", "0s", "--reader-grace-period", "0s"]
+    embedded.run_command("compact", "acme")
+    roll_back_after_backup(
+        embedded, ["sql", "acme", "UPDATE t SET x = 100"], ["backup", BACKUP_URL],
+        ["compact", "acme"], ["gc", "acme", *expiry_options], takeover_count=1)
+    embedded.run_command("backup", BACKUP_URL, "--force")
+    embedded.run_command("verify", "acme", "--store", BACKUP_URL)
+    assert query_backup(embedded) == "2"
 
 
 def test_repeated_delete_damages_forced_backup(embedded: Deployment) -> None:

@@ -145,7 +145,7 @@ void Backups::AddLostCommit(const std::string& name) {
 }
 
 void Backups::StoreDivergedCopy(Manifest manifest, const Manifest& base) {
-  const std::string name = base.database_name();
+  const std::string& name = base.database_name();
   manifest.set_version(base.version() + 1);
   manifest.set_epoch(base.epoch() + 1);
   manifest.set_sealed_sequence(0);
@@ -178,8 +178,7 @@ Result<StoreResponse> Backups::ApplyRequest(const StoreRequest& request, bool is
 
 void Backups::CheckManifestWrite(Copy& copy, Manifest next, bool is_forced) const {
   if (next.commit_id() != copy.manifest.commit_id()) {
-    if (copy.has_lost_commit && !is_forced &&
-        next.deletion_time() <= copy.manifest.deletion_time()) {
+    if (copy.has_lost_commit && !is_forced && !RecordsIrreversibleDelete(copy.manifest, next)) {
       environment_.recorder.ReportViolation("backup", "version {} replaces the lost version {}",
                                             next.version(), copy.manifest.version());
     }

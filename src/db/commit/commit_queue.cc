@@ -436,6 +436,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   if (group.snapshot) *next.mutable_content() = group.snapshot->GetContent();
   for (const auto& edit : group.edits) edit(next);
   RecordDeletionTime(next);
+  RecordCreationsAndRemovals(base, next);
   // Either clock can be wrong, so retention starts by the later one and ends by the earlier one.
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
   RecordSaveTime(next, clocks.GetLatest());

@@ -1,11 +1,62 @@
 #include "db/manifest/manifest_ancestry.h"
 
 #include <algorithm>
+#include <set>
 
 #include "db/manifest/manifest_store.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
+
+// More than a label for each hour of the default restore window.
+constexpr int kMaxRemovedLabelCount = 256;
+
+uint32_t HashLabel(const RetainedVersion& labelled) {
+  return static_cast<uint32_t>(ComputeChecksum(
+      fmt::format("{} {} {}", labelled.label(), labelled.version(), labelled.label_nonce())));
+}
+
+std::set<uint32_t> HashLabels(const Manifest& manifest) {
+  std::set<uint32_t> hashes;
+  for (const RetainedVersion& retained : manifest.retained()) {
+    if (!retained.label().empty()) hashes.insert(HashLabel(retained));
+  }
+  return hashes;
+}
+
+void RecordLabelChanges(const Manifest& base, Manifest& next) {
+  std::set<uint32_t> removed_hashes = HashLabels(base);
+  for (RetainedVersion& retained : *next.mutable_retained()) {
+    if (retained.label().empty() || removed_hashes.erase(HashLabel(retained)) != 0) continue;
+    if (retained.label_nonce() == 0)
+      retained.set_label_nonce(static_cast<uint32_t>(next.commit_id()));
+  }
+  auto& hashes = *next.mutable_removed_labels();
+  hashes.Add(removed_hashes.begin(), removed_hashes.end());
+  hashes.erase(hashes.begin(), hashes.end() - std::min(hashes.size(), kMaxRemovedLabelCount));
+}
+
+// Returns the version that created the live database of `manifest`, or zero if that is unknown.
+uint64_t GetCreationVersion(const Manifest& manifest) {
+  return manifest.creation_lineage_id() == manifest.lineage_id() ? manifest.creation_version() : 0;
+}
+
+void RecordCreationVersions(const Manifest& base, Manifest& next) {
+  for (DeletedDatabase& deleted : *next.mutable_deleted_databases()) {
+    if (deleted.version() > base.version()) deleted.set_creation_version(GetCreationVersion(base));
+  }
+  if (next.state() != Manifest::LIVE) return;
+  next.set_creation_lineage_id(next.lineage_id());
+  next.set_creation_version(base.state() == Manifest::LIVE ? GetCreationVersion(base)
+                                                           : next.version());
+  for (const DeletedDatabase& deleted : base.deleted_databases()) {
+    if (std::ranges::count(next.deleted_databases(), deleted.version(),
+                           &DeletedDatabase::version) == 0) {
+      next.set_creation_version(deleted.creation_version());
+    }
+  }
+}
 
 // Returns the commit_id that ended `epoch`, if `manifest` records it.
 std::optional<uint64_t> FindLastCommitId(const Manifest& manifest, uint64_t epoch) {
@@ -76,6 +127,25 @@ bool RecordsEpochsSince(const Manifest& earlier, const Manifest& later) {
          !earlier.epoch_starts().empty() &&
          later.epoch_starts().rbegin()[static_cast<int>(epoch_count)].id() ==
              earlier.epoch_starts().rbegin()->id();
+}
+
+void RecordCreationsAndRemovals(const Manifest& base, Manifest& next) {
+  RecordCreationVersions(base, next);
+  RecordLabelChanges(base, next);
+}
+
+bool RecordsIrreversibleDelete(const Manifest& earlier, const Manifest& later) {
+  return later.deletion_time() > earlier.deletion_time() &&
+         (later.state() != Manifest::LIVE || GetCreationVersion(later) > earlier.version()) &&
+         std::ranges::all_of(later.deleted_databases(), [&](const DeletedDatabase& deleted) {
+           return deleted.creation_version() > earlier.version();
+         });
+}
+
+bool RecordsLabel(const Manifest& manifest, const RetainedVersion& labelled) {
+  const uint32_t hash = HashLabel(labelled);
+  return HashLabels(manifest).contains(hash) ||
+         std::ranges::count(manifest.removed_labels(), hash) != 0;
 }
 
 }  // namespace coldpage

@@ -18,4 +18,16 @@ bool HasDiverged(const Manifest& earlier, const Manifest& later);
 // HasDiverged proves descent.
 bool RecordsEpochsSince(const Manifest& earlier, const Manifest& later);
 
+// Records which write created each database and label of `next`, and which labels of `base` it
+// lacks. Must precede the expiry of deleted databases, since a missing one means an undelete.
+void RecordCreationsAndRemovals(const Manifest& base, Manifest& next);
+
+// Returns true if `later` proves that a delete after `earlier` can no longer be undone: each
+// database that it has, live or deleted, was created since.
+bool RecordsIrreversibleDelete(const Manifest& earlier, const Manifest& later);
+
+// Returns true if `manifest` has `labelled`, or records that an ancestor had it. The record is
+// bounded, so false proves nothing.
+bool RecordsLabel(const Manifest& manifest, const RetainedVersion& labelled);
+
 }  // namespace coldpage

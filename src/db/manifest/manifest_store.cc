@@ -153,6 +153,7 @@ Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name
                                        bool keeps_labels) {
   manifest.clear_history();
   manifest.clear_epoch_starts();
+  manifest.clear_removed_labels();
   manifest.clear_request_log();
   manifest.clear_deleted_databases();
   // An undelete restores both.

@@ -87,32 +87,61 @@ Result<std::optional<RetainedVersion>> FindSourceVersion(FetchScheduler& source,
   return found->retained;
 }
 
+// The current version of `copy` proves every write before it, but not the labels that it got later.
+bool ProvesLabels(const Manifest& copy, const Manifest& original) {
+  return std::ranges::all_of(copy.retained(), [&](const RetainedVersion& retained) {
+    return retained.label().empty() || retained.version() != copy.state_version() ||
+           RecordsLabel(original, retained);
+  });
+}
+
+// Returns whether the source has the last delete of the tombstone `copy`, has undone it, or is past
+// its restore window.
+Result<bool> ProvesDelete(FetchScheduler& source, const Manifest& copy, const Manifest& original) {
+  if (copy.deleted_databases().empty()) return true;
+  const DeletedDatabase& deleted = *copy.deleted_databases().rbegin();
+  const auto is_same_delete = [&](const DeletedDatabase& other) {
+    return GetObjectId(other.manifest_copy()) == GetObjectId(deleted.manifest_copy());
+  };
+  if (deleted.time() <= original.expired_through_time() ||
+      std::ranges::any_of(original.deleted_databases(), is_same_delete)) {
+    return true;
+  }
+  ASSIGN_OR_RETURN(const auto found, FindSourceVersion(source, original, deleted.version() - 1));
+  return found && found->last_version() != 0 && found->replaced_time() <= deleted.time();
+}
+
 Result<Succession> FindSuccession(FetchScheduler& source, const Manifest& copy,
                                   const Manifest& original) {
-  const auto decide = [](bool is_descendant) {
-    return is_descendant ? Succession::kProven : Succession::kRefuted;
-  };
   if (copy.state() == Manifest::ABSENT || IsPlaceholder(copy)) return Succession::kProven;
   if (copy.owner().id() != kBackupOwnerId) return Succession::kRefuted;
   if (ResolveOutcome(copy, original).ok()) return Succession::kProven;
   if (copy.has_source_diverged() || HasDiverged(copy, original)) return Succession::kRefuted;
+  // Without a record of the epochs, the source must account for everything that the copy has.
+  const auto decide = [&](bool is_accounted_for) {
+    return is_accounted_for || RecordsEpochsSince(copy, original) ||
+                   RecordsIrreversibleDelete(copy, original)
+               ? Succession::kProven
+               : Succession::kUnproven;
+  };
   if (copy.version() >= original.state_version()) {
-    return decide(copy.state_version() == original.state_version() &&
-                  copy.state_id() == original.state_id());
+    if (copy.state_version() != original.state_version() || copy.state_id() != original.state_id())
+      return Succession::kRefuted;
+    return decide(ProvesLabels(copy, original));
   }
   ASSIGN_OR_RETURN(const auto found, FindSourceVersion(source, original, copy.state_version()));
-  const bool is_live = copy.state() == Manifest::LIVE;
-  // The version of a tombstone selects nothing, and a correction only lowers a time.
-  if (found) {
-    return decide(is_live && found->version() == copy.state_version() &&
-                  found->time() <= copy.state_time() &&
-                  (found->last_version() == 0 || found->last_version() >= copy.version()));
+  if (copy.state() != Manifest::LIVE) {
+    if (found) return Succession::kRefuted;  // The version of a tombstone selects nothing.
+    ASSIGN_OR_RETURN(const bool proves_delete, ProvesDelete(source, copy, original));
+    return decide(proves_delete);
   }
-  // A delete, before or after the copy, replaces every version of its database.
-  return !is_live || RecordsEpochsSince(copy, original) ||
-                 original.deletion_time() > copy.deletion_time()
-             ? Succession::kProven
-             : Succession::kUnproven;
+  if (!found) return decide(false);
+  // A correction only lowers a time.
+  if (found->version() != copy.state_version() || found->time() > copy.state_time() ||
+      (found->last_version() != 0 && found->last_version() < copy.version())) {
+    return Succession::kRefuted;
+  }
+  return decide(ProvesLabels(copy, original));
 }
 
 // Returns an error that names the option which lets `original` replace `copy`, unless it is set.
@@ -124,9 +153,9 @@ Status CheckIsReplaceable(const BackupOptions& options, Succession succession, c
   }
   if (!options.is_forced && is_unproven) {
     return MakeError(StatusCode::kAlreadyExists,
-                     "the source's history no longer reaches the copied version {}, so a rollback "
-                     "of the source cannot be excluded; if there was none, add "
-                     "--accept-unproven-history, and run backups within the restore window",
+                     "the source's history does not account for the copied version {} or its "
+                     "labels, so a rollback of the source cannot be excluded; if there was none, "
+                     "add --accept-unproven-history, and run backups within the restore window",
                      copy.version());
   }
   if (!options.is_forced) {
