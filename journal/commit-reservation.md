@@ -41,6 +41,10 @@ A model that tested the first version found three regressions.
 | Another process of the machine runs a statement with `RETURNING` that changes nothing | An open transaction or cursor kept the earlier manifest, so its write failed | The machine's lock records a reservation as it does a commit |
 | The previous owner publishes a flush during the transaction | The reservation lost to it, and the commit failed with `SQLITE_IOERR_LOCK` | A reservation is repeated as [a commit is](extension-processes.md) |
 
+A later test found that a node's interactive transaction lost to a process that kept writing: its takeover was sent only with
+its commit, and 6 of 8 got `FENCED` at `COMMIT`. A node repeats only a request that is a whole transaction. So every other write now
+publishes its takeover first if any owner has written in the last 10 s, and 8 of 8 commit (`test_node_transaction_beside_a_busy_program`).
+
 The waiting writer still has to win a race, once for each statement. Ignoring reservations after some seconds would bound its wait,
 but lose the unnoticed commit again.
 

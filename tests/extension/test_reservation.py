@@ -180,3 +180,24 @@ def test_consecutive_reservations_starve_no_writer(deployment: Deployment, uses_
         (node if uses_node else deployment).run_sql("acme", NODE_WRITE_SQL)
     row_count = process.communicate("\n")[0].strip()
     assert deployment.run_sql("acme", "SELECT count(*) - 1 FROM notes") == row_count
+
+
+def test_node_transaction_beside_a_busy_program(deployment: Deployment) -> None:
+    """The node cannot repeat an interactive transaction, so it takes over at its start."""
+    deployment.create_database("acme", SCHEMA)
+    node = deployment.start_node()
+    process = deployment.start_python("""
+        connection = connect("acme")
+        connection.execute("INSERT INTO notes VALUES (1)")
+        print("ready")
+        input()
+        print("writing", flush=True)
+        connection.execute("INSERT INTO notes VALUES (2)")""")
+    stream = node.open_stream("acme")
+    assert stream.send_sql("BEGIN IMMEDIATE", NODE_WRITE_SQL).error_code is None
+    print(file=process.stdin, flush=True)
+    assert process.stdout and process.stdout.readline() == "writing\n"
+    time.sleep(0.3)
+    assert stream.send_sql("COMMIT").error_code is None
+    assert process.wait() == 0
+    assert node.run_sql("acme", "SELECT count(*) FROM notes, events") == [(3,)]

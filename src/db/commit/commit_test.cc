@@ -25,12 +25,25 @@ TEST_F(CommitTest, WarmSmallCommitIsOneRequest) {
 
 TEST_F(CommitTest, TakeoverCarriesTheFirstCommit) {
   StartOwner();
+  runtime_.SleepFor(10s);  // A takeover that follows a recent write is published alone.
   TestProcess& node = StartNode("a");
   const uint64_t epoch = GetManifest().epoch();
   ASSERT_OK(node.Increment());
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "/manifest"), 1);
   EXPECT_EQ(node.CountRequests(StoreMethod::kPut, "/manifest"), 1);
   EXPECT_EQ(GetManifest().epoch(), epoch + 1);
+}
+
+TEST_F(CommitTest, TakeoverAfterARecentWriteIsPublishedAloneUnlessTheRequestCanBeRepeated) {
+  for (const bool is_repeatable : {true, false}) {
+    StartOwner();
+    TestProcess& node = StartNode(is_repeatable ? "a" : "b");
+    WriterSession session;
+    const auto transaction = GetValueOrThrow(node.Open()->BeginWrite(
+        {.expects_commit = true, .is_restartable = is_repeatable}, session, 5s));
+    ASSERT_OK(CommitIncrement(*transaction));
+    EXPECT_EQ(node.CountRequests(StoreMethod::kPut, "/manifest"), is_repeatable ? 1 : 2);
+  }
 }
 
 TEST_F(CommitTest, LostReplyIsReportedAsSavedOnce) {
@@ -215,6 +228,7 @@ TEST_F(CommitTest, RefusedManifestFailsEverythingBuiltOnIt) {
   TestProcess& node = StartNode("a");
   ASSERT_OK(node.Open()->BeginRead({.expects_commit = true}));
   ASSERT_OK(tool_->Increment());
+  runtime_.SleepFor(10s);  // A takeover that follows a recent write is published alone.
   node.FailManifestWrites({.apply_delay = 1s});
   const auto first = StartTask([&] { return node.Increment(); });
   runtime_.SleepFor(200ms);

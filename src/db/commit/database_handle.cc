@@ -23,18 +23,16 @@ Status MakeStaleError(const std::string& database_name) {
                    "database {:?} has changed since this transaction began", database_name);
 }
 
-// Returns whether the takeover of `queue` follows a recent release or write of another node. During
-// a hand-over, several nodes can prepare one from the same manifest. Only a node repeats a fenced
-// request, so for other processes an unleased writer counts too.
+// Returns whether the takeover of `queue` follows a recent release or write of another process.
+// That can write again, and during a hand-over several nodes can prepare one from the same
+// manifest.
 bool IsTakeoverContested(const EngineContext& engine, const CommitQueue& queue) {
   if (!engine.lease || queue.IsOwner()) return false;
   const ManifestPointer base = queue.GetBase();
   const Manifest& manifest = base->manifest;
   const bool is_released =
       manifest.owner().id() == 0 && manifest.version() > manifest.state_version();
-  const bool has_competing_owner =
-      engine.IsNode() ? !manifest.owner().node_id().empty() : manifest.owner().id() != 0;
-  return (is_released || has_competing_owner) && HasRecentWrite(engine, manifest);
+  return (is_released || manifest.owner().id() != 0) && HasRecentWrite(engine, manifest);
 }
 
 }  // namespace

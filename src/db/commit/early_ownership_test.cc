@@ -60,6 +60,7 @@ TEST_F(EarlyOwnershipTest, BurstPostponesTheTakeoverToTheSecondRead) {
 }
 
 TEST_F(EarlyOwnershipTest, ExpectedCommitCarriesTheTakeover) {
+  runtime_.SleepFor(10s);  // A takeover that follows a recent write is published alone.
   ASSERT_OK(node_.Open()->BeginRead({.expects_commit = true}));
   ASSERT_OK(node_.Increment());
   EXPECT_EQ(CountManifestWrites(), 1);
