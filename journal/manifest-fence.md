@@ -59,6 +59,17 @@ No refused command changed a manifest. The last row cannot be closed:
 
 With the profile `reference` and 4 busy CPUs, one finalization of 3,000 databases took 7.5 s, and its repetition 4.7 s.
 
+## Barriers beside running writers
+
+A program of 0.3.0 wrote in a loop during the finalization: running, paused, paused with a write in flight, and paused with a lease.
+In all six runs it changed no manifest afterwards, and each acknowledged row was stored. Beside a program of this release that wrote
+without a pause, 32 of 32 finalizations succeeded, though many took as long as their last attempts. Times before the barrier selected
+the same versions in the store and in its backup.
+
+A barrier sets `write_time`, which index preload takes for the last use. So a node with an empty cache ranks the databases by the
+order of their barriers, until each is used again. That matters only if its cache cannot hold all indexes. `state_time` would not
+be better, because it ignores the takeovers of tenants that only read.
+
 ## The upgrade under load
 
 The fault test started on 0.3.0, and then upgraded, rolled back, upgraded and finalized. It ran on 4 busy CPUs, with
