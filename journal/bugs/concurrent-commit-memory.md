@@ -51,9 +51,33 @@ Each ran once for 20 s, with 192 clients, `--memory-limit 256MiB`, the profile `
 | Notes of 200 kB, and 1.5 s more for each PUT | 223 |
 | Rows of 8 kB on 1,000 tenants | 360; 1,086 before the fix |
 
-**The last one is open** (`test_waiting_flush_memory`). Once the node was saturated, flushes fell from 150 to about 20 a
-second. Each due flush waits for its permit in a thread of its own, and that task keeps its database open. So the threads grew
+## Waiting flushes
+
+The last pattern stayed above the limit (`test_waiting_flush_memory`). Once the node was saturated, flushes fell from 150 to about 20 a
+second. Each due flush waited for its permit in a thread of its own, and that task kept its database open. So the threads grew
 from 425 to 1,191, and the limit on open databases did not bound the logs below 128 KiB.
 
 Evicting databases under memory pressure, and no longer referencing those that wait for idle work, gave 363 and 305 MiB,
-since over 700 stayed open. That was not kept. Not tried: a queue of names in place of the waiting tasks.
+since over 700 stayed open. That was not kept.
+
+Each row below is one run of 9,600 such commits, and the last is two. The third and fourth add to the second, and the last to the third.
+
+| Change | Peak MiB | Threads | Commits/s | p50, p99 ms |
+|---|---|---|---|---|
+| None | 408 | 1,480 | 316 | 606, 944 |
+| Rewrites wait in a `PermitQueue`, without a thread. The memory limit of open databases cancels a waiting one. Idle work references only the databases that it is working on, and memory pressure starts an eviction | 233 | 610 | 270 | 649, 1,305 |
+| Flushes have the priority of speculation, with 32 requests in flight on a saturated node instead of 8 | 304 | 1,004 | 367 | 514, 847 |
+| Instead, the priority of a commit's uploads | 293 | 917 | 361 | 519, 860 |
+| Only a saturated node raises the priority, and only of uploads. Its flushes store no boot hint | 228, 230 | 586 | 365, 363 | 515, 898; 511, 959 |
+
+The queue alone lowered the throughput, since flushes still starved, and evicted databases had to wake again. With the higher
+priority alone, each finished flush waited in its thread to store its hint. With a limit of 2 GiB, one pair of runs gave
+1,046 commits/s before and 1,110 after.
+
+The queue holds references, and the eviction cancels them. A weak reference could revive an evicted handle beside a new one of the
+same name, and both would own one epoch.
+
+Timely flushes did little for the notes of 200 kB. In three alternating runs, `OVERLOADED` replies went from 283 to 322 of 1,536
+to 235 to 281, and the peak from at most 240 MiB to at most 257.
+
+A queue that had lost its database also kept its part of the log budget until the eviction. The end of the ownership now returns it.

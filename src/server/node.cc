@@ -300,6 +300,7 @@ void Node::ReclaimMemory() {
   bool has_pressure = exceeds_fraction(next_trim_fraction_) && trim_and_check_pressure();
   if (has_pressure) {
     runner_.GetSessions().CloseAllSessions();
+    engine_->EvictExcessDatabases();
     has_pressure = trim_and_check_pressure();
   }
   if (has_pressure) {

@@ -124,7 +124,7 @@ def test_concurrent_commit_memory(deployment: Deployment, write_sql: str) -> Non
 
 @pytest.mark.load
 def test_waiting_flush_memory(deployment: Deployment) -> None:
-    """Each flush that waits for a permit has a thread, and keeps its database open."""
+    """The node is saturated, and hundreds of flushes wait for a permit."""
     limit_mib, tenant_count, client_count, write_count = 256, 1000, 192, 50
     content = deployment.create_file("template.db", "CREATE TABLE notes(body)").read_bytes()
     node = deployment.start_node("--memory-limit", f"{limit_mib}MiB")

@@ -251,10 +251,38 @@ void DatabaseHandle::StartRewriteIfDue(bool is_idle) {
   if (engine_.shutdown.IsSet()) return;
   const RewriteKind kind = maintenance_.TryStartBackgroundRun(is_idle);
   if (kind == RewriteKind::kNone) return;
-  SpawnTask([this, kind, is_idle] {
-    maintenance_.RunInBackground(kind, is_idle);
+  PermitQueue& queue =
+      kind == RewriteKind::kFlush ? engine_.waiting_flushes : engine_.waiting_compactions;
+  tasks_->AddTask();
+  ++waiting_rewrite_count_;
+  // The wait ends when the queue destroys the callback, whether that has run or not.
+  const std::shared_ptr<DatabaseHandle> self(
+      this, [owner = shared_from_this()](DatabaseHandle*) mutable {
+        const std::shared_ptr<TaskGroup> tasks = owner->tasks_;
+        --owner->waiting_rewrite_count_;
+        owner.reset();  // As in SpawnTask.
+        tasks->FinishTask();
+      });
+  queue.PushCallback(this, std::bind_front(&DatabaseHandle::StartRewrite, self, kind, is_idle));
+}
+
+void DatabaseHandle::StartRewrite(RewriteKind kind, bool is_idle, FifoSemaphore::Permit permit) {
+  if (!permit) {
+    maintenance_.RunInBackground(kind, is_idle, nullptr);
+    has_idle_work_ = true;
+    return;
+  }
+  // A Task must be copyable.
+  SpawnTask([this, kind, is_idle,
+             shared_permit = std::make_shared<FifoSemaphore::Permit>(std::move(permit))] {
+    maintenance_.RunInBackground(kind, is_idle, std::move(*shared_permit));
     StartRewriteIfDue(false);
   });
+}
+
+void DatabaseHandle::CancelWaitingRewrites() {
+  engine_.waiting_flushes.CancelCallbacks(this);
+  engine_.waiting_compactions.CancelCallbacks(this);
 }
 
 void DatabaseHandle::StartTakeoverIfDue() {

@@ -54,7 +54,12 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   void StartOwnerValidation();
   // Runs `task` in the background, and keeps this handle open until it ends.
   void SpawnTask(Task task);
+  // Also waits for the rewrites that have no permit yet.
   void WaitForBackgroundTasks();
+  // A rewrite that waits for its permit has no task, but references this handle.
+  int GetWaitingRewriteCount() const { return waiting_rewrite_count_; }
+  // The next write finds them due again.
+  void CancelWaitingRewrites();
   // Publishes the queued changes, and blocks until they are resolved.
   Status DrainQueue();
   bool HasUnresolvedWrite() const;
@@ -74,6 +79,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Status FinishTakeover(const ManifestPointer& saved);
   Status TakeOver();
   void StartRewriteIfDue(bool is_idle);
+  // A null `permit` cancels the rewrite.
+  void StartRewrite(RewriteKind kind, bool is_idle, FifoSemaphore::Permit permit);
 
   EngineContext& engine_;
   const std::string name_;
@@ -84,6 +91,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   std::atomic<TimePoint> last_use_time_;
   std::atomic<bool> has_been_read_ = false;
   std::atomic<bool> has_idle_work_ = false;
+  std::atomic<int> waiting_rewrite_count_ = 0;
   std::atomic<TimePoint> last_write_time_ = TimePoint::min();
   std::atomic<TimePoint> idle_writer_time_ = TimePoint::min();
   std::atomic<TimePoint> hint_time_ = TimePoint::min();

@@ -13,6 +13,7 @@
 #include "db/manifest/retention.h"
 #include "snapshot/tiered_cache.h"
 #include "util/fifo_semaphore.h"
+#include "util/permit_queue.h"
 
 namespace coldpage {
 
@@ -89,6 +90,8 @@ struct EngineContext {
   std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
   FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};
   FifoSemaphore compaction_permits{runtime, kMaxConcurrentCompactionCount};
+  PermitQueue waiting_flushes{flush_permits, tasks};
+  PermitQueue waiting_compactions{compaction_permits, tasks};
   // Lock order: history memory, bulk or flush memory, a rewrite lock, a writer lock, commit memory.
   MemoryPool history_memory{runtime, options.history_memory_bytes};
   MemoryPool bulk_memory{runtime, options.bulk_memory_bytes};

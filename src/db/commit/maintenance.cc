@@ -42,6 +42,13 @@ bool IsRepeatableFailure(StatusCode code) {
          code == StatusCode::kInvalidArgument;
 }
 
+// A saturated process sends so few background requests that logs would grow faster than they are
+// flushed. A flush then uploads at a higher priority, and leaves its hint to the idle work.
+bool IsSaturatedFlush(const EngineContext& engine, RewriteKind kind) {
+  return kind == RewriteKind::kFlush &&
+         engine.scheduler.GetLoadMonitor().GetState() == LoadState::kSaturated;
+}
+
 Status CheckIsOpen(const CommitQueue& queue) {
   if (queue.IsOpen()) return {};
   return {StatusCode::kFenced, "another writer took the database over"};
@@ -143,10 +150,10 @@ RewriteKind Maintenance::TryStartBackgroundRun(bool is_idle) {
                                                                               : kind;
 }
 
-void Maintenance::RunInBackground(RewriteKind kind, bool is_idle) {
-  if (const std::shared_ptr<CommitQueue> queue = GetOwnedQueue()) {
+void Maintenance::RunInBackground(RewriteKind kind, bool is_idle, FifoSemaphore::Permit permit) {
+  if (const std::shared_ptr<CommitQueue> queue = permit ? GetOwnedQueue() : nullptr) {
     const auto is_due = [&](const Content& content) { return IsDue(kind, content, is_idle); };
-    Result<Admission> admission = WaitForAdmission(*queue, kind);
+    Result<Admission> admission = WaitForAdmission(*queue, kind, std::move(permit));
     const Status status =
         admission.ok() ? RunRewrite(*queue, *std::move(admission), is_due) : admission.status();
     if (!status.ok() && queue->IsOpen() && !engine_.shutdown.IsSet()) {
@@ -188,12 +195,15 @@ Status Maintenance::Compact(const std::shared_ptr<CommitQueue>& queue) {
 }
 
 Result<Maintenance::Admission> Maintenance::WaitForAdmission(const CommitQueue& queue,
-                                                             RewriteKind kind) {
+                                                             RewriteKind kind,
+                                                             FifoSemaphore::Permit permit) {
   const bool is_flush = kind == RewriteKind::kFlush;
   FifoSemaphore& permits = is_flush ? engine_.flush_permits : engine_.compaction_permits;
   MemoryPool& pool = is_flush ? engine_.flush_memory : engine_.bulk_memory;
-  Admission admission{.kind = kind};
-  ASSIGN_OR_RETURN(admission.permit, permits.AcquireUnlessCancelled(kRewriteName));
+  Admission admission{.kind = kind, .permit = std::move(permit)};
+  if (!admission.permit) {
+    ASSIGN_OR_RETURN(admission.permit, permits.AcquireUnlessCancelled(kRewriteName));
+  }
   ASSIGN_OR_RETURN(admission.memory,
                    ReserveRewriteMemory(engine_, pool, queue.GetBase()->manifest.content(), kind));
   return admission;
@@ -238,7 +248,7 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   ++(kind == RewriteKind::kFlush ? engine_.counters.flush_count
                                  : engine_.counters.compaction_count);
   has_uncopied_rewrite_ = true;
-  StoreHints();
+  if (!IsSaturatedFlush(engine_, kind)) StoreHints();
   // The placement node sees its own changes.
   if (!engine_.IsNode() || !engine_.IsPlacementNode(database_name_)) {
     engine_.change_log.RecordChange(database_name_);
@@ -283,8 +293,12 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
   // If a small flush is abandoned, its uploads can stay until the cleanup of expired versions.
   const bool is_small_flush = admission.kind == RewriteKind::kFlush && !admission.blocks_commit;
+  FetchContext upload_context = context;
+  if (is_small_flush && IsSaturatedFlush(engine_, admission.kind)) {
+    upload_context.priority = Priority::kSpeculative;
+  }
   std::shared_ptr<UploadBatch> uploads =
-      queue.StartUploads(context, [this, is_small_flush, source] {
+      queue.StartUploads(upload_context, [this, is_small_flush, source] {
         is_small_flush ? ScheduleExpiry(source->manifest) : ScheduleCleanup();
       });
   // A discarded rewrite must not delay that of the extension's next epoch. Nodes and commands await

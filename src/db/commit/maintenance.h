@@ -8,8 +8,7 @@
 //  2. Its result enters the queue that it started in, so a new epoch discards it.
 //  3. The write that publishes it also archives a copy of its source.
 //  4. A rewrite waits for its permit and memory before it takes the rewrite lock, and the flush of
-//  a
-//     full log needs neither. A commit therefore never waits for a rewrite of another database.
+//     a full log needs neither. A commit therefore never waits for a rewrite of another database.
 
 #include "db/commit/ownership.h"
 
@@ -21,9 +20,10 @@ class Maintenance {
   Maintenance(EngineContext& engine, std::string database_name,
               std::shared_ptr<VersionReader> reader, Ownership& ownership);
 
-  // Unless the result is kNone, the caller has to pass it to RunInBackground on another task.
+  // Unless the result is kNone, the caller has to pass it to RunInBackground.
   RewriteKind TryStartBackgroundRun(bool is_idle);
-  void RunInBackground(RewriteKind kind, bool is_idle);
+  // Blocks, unless `permit` is null, which cancels the run.
+  void RunInBackground(RewriteKind kind, bool is_idle, FifoSemaphore::Permit permit);
 
   // These block, and publish their result at once.
   Status RunDueRewrite();
@@ -58,7 +58,9 @@ class Maintenance {
   RewriteKind GetDueKind(const Content& content, bool is_idle) const;
   bool IsDue(RewriteKind kind, const Content& content, bool is_idle) const;
   std::atomic<bool>& GetBackgroundFlag(RewriteKind kind);
-  Result<Admission> WaitForAdmission(const CommitQueue& queue, RewriteKind kind);
+  // Acquires a permit if `permit` is null.
+  Result<Admission> WaitForAdmission(const CommitQueue& queue, RewriteKind kind,
+                                     FifoSemaphore::Permit permit = nullptr);
   Status RunForegroundRewrite(CommitQueue& queue, Admission admission,
                               const ContentPredicate& is_needed);
   Status RunRewrite(CommitQueue& queue, Admission admission, const ContentPredicate& is_needed);

@@ -155,6 +155,43 @@ TEST_F(RewriteIsolationTest, FullLogNeedsNoPermitOrMemoryOfBackgroundWork) {
   EXPECT_EQ(ReadCold(), 201);
 }
 
+TEST_F(RewriteIsolationTest, OnlyTheMemoryLimitEvictsADatabaseWhoseFlushWaits) {
+  options_.pack_limits = {};
+  for (const bool exceeds_limit : {false, true}) {
+    SCOPED_TRACE(exceeds_limit);
+    options_.limits.max_open_database_bytes = exceeds_limit ? 1 : kGiB;
+    options_.limits.idle_timeout = 5s;
+    options_.limits.boot_hint_delay = 1h;  // An idle compaction would replace the flush.
+    const std::string name = exceeds_limit ? "evicted" : "kept";
+    node_ = &StartNode(name);
+    Engine& engine = *node_->engine;
+    ASSERT_OK(CreateDatabase(engine, name));
+    ASSERT_OK(node_->Increment(0, name));
+    ASSERT_OK(CompactDatabase(engine, name));
+    FifoSemaphore& semaphore = engine.GetContext().flush_permits;
+    std::vector<FifoSemaphore::Permit> permits;
+    while (!semaphore.IsExhausted()) permits.push_back(semaphore.Acquire(0s));
+    ASSERT_OK(node_->Increment(40 * kKiB / kTestPageSize, name));
+    node_->connections.clear();
+    runtime_.SleepFor(10s);
+    EXPECT_EQ(engine.GetStats().open_database_count, exceeds_limit ? 0 : 1);
+    permits.clear();
+    runtime_.SleepFor(3s);
+    EXPECT_EQ(engine.GetStats().flush_count, exceeds_limit ? 0 : 1);
+    ASSERT_OK(node_->Increment(0, name));
+    runtime_.SleepFor(3s);
+    EXPECT_EQ(engine.GetStats().flush_count, 1);
+    EXPECT_EQ(ReadCold(name), 3);
+  }
+}
+
+TEST_F(RewriteIsolationTest, ReleaseOfADatabaseReturnsItsLogMemory) {
+  RunCommits(1, 0);
+  ASSERT_GT(GetContext().log_memory.GetUsage(), 0);
+  ASSERT_OK(node_->engine->ReleaseDatabase(kTenant, ReleaseCondition::kAlways));
+  EXPECT_EQ(GetContext().log_memory.GetUsage(), 0);
+}
+
 TEST_F(RewriteIsolationTest, CompactionAfterVeryLargeCommitStaysDueAcrossFlushes) {
   options_.pack_limits = {};
   node_ = &StartNode("default-limits");

@@ -83,6 +83,10 @@ void Ownership::SetState(OwnershipState state, std::string_view reason) {
       "database {}: {} -> {}: {}", reader_->GetTracker().GetLatest()->manifest.database_name(),
       kNames.at(static_cast<size_t>(state_)), kNames.at(static_cast<size_t>(state)), reason);
   state_ = state;
+  // The queue accepts no more commits, but stays until the next takeover or the eviction.
+  if (state == OwnershipState::kNotOwner && queue_) {
+    queue_->GetLogMemory().ShrinkReservation(nullptr);
+  }
   is_releasing_for_writer_ &= state == OwnershipState::kReleasing;
   state_changed_->NotifyAll();
 }

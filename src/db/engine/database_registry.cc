@@ -56,15 +56,19 @@ void DatabaseRegistry::RunIdleWork(TimePoint idle_since, TimePoint nearly_evicte
   const auto is_nearly_evicted = [&](const DatabaseHandle& database) {
     return database.GetLastUseTime() <= nearly_evicted_since;
   };
-  std::vector<std::shared_ptr<DatabaseHandle>> databases = ListDatabases();
-  std::erase_if(databases, [&](const auto& database) {
-    return database->GetLastUseTime() > idle_since ||
-           !database->TakeIdleWork(is_nearly_evicted(*database));
-  });
+  // Under load this work takes long, and a reference would prevent the eviction meanwhile.
+  std::vector<std::string> names;
+  for (const std::shared_ptr<DatabaseHandle>& database : ListDatabases()) {
+    if (database->GetLastUseTime() <= idle_since &&
+        database->TakeIdleWork(is_nearly_evicted(*database))) {
+      names.push_back(database->GetName());
+    }
+  }
   std::ignore =
-      RunInParallel(engine_.runtime, databases.size(), kIdleWorkConcurrency, [&](size_t index) {
-        DatabaseHandle& database = *databases[index];
-        if (!engine_.shutdown.IsSet()) database.RunIdleWork(is_nearly_evicted(database));
+      RunInParallel(engine_.runtime, names.size(), kIdleWorkConcurrency, [&](size_t index) {
+        const std::shared_ptr<DatabaseHandle> database = Find(names[index]);
+        if (database && !engine_.shutdown.IsSet())
+          database->RunIdleWork(is_nearly_evicted(*database));
         return Status();
       });
 }
@@ -106,6 +110,11 @@ void DatabaseRegistry::Evict(TimePoint idle_since) {
     }
     const auto entry = databases_.find(candidate.database->GetName());
     // The two references are the entry and the candidate. A new one needs the lock.
+    if (const int waiting_count = candidate.database->GetWaitingRewriteCount();
+        total_bytes > limits.max_open_database_bytes && waiting_count > 0 &&
+        candidate.database.use_count() == 2 + waiting_count) {
+      candidate.database->CancelWaitingRewrites();
+    }
     if (entry == databases_.end() || entry->second != candidate.database ||
         candidate.database.use_count() > 2 || candidate.database->HasUnresolvedWrite()) {
       continue;

@@ -30,7 +30,7 @@ class DatabaseRegistry {
   // Releases the snapshots of the unreferenced databases that are unused since `idle_since`.
   void ReleaseSnapshots(TimePoint idle_since);
   // Evicts the databases that were last used by `idle_since`, and then the least recently used
-  // ones until the count and memory limits hold.
+  // ones until the count and memory limits hold. Only the memory limit cancels waiting rewrites.
   void Evict(TimePoint idle_since);
   // Evicts the database unless it is in use. Returns whether it is now closed.
   bool TryClose(const std::string& database_name);

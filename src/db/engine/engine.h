@@ -24,6 +24,9 @@ class Engine {
   // Returns whether lease reads have stopped and the store sends no replies. A slow reply, or a
   // slow store, does not cause that.
   bool IsCutOffFromStore() const { return context_.lease && context_.lease->IsCutOff(); }
+  // Evicts databases until the limits on open databases hold. A periodic task does too, but only
+  // after the idle work, which a saturated process delays.
+  void EvictExcessDatabases() { registry_.Evict(TimePoint::min()); }
   // Finishes due background work, then evicts every unreferenced database and clears the caches.
   // With `keeps_disk_cache`, only memory is cleared. Otherwise index preload stops for a while.
   Status DropCaches(bool keeps_disk_cache);
