@@ -131,7 +131,7 @@ Status CommitQueue::RecordRequest(TrackedRequest& request, bool is_commit) {
     return request_records_.RecordCommit(request.identity, request.position, clocks.GetLatest());
   }
   request_records_.RecordAbort(request.identity.id);
-  if (!request.has_final_error || !request.identity.key) return {};
+  if (!request.has_final_reply || !request.identity.key) return {};
   return request_records_.RecordFailure(*request.identity.key, clocks.GetLatest());
 }
 
@@ -436,6 +436,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   if (group.snapshot) *next.mutable_content() = group.snapshot->GetContent();
   for (const auto& edit : group.edits) edit(next);
   RecordDeletionTime(next);
+  RecordCreationsAndRemovals(base, next);
   // Either clock can be wrong, so retention starts by the later one and ends by the earlier one.
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
   RecordSaveTime(next, clocks.GetLatest());

@@ -23,18 +23,16 @@ Status MakeStaleError(const std::string& database_name) {
                    "database {:?} has changed since this transaction began", database_name);
 }
 
-// Returns whether the takeover of `queue` follows a recent release or write of another node. During
-// a hand-over, several nodes can prepare one from the same manifest. Only a node repeats a fenced
-// request, so for other processes an unleased writer counts too.
+// Returns whether the takeover of `queue` follows a recent release or write of another process.
+// That can write again, and during a hand-over several nodes can prepare one from the same
+// manifest.
 bool IsTakeoverContested(const EngineContext& engine, const CommitQueue& queue) {
   if (!engine.lease || queue.IsOwner()) return false;
   const ManifestPointer base = queue.GetBase();
   const Manifest& manifest = base->manifest;
   const bool is_released =
       manifest.owner().id() == 0 && manifest.version() > manifest.state_version();
-  const bool has_competing_owner =
-      engine.IsNode() ? !manifest.owner().node_id().empty() : manifest.owner().id() != 0;
-  return (is_released || has_competing_owner) && HasRecentWrite(engine, manifest);
+  return (is_released || manifest.owner().id() != 0) && HasRecentWrite(engine, manifest);
 }
 
 }  // namespace
@@ -254,10 +252,38 @@ void DatabaseHandle::StartRewriteIfDue(bool is_idle) {
   if (engine_.shutdown.IsSet()) return;
   const RewriteKind kind = maintenance_.TryStartBackgroundRun(is_idle);
   if (kind == RewriteKind::kNone) return;
-  SpawnTask([this, kind, is_idle] {
-    maintenance_.RunInBackground(kind, is_idle);
+  PermitQueue& queue =
+      kind == RewriteKind::kFlush ? engine_.waiting_flushes : engine_.waiting_compactions;
+  tasks_->AddTask();
+  ++waiting_rewrite_count_;
+  // The wait ends when the queue destroys the callback, whether that has run or not.
+  const std::shared_ptr<DatabaseHandle> self(
+      this, [owner = shared_from_this()](DatabaseHandle*) mutable {
+        const std::shared_ptr<TaskGroup> tasks = owner->tasks_;
+        --owner->waiting_rewrite_count_;
+        owner.reset();  // As in SpawnTask.
+        tasks->FinishTask();
+      });
+  queue.PushCallback(this, std::bind_front(&DatabaseHandle::StartRewrite, self, kind, is_idle));
+}
+
+void DatabaseHandle::StartRewrite(RewriteKind kind, bool is_idle, FifoSemaphore::Permit permit) {
+  if (!permit) {
+    maintenance_.RunInBackground(kind, is_idle, nullptr);
+    has_idle_work_ = true;
+    return;
+  }
+  // A Task must be copyable.
+  SpawnTask([this, kind, is_idle,
+             shared_permit = std::make_shared<FifoSemaphore::Permit>(std::move(permit))] {
+    maintenance_.RunInBackground(kind, is_idle, std::move(*shared_permit));
     StartRewriteIfDue(false);
   });
+}
+
+void DatabaseHandle::CancelWaitingRewrites() {
+  engine_.waiting_flushes.CancelCallbacks(this);
+  engine_.waiting_compactions.CancelCallbacks(this);
 }
 
 void DatabaseHandle::StartTakeoverIfDue() {
