@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "format/content_view.h"
+#include "format/boot_parts.h"
 #include "format/keys.h"
 #include "pack/page_reader.h"
 #include "util/checksum.h"

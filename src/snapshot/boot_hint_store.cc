@@ -272,6 +272,7 @@ Status BootHintStore::CopyHints(CachedSnapshot& snapshot, const std::string& des
   const DatabaseAccess& access = *stores_.access;
   ASSIGN_OR_RETURN(const std::vector<std::string> section_names, ListSectionNames(snapshot));
   std::vector<StoreRequest> requests;
+  requests.reserve(section_names.size());
   for (const std::string& name : section_names) {
     requests.push_back({.method = StoreMethod::kCopy,
                         .key = GetSectionKey(destination_name, name),
