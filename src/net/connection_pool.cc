@@ -37,7 +37,7 @@ ConnectionPool::ConnectionPool(std::function<TimePoint()> get_time, ConnectionPo
     : get_time_(std::move(get_time)),
       options_(std::move(options)),
       spare_connection_count_(std::min(options_.min_connection_count, kRetainedConnectionCount)),
-      requested_connect_count_(spare_connection_count_),
+      requested_connect_count_(GetMinConnectionCount()),
       mean_latency_(kInitialResponseTimeout / 2) {}
 
 Duration ConnectionPool::GetResponseTimeout() const {
@@ -71,6 +71,10 @@ size_t ConnectionPool::CountConnections() const {
 size_t ConnectionPool::GetReservedCount(TrafficClass traffic_class) const {
   if (traffic_class == TrafficClass::kControl) return 0;
   return spare_connection_count_ / (traffic_class == TrafficClass::kBulk ? 4 : 16);
+}
+
+size_t ConnectionPool::GetMinConnectionCount() const {
+  return options_.uses_tls ? options_.min_connection_count : spare_connection_count_;
 }
 
 size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
@@ -352,12 +356,11 @@ void ConnectionPool::RequestRenewals() {
       idle_times.push_back(now_ - connection->state_start_time);
     }
   }
-  idle_times.resize(idle_times.size() + opening_count, Duration::zero());
-  const size_t used_count = CountConnections() - idle_times.size();
-  const size_t min_count = options_.uses_tls ? options_.min_connection_count : 0;
+  const size_t used_count = CountConnections() - idle_times.size() - opening_count;
+  idle_times.resize(CountConnections(), Duration::zero());
   const size_t renewal_count = renewal_schedule_.CountDueRenewals(
       now_, options_.get_cpu_time(),
-      std::max(SubtractSaturating(min_count, used_count), spare_connection_count_),
+      std::max(GetMinConnectionCount(), used_count + spare_connection_count_),
       std::move(idle_times));
   requested_connect_count_ = std::max(requested_connect_count_, renewal_count);
   options_.wake_connectors(CountDueConnects());

@@ -111,6 +111,7 @@ class ConnectionPool {
   bool IsAvailable(const PoolAddress& address) const REQUIRES(mutex_);
   Supply MeasureSupply() const REQUIRES(mutex_);
   size_t CountConnections() const REQUIRES(mutex_);
+  size_t GetMinConnectionCount() const;
   size_t GetReservedCount(TrafficClass traffic_class) const;
   size_t CountRequiredConnects(const Supply& supply) const REQUIRES(mutex_);
   size_t CountDueConnects() const REQUIRES(mutex_);
@@ -124,7 +125,7 @@ class ConnectionPool {
 
   const std::function<TimePoint()> get_time_;
   const ConnectionPoolOptions options_;
-  const size_t spare_connection_count_;  // Opened at the start, and kept beside those in use.
+  const size_t spare_connection_count_;  // Kept beside those in use.
   std::atomic<bool> is_saturated_ = false;
   Mutex mutex_;
   TimePoint now_ GUARDED_BY(mutex_);  // Read once by each public method that needs it.

@@ -157,6 +157,14 @@ TEST_F(ConnectionPoolTest, PoolWithoutTlsKeeps64Connections) {
   EXPECT_EQ(period.connect_count, 0);
 }
 
+TEST_F(ConnectionPoolTest, TlsPoolStartsFullAndKeepsSpareConnectionsUnderLoad) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  EXPECT_EQ(pool_->CountReadyConnections(), kFullReadyCount);
+  while (pool_->CountReadyConnections() > 0) AcquireConnection();
+  RunIdlePeriod(2s);
+  EXPECT_EQ(pool_->CountReadyConnections(), 64 - 4);
+}
+
 TEST_F(ConnectionPoolTest, IdleTlsPoolKeepsItsSizeWithEvenRenewals) {
   CreatePool(256, 8, /*uses_tls=*/true);
   RunIdlePeriod(10s);
