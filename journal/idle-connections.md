@@ -57,3 +57,33 @@ One node over TLS with P-384, for 45 s after 30 s without clients. One run each,
 
 The floor on `reference` is 256 / 15 s less 6.3 polls, or 10.8 handshakes a second. On `realistic` the CPU limit binds: 256 connections
 need about 45 handshakes a second, so each would have to take under 1.1 ms. Over four fifths of the connector's time is in libcrypto.
+
+## Herds
+
+`coldpage-bench herd WORKLOAD --tls --nodes 2 --node-arg=--threads=2 --warm-up 60`, with the rig and both nodes on 4 CPUs of a busy host.
+Each row is one pair of runs with interleaved herds, so p99 is about the slowest two wakes. Scans are omitted. No answer was wrong or refused.
+The second scheduler is a draft of the one that hedges while only the link is full.
+
+| Scheduler | Schema | Idle s | Wakes | p95 ms: old, new | p99 ms | Requests a wake | New connections a wake |
+|---|---|---|---|---|---|---|---|
+| Few requests in a herd | Reference | 15 | 110 | 418, 402 | 545, 458 | 10.6, 10.9 | 0.07, 0.11 |
+| | Reference | 60 | 57 | 465, 471 | 487, 533 | 12.5, 12.8 | 0.08, 0.07 |
+| | Wide | 15 | 84 | 410, 364 | 471, 457 | 11.3, 11.1 | 0.39, 0.10 |
+| Small gaps and duplicates | Reference | 15 | 110 | 349, 307 | 400, 349 | 19.9, 21.4 | 0.97, 0.32 |
+| | Wide | 15 | 114 | 370, 322 | 411, 379 | 18.2, 22.9 | 0.23, 0.16 |
+| | Wide | 60 | 70 | 403, 299 | 512, 340 | 15.6, 22.6 | 0.23, 0.08 |
+
+So the pool alone gains little. It lets the scheduler send its duplicates.
+
+## Other loads
+
+At 6 wakes a second on 2 nodes, in one simultaneous pair, p99 was 267 ms with the old pool and 264 with the new one, and 295 and 296 on `realistic`.
+
+The first version opened 64 connections at the start, and grew at the peak rate. With about 125 wakes a second on one core from a node's first
+seconds, it was slower. A saturated node renews nothing, so its pool had probably stayed small. Now a node opens all at its start, and connections in use
+count toward the peak rate. The runs above precede that change.
+
+| Alternating, p99 ms; the host was busier for the second row | Old | New |
+|---|---|---|
+| Gradual start | 327, 314, 323 | 418, 336, 321 |
+| Full start | 485, 477, 425 | 361, 448, 415 |
