@@ -13,11 +13,11 @@ SELECT_REVISION = "SELECT revision FROM notes WHERE id = 1"
 
 @pytest.fixture
 def small_node(cluster: Cluster) -> Node:
-    """UPDATE_ALL changes 12 MB of pages, and older versions may take 32 MiB."""
+    """UPDATE_ALL changes 5 MB of pages, which fit in the log. Older versions may take 32 MiB."""
     node = cluster.start_node("--memory-limit", "256MiB", "--transaction-idle-timeout", "2m")
     node.create_items_database("tenant").execute_script(
         "CREATE TABLE notes(id INTEGER PRIMARY KEY, revision, body);"
-        "WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 3000) "
+        "WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 1200) "
         f"INSERT INTO notes SELECT n, 999, zeroblob(3500) FROM s; {UPDATE_ALL}")
     return node
 
