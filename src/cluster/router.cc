@@ -349,7 +349,7 @@ bool Router::IsInThrottledOutage() const {
   const FetchScheduler& scheduler = engine_.GetScheduler();
   return scheduler.GetLoadMonitor().GetBottleneck() == Bottleneck::kRequestRate &&
          engine_.IsCutOffFromStore() && scheduler.GetUnresponsiveDuration() > Duration::zero() &&
-         is_serving_() && !IsIsolated(engine_);
+         !engine_.GetContext().is_draining && !IsIsolated(engine_);
 }
 
 Status Router::WaitForStableStore(TimePoint deadline) const {
@@ -358,7 +358,8 @@ Status Router::WaitForStableStore(TimePoint deadline) const {
       return {StatusCode::kUnavailable, "the store throttles all requests of this node"};
     }
     GetSystemRuntime().SleepFor(kCancellationCheckInterval);
-  } while (!IsStoreStable() && is_serving_() && !IsIsolated(engine_));
+  } while (!(IsStoreStable() && is_serving_()) && !engine_.GetContext().is_draining &&
+           !IsIsolated(engine_));
   return {};
 }
 

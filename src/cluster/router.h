@@ -91,10 +91,10 @@ class Router {
 
   bool AcceptsRequests() const { return is_serving_() && !engine_.IsCutOffFromStore(); }
   bool IsStoreStable() const;  // See NodeLease.
-  // Returns whether the store throttles every request of this serving node, and no peer is known to
-  // have the store.
+  // Returns whether the store throttles every request of this node, it does not drain, and no peer
+  // is known to have the store.
   bool IsInThrottledOutage() const;
-  // Blocks until IsStoreStable, or until this node is isolated or stops serving.
+  // Blocks until IsStoreStable and this node serves, or until this node is isolated or drains.
   Status WaitForStableStore(TimePoint deadline) const;
   // Probes peers. Returns false if one has the store, or if none reports that it lacks the store.
   bool IsOutageShared();

@@ -19,7 +19,8 @@ constexpr Backoff kNameLogBackoff{.initial_limit = std::chrono::milliseconds(200
                                   .has_full_jitter = true};
 
 FetchOptions MakeNameLogFetchOptions() {
-  return {.context = {.priority = Priority::kLarge, .reason = "name log"},
+  // A node that has regained its lease serves only after it has read the log of deletions.
+  return {.context = {.priority = Priority::kControl, .reason = "name log"},
           .timeout = std::chrono::seconds(4)};
 }
 
