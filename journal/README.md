@@ -47,6 +47,7 @@ describes the present.
 - [cost-model.md](cost-model.md): One cost model for rounds, bytes and CPU time
 - [hedging.md](hedging.md): Hedging: where to spend duplicate requests
 - [fetch-priorities.md](fetch-priorities.md): Priorities, congestion and range merging
+- [request-budget.md](request-budget.md): A request budget for a throttling store
 - [store-transport.md](store-transport.md): The store transport
 - [idle-connections.md](idle-connections.md): Ready connections on an idle node
 - [connection-pool.md](connection-pool.md): The HTTP client and its connection pool
