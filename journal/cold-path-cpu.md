@@ -127,3 +127,44 @@ node, which costs a busy one 15 ms of its median. The first two rows ran after t
 
 A herd on 4 nodes is saturated, and so ignores the weight. With the first two rows' changes together, p99 was 479, 425
 and 442 ms for lookups against 589, 464 and 444, and 690, 663 and 704 for other queries against 706, 664 and 731.
+
+## A wide schema in a herd
+
+`perf record --call-graph dwarf` on `coldpage-bench herd` with the `suite` workload, whose schema has 723 rows and 96 kB of SQL.
+Shares of node CPU time, in percent, from one profile each. The profiles include the work between herds.
+
+| Activity | Before | After | Change |
+|---|---|---|---|
+| Finding the computed indexes | 7.5 | 2.1 | One pass over the tokens skips each table without a generated column, an unstable default or an index on an expression. The tokenizer's loops are inlined |
+| Reading the schema's rows for that | 2.1 | 0 | The snapshot keeps a weak reference to the planner's rows |
+| Listing the pages of the boot segment's parts | 5.8 | 0.2 | A sparse block is listed by its entries, and not by 256 searches |
+| The planner's rows and their filter | 6.2 | 6.0 | Fewer copies and lookups, within the noise |
+| SQLite's parse of the whole schema, and freeing it | 13.4 | 18.9 | None |
+| Requests, bodies and TLS handshakes | 32 | 40 | None |
+
+SQLite's page cache also no longer starts with a block of 20 pages. On the reference schema, its share fell from 3.9% to 2.7%,
+and that of the computed indexes from 1.6% to 0.6%.
+
+The builds alternated on 4 CPUs of a machine with other load. Those of the first row differ only in these changes. The others also
+differ in unrelated fixes, and precede the policies that doubled a herd's requests, from 11 to 22 for each wake.
+
+| Load | CPU ms a wake, before | After | p99 ms, before | After |
+|---|---|---|---|---|
+| Herd of `suite-uuid`, not tuned on | 17.9, 17.5, 18.5 | 15.5, 15.4, 15.7 | 425, 415, 405 | 437, 389, 418 |
+| The same, with the earlier builds | 14.3, 14.6 | 14.3, 15.1 | 466, 399 | 490, 468 |
+| Herd of `suite` | 12.6, 13.9, 13.1 | 11.7, 12.8, 12.5 | 408, 466, 431 | 466, 474, 413 |
+| Reference schema, 200 wakes a second on one core | 4.2, 4.9, 4.1 | 4.2, 4.3, 3.8 | 436, 4% refused, 444 | 500, 570, 341 |
+
+No change of p99 exceeds the noise. In the second row, the later build downloaded 200 kB more for each wake outside its query.
+
+One core misses 300 ms at 200 wakes a second. A saturated node sends no duplicates, and two rounds without them already take
+300 ms at p99. So the target needs enough spare CPU time for duplicates, at under 5 ms for a wake with them. Requests and bodies take 37%
+of the present 4 ms, and frame decoding 10%. The floor is still estimated at 2.3 ms, and at about 5 ms for the wide schema, of which
+SQLite's parse takes half.
+
+| Option | Result |
+|---|---|
+| Ending the plan without sections at its first absent page | Reverted. A plan that stops compares the costs of whole ranges, so the interpreter's share rose from 5.9% to 8.2% |
+| A cache of schema analyses for all tenants, by a hash of the text | Not built. It would now save about 3%, and needs a hash that resists chosen collisions, or a copy of the text that outlives a deleted database |
+| Only the reachable schema on the executing connection | Not built. Answers would depend on the planner's lexical analysis, and a later statement would parse again |
+| jemalloc with one arena, without decay, with larger thread caches or with a background thread | One run each: 4.8 to 5.2 ms against 4.3 and 5.1, and 18.2 against 17.7 for the thread on `suite` |
