@@ -58,3 +58,22 @@ statements with three rounds. In a spread herd they are wakes on a node that has
 - Keeping the link's state for 3 s instead of 1 s gained nothing at 2.5 wakes a second and 25 MB/s for each node: 305 against 291 ms.
 - Cancelling a duplicate before its reply starts does not save its first 64 KiB on the simulated store. So the copy count must be right when it is sent.
 - The sizes above which the join index stores a section separately, or in parts, were not varied.
+- A wake that plans before the surge is detected can choose the speculation of an idle node, and then waits for those deferred fetches. On a preloaded node, that
+  made 3 of 273 wakes of `suite` take 397 to 489 ms, all of them full-text searches. One cold run of six also had three searches with that much speculation,
+  of 451 to 618 ms, and its cause was not found. Choosing large speculation only after the detection time was not built.
+
+## Results
+
+Single runs of the committed code against its parent, on the same busy machine. Cells are p99 ms without scans.
+
+| Herd | Before | After |
+|---|---|---|
+| Reference schema, at once | 413 | 306 |
+| Spread over 1 s | 429 | 296 |
+| Spread over 5 s | 311 | 265 |
+| Preloaded, at once | | 198 |
+| `suite` | 480 | 348, 350, 376, 451 |
+| `suite`, preloaded | | 317, 397 |
+| `suite` with UUIDs, not tuned on | 435 | 380 |
+
+A wake of the reference schema reads 344 kB instead of 640, in 15 requests instead of 8. One scan of 582 MB takes 7 to 8 s before and after, because the four nodes have 100 MB/s together.
