@@ -70,6 +70,24 @@ The overlay is not split. It is limited to 256 to 512 KiB, and every wake of a w
 
 The tenants of the reference schema stay unsplit, at 88 to 192 kB, since a join reads most of their tables.
 
+The first version by itself, alternating with 0.3.0 on an idle machine, three runs each, over TLS and with new seeds. Each case had 6 CPUs, and the herds
+followed 3 s of idle time. No answer was wrong. That version's imports often wrote no parts (see above), so the wide herd can understate the gain.
+
+| Case | 0.3.0 | Format 4 |
+|---|---|---|
+| Reference herd, p99 of 291 wakes, ms | 451, 458, 464 | 445, 384, 395 |
+| `suite-uuid` herd, p99 of 298 wakes | 653, 619, 632 | 517, 524, 544 |
+| Its kB for each wake | 1,283, 1,173, 1,216 | 949, 953, 977 |
+| Steady wakes on 4 nodes, p99 | 231, 242, 240 | 242, 250, 250 |
+| 130 wakes a second on one core, p99 | 305, 308, 315 | 337, 324, 314 |
+| A CRM page at 30 MB, median | 224, 208, 207 | 221, 214, 210 |
+| At 300 MB | 413, 414, 415 | 412, 412, 404 |
+
+So the smaller sections cost a steady wake 2.5 requests and about 10 ms at p99.
+
+Not built: the 38 schema pages of `suite` take 48 kB because each is compressed alone, and would take 22 kB as one zstd frame.
+The three thresholds of the join index were chosen without a sweep.
+
 ## Failures
 
 - With sections split from 64 KiB, a table's section got 16 parts, whose copied margins exceeded the limit of 25% for the key of its clustered index.
