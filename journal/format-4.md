@@ -47,7 +47,12 @@ An independent test found no wrong answer, and these extra reads. The counts are
 | Each later statement on another table | 1 round | 2 rounds | 2 rounds once, then 1 | Without load, the first missing part fetches all |
 | Large commit | | All parts | No other part | The layout of a delta skips the tables whose parts are missing |
 
-These still take one round more than on 0.3.0: the fleet's first statement on a view, a wake from a disk cache that lacks the part,
+The rule for renames first applied to every root page. A job that replaced a one-row table 30 times (create, drop, rename) then caused 29
+compactions of a wide 5 MB database, and left 72 MB in the store, against 20 kB on 0.3.0. The rule now skips the root pages that were written since the
+last compaction. Renaming a table that a compaction has packed still causes one, each time.
+
+These still take one round more than on 0.3.0: a renamed table whose root pages were all written since the last compaction, while it has
+older pages, the fleet's first statement on a view, a wake from a disk cache that lacks the part,
 the first wake of a fork of an old version, and under load or without hydration a later statement on other tables.
 
 ## What the format leaves room for

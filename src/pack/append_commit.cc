@@ -103,6 +103,8 @@ bool HasBootParts(const ContentView& view) {
 
 // Returns whether the commit gives a root page to a table of another name, as ALTER TABLE RENAME
 // does. That table is then in another part of the boot segment than round 1 requests.
+// Root pages written since the last compaction do not count: the boot segment has no page of a new
+// table, and a job that replaces a table would cause a compaction in each run.
 bool ReassignsRootPage(Snapshot& base, PageChanges& changes, CommittedPageSource& source,
                        const DatabaseHeader& header) {
   if (!HasBootParts(base.GetView())) return false;
@@ -110,11 +112,14 @@ bool ReassignsRootPage(Snapshot& base, PageChanges& changes, CommittedPageSource
   CommittedPageSource base_source(base, changes, no_pages);
   const auto base_schema = ReadSchema(base_source, header);
   const auto schema = ReadSchema(source, header);
-  if (!base_schema.ok() || !schema.ok()) return false;
+  const auto written_pages = base.GetView().ListPagesChangedSinceBoot();
+  if (!base_schema.ok() || !schema.ok() || !written_pages.ok()) return false;
   std::map<PageNumber, uint16_t> name_ids;
   for (const SchemaEntry& entry : *base_schema) {
     if (entry.root_page != 0) name_ids[entry.root_page] = ComputeNameId(entry.table_name);
   }
+  for (const PageNumber page_number : *written_pages) name_ids.erase(page_number);
+  for (const PageNumber page_number : changes.ListChangedPages()) name_ids.erase(page_number);
   return std::ranges::any_of(*schema, [&](const SchemaEntry& entry) {
     const auto found = name_ids.find(entry.root_page);
     return found != name_ids.end() && found->second != ComputeNameId(entry.table_name);

@@ -109,6 +109,19 @@ def test_renamed_table_moves_to_the_part_of_its_name(database: WideDatabase) -> 
     assert counts["bytes"] < database.count_part_bytes() / 4
 
 
+@pytest.mark.parametrize("script", [
+    "CREATE TABLE staged AS SELECT {run}; DROP TABLE tiny; ALTER TABLE staged RENAME TO tiny",
+    "BEGIN; DROP TABLE IF EXISTS run{run}; CREATE TABLE run{next_run} AS SELECT {run}; COMMIT"],
+    ids=["renamed", "numbered"])
+def test_job_that_replaces_a_table_causes_no_compaction(database: WideDatabase,
+                                                        script: str) -> None:
+    for run in range(3):
+        database.client.execute_script(script.format(run=run, next_run=run + 1))
+        # This waits for the due compactions.
+        assert database.node.send_request("POST", "/admin/caches/drop").status == 200
+    assert database.node.read_metric("coldpage_compactions_total") == 0
+
+
 def test_table_on_the_pages_of_a_dropped_one_needs_no_other_part(database: WideDatabase) -> None:
     for sql in ["DROP TABLE tiny", "CREATE TABLE created(name)", "INSERT INTO created VALUES (1)"]:
         database.compare_cold_statement(sql)
