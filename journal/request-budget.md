@@ -14,6 +14,9 @@ retries of those kept the polls throttled. Separately, the preload of a new flee
 - The rate then grows as 2^(t²), which stays near the store's limit for a second and ends within 6 s.
 - Preload and hydration have a stricter and slower limit, since a wake suffers from even a few throttled requests.
   `Priority::kDeferrable` exists so that compaction and export are not subject to it.
+- Each priority from `kLarge` to `kBackground` gets a sixth of the rate on demand. With strict priorities, 24 clients
+  that exceeded a limit of 40 GETs a second stopped all background reads. Commits waited 30 s, and listings and exports
+  failed. In 36 s, one writer then made 3 commits of 200 kB. It makes 120 with the share, and made 43 in 0.3.0.
 - While reads are limited, an owner's read waits for the next poll. It is then an ordinary lease read, which checks
   the lease after it began, so the lease rules and their model are unchanged.
 - In an outage that all nodes share, a request waits where it arrived.

@@ -31,16 +31,31 @@ constexpr double kAcceptedRateWindowSeconds = 1;
 constexpr double kBucketSeconds = 0.25;
 constexpr double kMinBucketTokenCount = 8;
 constexpr double kQueryTokenShare = 0.5;
+// A commit can wait for a flush, and an admin request for background reads.
+constexpr double kGuaranteedRateShare = 1.0 / 6;
 constexpr Duration kMinDelay = std::chrono::milliseconds(1);
 
 double GetBucketTokenCount(double rate) {
   return std::max(kMinBucketTokenCount, rate * kBucketSeconds);
 }
 
+Duration ComputeTokenTime(double token_count, double rate) {
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(token_count / rate));
+}
+
 bool IsLimited(const Fetch& fetch) { return fetch.options.context.priority != Priority::kControl; }
 
 bool IsDeferrable(const Fetch& fetch) {
   return fetch.options.context.priority >= Priority::kDeferrable;
+}
+
+bool HasGuaranteedShare(const Fetch& fetch) {
+  return fetch.options.context.priority > Priority::kInteractive && !IsDeferrable(fetch) &&
+         fetch.CountAttemptsInFlight() == 0;
+}
+
+size_t GetPriorityIndex(const Fetch& fetch) {
+  return static_cast<size_t>(fetch.options.context.priority);
 }
 
 }  // namespace
@@ -63,8 +78,7 @@ Duration AdaptiveRateLimit::ComputeDelay(double reserved_share, TimePoint now) c
   const double missing_count =
       1 + reserved_share * GetBucketTokenCount(rate) - CountTokens(rate, now);
   if (missing_count <= 0) return Duration::zero();
-  return std::max(kMinDelay,
-                  std::chrono::ceil<Duration>(std::chrono::duration<double>(missing_count / rate)));
+  return std::max(kMinDelay, ComputeTokenTime(missing_count, rate));
 }
 
 void AdaptiveRateLimit::TakeToken(TimePoint now) {
@@ -118,12 +132,18 @@ Duration RequestBudget::ComputeDelay(const Fetch& fetch, TimePoint now) const {
   if (!IsLimited(fetch)) return Duration::zero();
   const bool needs_spare_token =
       fetch.options.context.priority >= Priority::kBackground || fetch.CountAttemptsInFlight() > 0;
-  const Duration delay =
-      limits_[fetch.IsWrite()].ComputeDelay(needs_spare_token ? kQueryTokenShare : 0, now);
+  const AdaptiveRateLimit& limit = limits_[fetch.IsWrite()];
+  const Duration delay = limit.ComputeDelay(needs_spare_token ? kQueryTokenShare : 0, now);
+  if (delay > Duration::zero() && HasGuaranteedShare(fetch)) {
+    const TimePoint due_time = last_attempt_times_[fetch.IsWrite()][GetPriorityIndex(fetch)] +
+                               ComputeTokenTime(1 / kGuaranteedRateShare, limit.GetRate(now));
+    return std::clamp(due_time - now, Duration::zero(), delay);
+  }
   return IsDeferrable(fetch) ? std::max(delay, deferrable_limit_.ComputeDelay(0, now)) : delay;
 }
 
 void RequestBudget::RecordAttempt(const Fetch& fetch, TimePoint now) {
+  last_attempt_times_[fetch.IsWrite()][GetPriorityIndex(fetch)] = now;
   if (IsLimited(fetch)) limits_[fetch.IsWrite()].TakeToken(now);
   if (IsDeferrable(fetch)) deferrable_limit_.TakeToken(now);
 }

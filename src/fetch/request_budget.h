@@ -7,11 +7,14 @@
 //  1. Nothing is limited until the store throttles, and each limit ends by itself.
 //  2. Priority::kControl is never limited. Every other attempt, retries included, needs a token.
 //  3. Duplicates and requests from Priority::kBackground on leave half of the tokens to queries.
+//  4. Each priority from kLarge to kBackground gets a sixth of the rate on demand. Such an attempt
+//     borrows its token if none is available.
 
 #include <array>
 #include <optional>
 
 #include "fetch/fetch.h"
+#include "fetch/priority_class.h"
 
 namespace coldpage {
 
@@ -77,6 +80,8 @@ class RequestBudget {
  private:
   // Indexed by Fetch::IsWrite. Stores limit reads and writes separately.
   std::array<AdaptiveRateLimit, 2> limits_;
+  // Indexed by Fetch::IsWrite, and then by Priority.
+  std::array<std::array<TimePoint, kPriorityCount>, 2> last_attempt_times_{};
   // Applies in addition from Priority::kDeferrable on. It keeps the store below its limit, so that
   // the requests of queries are not throttled at all.
   AdaptiveRateLimit deferrable_limit_;

@@ -116,11 +116,24 @@ TEST_F(RequestBudgetTest, OverloadUsesTheStoreLimitAndLeavesRoomForControlReques
                                     {Priority::kBackground, 50}};
   SendTraffic(5s, mix);
   SendTraffic(20s, mix);
-  EXPECT_GT(outcomes_[Priority::kInteractive].success_count, 1600);
-  EXPECT_LT(outcomes_[Priority::kBackground].success_count, 20);
+  const size_t background_count = outcomes_[Priority::kBackground].success_count;
+  EXPECT_GT(outcomes_[Priority::kInteractive].success_count + background_count, 1600);
+  EXPECT_LT(background_count, 2000 / 6);
   EXPECT_EQ(outcomes_[Priority::kControl].slow_count, 0);
   EXPECT_LT(outcomes_[Priority::kControl].throttled_count, 40);
   EXPECT_LT(throttled_count_, 500);
+}
+
+TEST_F(RequestBudgetTest, OverloadStarvesNoPriorityThatARequestCanWaitFor) {
+  LimitStoreRate(100);
+  const std::vector<Traffic> mix = {{Priority::kInteractive, 200},
+                                    {Priority::kLarge, 50},
+                                    {Priority::kSpeculative, 50},
+                                    {Priority::kBackground, 50}};
+  SendTraffic(5s, mix);
+  SendTraffic(20s, mix);
+  EXPECT_GT(outcomes_[Priority::kInteractive].success_count, 900);
+  for (const Traffic& traffic : mix) EXPECT_GT(outcomes_[traffic.priority].success_count, 200);
 }
 
 TEST_F(RequestBudgetTest, DeferrableRequestsStayBelowTheStoreLimit) {
