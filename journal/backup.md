@@ -59,6 +59,7 @@ source must account for everything in the copy. `RecordCreationsAndRemovals` add
 | No field: a delete is proof while no version since the copy has expired | The version number of a tombstone is in no history, so one lost commit stays hidden. Not built. |
 | Mark undeletes instead of creations | An undelete by 0.3.0 would count as proof. `creation_version` is tied to `lineage_id`, so that release invalidates it. Not built. |
 | Keep an unproven label in the copy | A removed label would keep its rows in the backup for good. Not built. |
+| Give a nonce to each label that enters a manifest | The first version. An undelete changed the hash of a label that 0.3.0 had made and deleted, so a run was refused. Only the creation of a label sets it now. |
 | Set the fields in each operation | Built first. It needed six sites, and missed `import --update`. |
 
 That costs about 6 bytes in a manifest, and up to 1 KB once labels are removed. Release 0.3.0 adds no records, so its label removals and

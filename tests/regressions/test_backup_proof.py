@@ -391,3 +391,18 @@ def test_store_recovery_revives_no_token_or_database(deployment: Deployment) -> 
                               (create_token(deployment, "acme"), None)):
         assert node.send_sql("acme", "SELECT x FROM t", token=token).error_code == error_code
     assert deployment.run_command("list").stdout == "acme\n"
+
+
+@pytest.mark.parametrize("uses_old_delete", [True, False], ids=["old_delete", "new_delete"])
+def test_undeleted_label_of_old_release_needs_no_option(
+        deployment: Deployment, previous_release: Programs, uses_old_delete: bool) -> None:
+    """That release gives the label no nonce, and its delete records no removal."""
+    deployment.environment["COLDPAGE_STORE"] = f"file://{deployment.work_directory}/source"
+    previous_release.create_database("acme", CREATE_TABLE)
+    previous_release.run_command("snapshot", "acme", "audit")
+    deployment.run_command("backup", BACKUP_URL)
+    (previous_release if uses_old_delete else deployment).run_command("delete", "acme", "--force")
+    deployment.run_command("undelete", "acme")
+    take_over(deployment, UNRECORDED_TAKEOVER_COUNT)
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment, "--at", "audit") == "1"

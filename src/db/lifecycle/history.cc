@@ -97,8 +97,10 @@ Result<VersionInfo> CreateSnapshotLabel(Engine& engine, const std::string& datab
         return access.queue
             ->Publish({.edit =
                            [label](Manifest& next) {
-                             *next.add_retained() = DescribeCurrentVersion(next);
-                             next.mutable_retained()->rbegin()->set_label(label);
+                             RetainedVersion& labelled = *next.add_retained() =
+                                 DescribeCurrentVersion(next);
+                             labelled.set_label(label);
+                             labelled.set_label_nonce(static_cast<uint32_t>(next.commit_id()));
                            }})
             .status();
       }));

@@ -25,13 +25,9 @@ std::set<uint32_t> HashLabels(const Manifest& manifest) {
   return hashes;
 }
 
-void RecordLabelChanges(const Manifest& base, Manifest& next) {
+void RecordRemovedLabels(const Manifest& base, Manifest& next) {
   std::set<uint32_t> removed_hashes = HashLabels(base);
-  for (RetainedVersion& retained : *next.mutable_retained()) {
-    if (retained.label().empty() || removed_hashes.erase(HashLabel(retained)) != 0) continue;
-    if (retained.label_nonce() == 0)
-      retained.set_label_nonce(static_cast<uint32_t>(next.commit_id()));
-  }
+  for (const uint32_t hash : HashLabels(next)) removed_hashes.erase(hash);
   auto& hashes = *next.mutable_removed_labels();
   hashes.Add(removed_hashes.begin(), removed_hashes.end());
   hashes.erase(hashes.begin(), hashes.end() - std::min(hashes.size(), kMaxRemovedLabelCount));
@@ -131,7 +127,7 @@ bool RecordsEpochsSince(const Manifest& earlier, const Manifest& later) {
 
 void RecordCreationsAndRemovals(const Manifest& base, Manifest& next) {
   RecordCreationVersions(base, next);
-  RecordLabelChanges(base, next);
+  RecordRemovedLabels(base, next);
 }
 
 bool RecordsIrreversibleDelete(const Manifest& earlier, const Manifest& later) {

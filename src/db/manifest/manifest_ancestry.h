@@ -18,8 +18,8 @@ bool HasDiverged(const Manifest& earlier, const Manifest& later);
 // HasDiverged proves descent.
 bool RecordsEpochsSince(const Manifest& earlier, const Manifest& later);
 
-// Records which write created each database and label of `next`, and which labels of `base` it
-// lacks. Must precede the expiry of deleted databases, since a missing one means an undelete.
+// Records which write created each database of `next`, and which labels of `base` it lacks.
+// Must precede the expiry of deleted databases, since a missing one means an undelete.
 void RecordCreationsAndRemovals(const Manifest& base, Manifest& next);
 
 // Returns true if `later` proves that a delete after `earlier` can no longer be undone: each
