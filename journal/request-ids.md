@@ -90,6 +90,9 @@ the balance ([the bug](bugs/key-commits-after-empty-success.md)). Such a success
 | The reply to a repetition | Always `IDEMPOTENCY_KEY_FAILED` gives an error after each lost reply, where 0.3.0 gave a result. | The cached reply, and that code without one. The cache is indexed by key and body, because another body can still commit under the key. |
 | `BEGIN` and a write, without `COMMIT` | A record costs a manifest write under the writer lock, and refuses a transaction that restarts with the same keys. | None if no attempt can commit. The first version exempted any number of writes, but after the conflict of `INSERT OR ROLLBACK` the next write commits by itself. So only one write is exempt. |
 
+A request with two writes in an open transaction is not exempt. Its repetition was told that it had "changed no data", even after the
+`COMMIT`, which invited a second run. The message now says that a later request may have committed that transaction.
+
 Each write with a key that changes nothing now costs one manifest write. `request.pml` needed no change, since its
 failure stands for any final reply without a commit. Half of the simulator's keyed writes now use `INSERT OR IGNORE`.
 

@@ -202,3 +202,18 @@ def test_previous_release_refuses_failed_key(deployment: Deployment, previous_re
         assert node.send_sql("acme", sql, idempotency_key="key").error_code == code
         assert node.run_sql("acme", "SELECT * FROM payments") == []
         node.terminate()
+
+
+def test_failed_key_reports_that_its_transaction_can_be_saved(deployment: Deployment,
+                                                              node: Node) -> None:
+    """A client that concluded that nothing was saved would apply the transaction twice."""
+    statements = "BEGIN", "INSERT INTO payments VALUES (1)", "INSERT INTO payments VALUES (2)"
+    stream = node.open_stream("acme")
+    assert stream.send_sql(*statements, idempotency_key="begin").error is None
+    assert stream.send_sql("COMMIT", idempotency_key="commit").error is None
+    node.terminate()
+    node = deployment.start_node("--drain-time", "0s")
+    reply = node.open_stream("acme").send_sql(*statements, idempotency_key="begin")
+    assert reply.error_code == KEY_FAILED_CODE
+    assert node.run_sql("acme", "SELECT count(*) FROM payments") == [(2,)]
+    assert "a later request may have committed" in str(reply.error)

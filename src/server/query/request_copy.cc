@@ -233,9 +233,11 @@ Result<HttpResponse> RequestCopy::MakeLookupResponse() const {
       return MakeStreamExpiredResponse("a request with the same Idempotency-Key found it closed");
     }
     return MakeErrorResponse(
-        422, {"IDEMPOTENCY_KEY_FAILED",
-              "a request with this Idempotency-Key and body saved nothing, because it "
-              "failed or changed no data; to run it again, send it with a new key"});
+        422,
+        {"IDEMPOTENCY_KEY_FAILED",
+         "a request with this Idempotency-Key and body committed nothing: it failed, changed no "
+         "data, or left open a transaction that a later request may have committed; to run it "
+         "again, send it with a new key"});
   }
   if (lookup.kind == Kind::kKeyReused) {
     return MakeErrorResponse(422,
