@@ -8,7 +8,7 @@
 
 **Fix.** `KeptRows` has the tables that `ON DELETE CASCADE` can reach from the dropped one. While such a table has rows, the transaction
 cannot insert into it. A stream has no state after its commit, so the commit is refused if the rest of the script has such an insert, or if a whole copy
-of the table remains. After the transaction or script has turned foreign keys off, as Drizzle's and Prisma's files do, only an insert that names a whole copy, or any view beside one, is refused.
+of the table remains. After the transaction or script has turned foreign keys off, as Drizzle's and Prisma's files do, only an insert beside a whole copy is refused, if it names that copy or any view, or is in a trigger.
 Django's keys have no action.
 
 | Option | Result |
@@ -19,6 +19,7 @@ Django's keys have no action.
 | Also refuse `UPDATE`, in every table that the authorizer lists for `DROP TABLE` | The first version. A model testing it got refusals for a backfill of a child, `REPLACE` into the parent, an audit trigger and a full-text `rebuild`. None duplicates a row, and restoring a `SET NULL` key is idempotent. |
 | No check after `OFF` | The first version. D1 ignores that pragma, so its files have both the pragma and the copy, and their rows were duplicated. |
 | Refuse every insert beside a copy after `OFF` | The second version. A model testing it got refusals for new rows beside a history table with one version of each row, and, for a child with only an `id`, beside any table with the same ids. The authorizer does not report the source of `INSERT ... SELECT *`, so the statement's tokens decide. |
+| Decide by the statement's tokens alone | The third version. A trigger restored the copy, which the statement that fired it did not name. The authorizer reports the inserts of triggers, so those are refused beside any copy. |
 | Compare a copy with `NOT EXISTS` | The first version. A copy has no index, so 15,000 rows took 4.5 s in quadratic time. The comparison now adds the rows' hashes. |
 | Also refuse `DELETE` | Not built. It duplicates nothing, and is the documented way to remove orphans. |
 | Check writes only while foreign keys are enforced | The first version. The session test (seed 117) wrote a kept table after a later `OFF`. |

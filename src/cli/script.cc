@@ -79,9 +79,9 @@ class ScriptRunner {
 
  private:
   static int AuthorizeAction(void* self, int action, const char* first, const char* second,
-                             const char* /*schema_name*/, const char* /*trigger_name*/) {
+                             const char* /*schema_name*/, const char* trigger_name) {
     ScriptRunner& runner = *static_cast<ScriptRunner*>(self);
-    runner.actions_.RecordAction(action, first, second);
+    runner.actions_.RecordAction(action, first, second, trigger_name);
     if (DiscardsDeferredViolations(runner.handle_, action, first, second)) return SQLITE_IGNORE;
     return SQLITE_OK;
   }

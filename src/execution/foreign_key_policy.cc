@@ -169,7 +169,8 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
 
   if (IsRowChange(keyword) &&
       !RecordCheckResult(
-          kept_rows_.CheckInsert(connection_, actions.insert_target_names, sqlite3_sql(statement)),
+          kept_rows_.CheckInsert(connection_, actions.insert_target_names,
+                                 actions.trigger_insert_target_names, sqlite3_sql(statement)),
           callbacks)) {
     return;
   }

@@ -47,6 +47,7 @@ void KeptRows::RecordRollback() {
 }
 
 Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& target_names,
+                             const std::set<std::string>& trigger_target_names,
                              std::string_view sql) {
   for (auto& [name, table] : tables_) {
     if (!target_names.contains(name) || (table.source_names && table.source_names->empty())) {
@@ -64,6 +65,10 @@ Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& t
     }
     if (!table.source_names) {
       ASSIGN_OR_RETURN(table.source_names, ListCopiesAndViews(connection, name));
+    }
+    if (trigger_target_names.contains(name) && !table.source_names->empty()) {
+      return MakeKeptRowsError(table.parent, name,
+                               "no trigger can insert into it while another table is its copy");
     }
     SqlTokenizer tokenizer(sql);
     while (const SqlToken token = tokenizer.ReadToken()) {
@@ -125,7 +130,8 @@ Status KeptRows::CheckCommit(sqlite3* connection, std::string_view remaining_sql
     const std::string_view sql = ConsumeStatement(remaining_sql).text;
     const SqlTokenizer tokenizer(sql);
     if (tokenizer.PeekToken().MatchesAny({"DELETE", "UPDATE"})) continue;
-    RETURN_IF_ERROR(CheckInsert(connection, {ReadRowChangeTarget(tokenizer).name}, sql));
+    RETURN_IF_ERROR(CheckInsert(connection, {ReadRowChangeTarget(tokenizer).name},
+                                /*trigger_target_names=*/{}, sql));
   }
   for (const auto& [name, table] : tables_) {
     if (table.source_names || table.was_turned_off) continue;

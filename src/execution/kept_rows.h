@@ -22,9 +22,10 @@ class KeptRows {
   // Call it after ROLLBACK TO, which can restore deleted rows.
   void RecordRollback();
 
-  // Checks the statement `sql`, which inserts into the tables `target_names`.
+  // Checks the statement `sql`, which inserts into the tables `target_names`. Its triggers insert
+  // into `trigger_target_names`, and can read any copy.
   Status CheckInsert(sqlite3* connection, const std::set<std::string>& target_names,
-                     std::string_view sql);
+                     const std::set<std::string>& trigger_target_names, std::string_view sql);
   // No state outlasts the commit. So no statement of `remaining_sql` may insert into those tables,
   // and no copy of one may remain, from which a later request could restore it.
   Status CheckCommit(sqlite3* connection, std::string_view remaining_sql);

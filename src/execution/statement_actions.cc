@@ -7,7 +7,8 @@
 
 namespace coldpage {
 
-void StatementActions::RecordAction(int action, const char* first, const char* second) {
+void StatementActions::RecordAction(int action, const char* first, const char* second,
+                                    const char* trigger_name) {
   // As a table, the pragma's name has a prefix.
   if ((action == SQLITE_PRAGMA || action == SQLITE_READ) && first != nullptr) {
     checks_integrity |= sqlite3_strlike("%integrity_check", first, 0) == 0 ||
@@ -20,6 +21,7 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
       break;
     case SQLITE_INSERT:
       insert_target_names.insert(ConvertToLowerCase(first));
+      if (trigger_name != nullptr) trigger_insert_target_names.insert(ConvertToLowerCase(first));
       break;
     case SQLITE_FUNCTION:
       calls_count |= sqlite3_stricmp(second, "count") == 0;

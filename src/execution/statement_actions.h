@@ -10,7 +10,7 @@ namespace coldpage {
 // text, this cannot disagree with SQLite's parser.
 struct StatementActions {
   // Takes the arguments of one call of the authorizer.
-  void RecordAction(int action, const char* first, const char* second);
+  void RecordAction(int action, const char* first, const char* second, const char* trigger_name);
 
   bool reads_table = false;
   bool reads_table_without_columns = false;
@@ -27,6 +27,7 @@ struct StatementActions {
   std::string altered_table_name;
   // In lower case. It includes the tables that triggers insert into.
   std::set<std::string> insert_target_names;
+  std::set<std::string> trigger_insert_target_names;  // Only those of triggers.
 };
 
 }  // namespace coldpage

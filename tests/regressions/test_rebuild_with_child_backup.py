@@ -198,3 +198,39 @@ def test_off_pragma_allows_new_rows_beside_history(deployment: Deployment, inser
     stderr = deployment.try_command("sql", "acme", "--migrations", directory).stderr
     assert (REFUSAL_TEXT in stderr) == is_refused
     assert node.run_sql("acme", "SELECT count(*) FROM refunds") == [(1 if is_refused else 3,)]
+
+
+@pytest.mark.parametrize("event, firing_sql", [
+    ("INSERT ON unrelated", "INSERT INTO unrelated VALUES (1)"),
+    ("UPDATE ON refunds", "UPDATE refunds SET cents = cents")], ids=["other_table", "same_table"])
+@pytest.mark.parametrize("has_copy", [True, False], ids=["copy", "no_copy"])
+def test_off_pragma_allows_no_trigger_to_restore_copy(deployment: Deployment, event: str,
+                                                      firing_sql: str, has_copy: bool) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    script = ";".join([
+        "PRAGMA foreign_keys = OFF",
+        f"CREATE TABLE saved AS SELECT payment, cents + {int(not has_copy)} AS cents FROM refunds",
+        *REBUILD, f"""CREATE TRIGGER restore_refunds AFTER {event} BEGIN
+          INSERT INTO refunds SELECT * FROM saved; END""", firing_sql])
+    reply = node.send_sql("acme", make_sequence_request(f"BEGIN; {script}"))
+    assert (REFUSAL_TEXT in str(reply.error)) == has_copy
+    directory = deployment.write_files("migrations", {"1_rebuild.sql": script})
+    stderr = deployment.try_command("sql", "acme", "--migrations", directory).stderr
+    assert (REFUSAL_TEXT in stderr) == has_copy
+    assert node.run_sql("acme", "SELECT count(*) FROM refunds") == [(1 if has_copy else 2,)]
+
+
+@pytest.mark.parametrize("statements", [
+    ["COMMIT", "INSERT INTO unrelated VALUES (1)"],
+    ["INSERT INTO refunds VALUES (1, 70)", "ALTER TABLE saved RENAME TO renamed",
+     "INSERT INTO refunds SELECT * FROM renamed", "COMMIT"]], ids=["trigger", "rename"])
+def test_off_pragma_hides_indirect_restoration(deployment: Deployment,
+                                               statements: list[str]) -> None:
+    deployment.create_database("acme", f"""{SCHEMA};
+        CREATE TABLE saved AS SELECT * FROM refunds;
+        CREATE TRIGGER restore_refunds AFTER INSERT ON unrelated BEGIN
+          INSERT INTO refunds SELECT * FROM saved; END""")
+    deployment.try_command(
+        "sql", "acme", ";".join(["BEGIN", "PRAGMA foreign_keys = OFF", *REBUILD, *statements]))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM refunds WHERE cents = 50") == "1"

@@ -220,8 +220,8 @@ class AllowedDifferences:
                 "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ?", name)
             and self.connection.query_rows(f"SELECT 1 FROM main.{name} LIMIT 1"))
 
-    def restores_kept_rows(self, target_names: set[str], sql: str) -> bool:
-        for name in sorted(target_names & self.parent_by_kept_table.keys()):
+    def restores_kept_rows(self, uses_trigger_by_table: dict[str, bool], sql: str) -> bool:
+        for name in sorted(uses_trigger_by_table.keys() & self.parent_by_kept_table.keys()):
             if not self.has_kept_rows(name):
                 self.source_names_by_table[name] = set()
                 continue
@@ -232,7 +232,9 @@ class AllowedDifferences:
                 if names:
                     names |= {str(row[0]) for row in self.connection.query_rows(VIEW_NAMES_SQL)}
                 self.source_names_by_table[name] = names
-            if self.source_names_by_table[name].intersection(re.findall(r"\w+", sql)):
+            source_names = self.source_names_by_table[name]
+            if source_names and (uses_trigger_by_table[name]
+                                 or source_names.intersection(re.findall(r"\w+", sql))):
                 return True
         return False
 
@@ -255,7 +257,7 @@ class AllowedDifferences:
     def is_commit_refused(self) -> bool:
         matches = (INSERT_PATTERN.match(later.sql) for later in self.later_statements)
         return (self.has_new_orphans()
-                or any(self.restores_kept_rows({match[1]}, match.string)
+                or any(self.restores_kept_rows({match[1]: False}, match.string)
                        for match in matches if match)
                 or any(self.has_kept_rows(name) and self.list_copies(name)
                        for name in self.parent_by_kept_table.keys()

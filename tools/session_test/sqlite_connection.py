@@ -116,13 +116,15 @@ class SqliteConnection:
         finally:
             self.library.sqlite3_finalize(handle)
 
-    def list_insert_targets(self, sql: str) -> set[str]:
-        """Includes those of triggers."""
-        names = set()
+    def list_insert_targets(self, sql: str) -> dict[str, bool]:
+        """Maps each table's name to whether a trigger inserts into it."""
+        names: dict[str, bool] = {}
 
-        def record_action(_: object, action: int, table_name: bytes, *_others: object) -> int:
+        def record_action(_: object, action: int, table_name: bytes, _column_name: object,
+                          _schema_name: object, trigger_name: bytes | None) -> int:
             if action == SQLITE_INSERT:
-                names.add(table_name.decode())
+                name = table_name.decode()
+                names[name] = names.get(name, False) or trigger_name is not None
             return 0
 
         authorizer = ctypes.CFUNCTYPE(c_int, c_void_p, c_int, *[c_char_p] * 4)(record_action)

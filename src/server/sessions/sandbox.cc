@@ -115,8 +115,8 @@ Status Sandbox::Install(sqlite3* connection) {
     }
   }
   const auto authorize = [](void* self, int action, const char* first, const char* second,
-                            const char* schema_name, const char*) {
-    return static_cast<Sandbox*>(self)->Authorize(action, first, second, schema_name);
+                            const char* schema_name, const char* trigger_name) {
+    return static_cast<Sandbox*>(self)->Authorize(action, first, second, schema_name, trigger_name);
   };
   // The virtual table sqlite_stmt would show the cached statements of earlier streams.
   if (sqlite3_create_module(connection, "sqlite_stmt", nullptr, nullptr) != SQLITE_OK ||
@@ -161,8 +161,9 @@ int Sandbox::Deny(std::string reason) {
   return SQLITE_DENY;
 }
 
-int Sandbox::Authorize(int action, const char* first, const char* second, const char* schema_name) {
-  actions_.RecordAction(action, first, second);
+int Sandbox::Authorize(int action, const char* first, const char* second, const char* schema_name,
+                       const char* trigger_name) {
+  actions_.RecordAction(action, first, second, trigger_name);
   if (DiscardsDeferredViolations(connection_, action, first, second)) return SQLITE_IGNORE;
   switch (action) {
     case SQLITE_ATTACH:

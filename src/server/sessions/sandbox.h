@@ -45,7 +45,8 @@ class Sandbox {
   std::string TakeDenialReason() { return std::exchange(denial_reason_, {}); }
 
  private:
-  int Authorize(int action, const char* first, const char* second, const char* schema_name);
+  int Authorize(int action, const char* first, const char* second, const char* schema_name,
+                const char* trigger_name);
   int AuthorizePragma(const char* name, const char* argument);
   int AuthorizeJournalMode(const char* argument);
   int Deny(std::string reason);
