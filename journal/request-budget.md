@@ -11,6 +11,8 @@ retries of those kept the polls throttled. Separately, the preload of a new flee
 
 - `RequestBudget` has a token bucket for reads and one for writes. Retries need tokens too. Control requests need none.
 - A cumulative score lowers the rate, not each throttled reply, because 10% of random failures must not.
+- Retries enter the score only while the store accepts nothing. When they always did, and the store throttled every read
+  of a fifth of the databases, the p90 of the others' wakes was 12 s. It is now 0.19 s, and was 0.26 s in 0.3.0.
 - The rate then grows as 2^(t²), which stays near the store's limit for a second and ends within 6 s.
 - Preload and hydration have a stricter and slower limit, since a wake suffers from even a few throttled requests.
   `Priority::kDeferrable` exists so that compaction and export are not subject to it.
@@ -49,4 +51,6 @@ owners that are cut off refuse forwarded requests, so each entry node woke the d
 ## Limits
 
 Only throttling lowers a limit or starts the router's wait. An outage without replies still reroutes requests.
+A limit does not help if the store throttles 30% or more of the requests at random, and falls nevertheless. At 40%, wakes
+took 0.45 s at p50 and 2.3 s at p90, against 0.36 s and 0.68 s in 0.3.0.
 Reads and writes of one priority share a queue, so a limited upload can delay a large read behind it.

@@ -155,7 +155,14 @@ bool RequestBudget::RecordReply(const Fetch& fetch, StatusCode code, TimePoint s
   AdaptiveRateLimit& limit = limits_[fetch.IsWrite()];
   if (!is_throttled && IsLimited(fetch)) limit.RecordAcceptedRequest(now);
   if (!is_throttled && IsDeferrable(fetch)) deferrable_limit_.RecordAcceptedRequest(now);
-  const bool is_lowered = limit.RecordReply(fetch.options.tenant, is_throttled, send_time, now);
+  // If the store throttles only one partition, its retries would outnumber the other replies. So
+  // retries count only in an outage.
+  TimePoint& last_acceptance_time = last_acceptance_times_[fetch.IsWrite()];
+  const bool is_sample =
+      fetch.failure_count == 0 || last_acceptance_time < fetch.attempts.front().start_time;
+  if (!is_throttled) last_acceptance_time = now;
+  const bool is_lowered =
+      is_sample && limit.RecordReply(fetch.options.tenant, is_throttled, send_time, now);
   if (fetch.IsWrite()) return false;
   deferrable_limit_.RecordReply(fetch.options.tenant, is_throttled, send_time, now);
   return is_lowered;

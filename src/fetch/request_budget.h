@@ -80,6 +80,8 @@ class RequestBudget {
  private:
   // Indexed by Fetch::IsWrite. Stores limit reads and writes separately.
   std::array<AdaptiveRateLimit, 2> limits_;
+  // Of the last unthrottled replies. Indexed by Fetch::IsWrite.
+  std::array<TimePoint, 2> last_acceptance_times_{};
   // Indexed by Fetch::IsWrite, and then by Priority.
   std::array<std::array<TimePoint, kPriorityCount>, 2> last_attempt_times_{};
   // Applies in addition from Priority::kDeferrable on. It keeps the store below its limit, so that

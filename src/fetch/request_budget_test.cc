@@ -161,6 +161,16 @@ TEST_F(RequestBudgetTest, ThrottledWritesDoNotLimitReads) {
   EXPECT_EQ(GetLoadState(), LoadState::kIdle);
 }
 
+TEST_F(RequestBudgetTest, RetriesToOneThrottledPartitionDoNotLimitOthers) {
+  ThrottleRequests([](const StoreRequest& request) { return request.key == "hot"; });
+  for (int index = 0; index < 100; ++index) {
+    scheduler_.Submit({.key = "hot"}, {.tenant = "hot-" + std::to_string(index)},
+                      [](const Result<StoreResponse>&) {});
+    SendTraffic(100ms, {{.requests_per_second = 50}});
+    ASSERT_EQ(GetLoadState(), LoadState::kIdle) << index;
+  }
+}
+
 TEST_F(RequestBudgetTest, OneThrottledTenantDoesNotLimitOthers) {
   ThrottleRequests([](const StoreRequest& request) { return request.key == "hot"; });
   for (int index = 0; index < 200; ++index) {
