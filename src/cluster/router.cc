@@ -16,6 +16,8 @@ namespace {
 
 // Each attempt follows a failed node or a change of the owner.
 constexpr int kMaxRoutingAttemptCount = 32;
+// A store can answer reads and still refuse the lease's writes. Reads then succeed without a lease.
+constexpr Duration kMaxWaitAfterOutage = std::chrono::seconds(5);
 
 bool HasFailed(const RoutedRequest& request, const std::string& node_id) {
   return std::ranges::count(request.history.failed_node_ids, node_id) > 0;
@@ -190,7 +192,7 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
     const std::optional<Hop> hop = ChooseHop(request);
     if (!hop && IsInThrottledOutage()) {
       // Running it here would wake another node's database, and cost requests after the outage.
-      if (error = WaitForStableStore(outage_deadline); !error.ok()) break;
+      if (error = WaitForStableStore(request, outage_deadline); !error.ok()) break;
       request.history.failed_node_ids.clear();
       probed_count = 0;
       continue;
@@ -352,14 +354,21 @@ bool Router::IsInThrottledOutage() const {
          !engine_.GetContext().is_draining && !IsIsolated(engine_);
 }
 
-Status Router::WaitForStableStore(TimePoint deadline) const {
+Status Router::WaitForStableStore(const RoutedRequest& request, TimePoint deadline) const {
+  Runtime& runtime = GetSystemRuntime();
+  TimePoint outage_time = runtime.GetTime();
   do {
-    if (GetSystemRuntime().GetTime() >= deadline) {
+    if (runtime.GetTime() >= deadline) {
       return {StatusCode::kUnavailable, "the store throttles all requests of this node"};
     }
-    GetSystemRuntime().SleepFor(kCancellationCheckInterval);
-  } while (!(IsStoreStable() && is_serving_()) && !engine_.GetContext().is_draining &&
-           !IsIsolated(engine_));
+    runtime.SleepFor(kCancellationCheckInterval);
+    if (request.is_client_disconnected()) {
+      return {StatusCode::kCancelled, "the client disconnected"};
+    }
+    if (!engine_.GetContext().lease->IsStoreReplying()) outage_time = runtime.GetTime();
+  } while (!(IsStoreStable() && is_serving_()) &&
+           runtime.GetTime() < outage_time + kMaxWaitAfterOutage &&
+           !engine_.GetContext().is_draining && !IsIsolated(engine_));
   return {};
 }
 

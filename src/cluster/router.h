@@ -35,6 +35,7 @@ struct RoutedRequest {
   std::string_view target;
   // Sets the body and adds the fields of each copy that is sent.
   std::function<void(PeerRequest&)> prepare_copy;
+  std::function<bool()> is_client_disconnected;
   bool can_commit = true;      // If false, it is always resent, and the receiver refuses commits.
   bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
   RequestIdentity* resendable_identity = nullptr;  // Null for an admin request.
@@ -95,7 +96,9 @@ class Router {
   // is known to have the store.
   bool IsInThrottledOutage() const;
   // Blocks until IsStoreStable and this node serves, or until this node is isolated or drains.
-  Status WaitForStableStore(TimePoint deadline) const;
+  // The wait also ends once the store has replied for kMaxWaitAfterOutage. Returns an error at
+  // `deadline`, or once the client of `request` has disconnected.
+  Status WaitForStableStore(const RoutedRequest& request, TimePoint deadline) const;
   // Probes peers. Returns false if one has the store, or if none reports that it lacks the store.
   bool IsOutageShared();
   // True for a read, which can run anywhere, while this node is not under load.

@@ -163,11 +163,13 @@ Result<HttpResponse> AdminEndpoint::RunOnOwner(HttpExchange& exchange, const std
                  : Status();
     };
   };
-  RoutedRequest request{.database_name = name,
-                        .method = exchange.GetHead().method,
-                        .target = exchange.GetHead().target,
-                        .prepare_copy = prepare_copy,
-                        .history = std::move(history)};
+  RoutedRequest request{
+      .database_name = name,
+      .method = exchange.GetHead().method,
+      .target = exchange.GetHead().target,
+      .prepare_copy = prepare_copy,
+      .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); },
+      .history = std::move(history)};
   return router_.RouteRequest(request, [&]() -> Result<HttpResponse> {
     RETURN_IF_ERROR(CheckNoRoutableOwner(engine_, name));
     Result<HttpResponse> response = RunOperation(exchange, name, route);

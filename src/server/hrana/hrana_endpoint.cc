@@ -97,6 +97,7 @@ class RoutedQuery {
         request_{.database_name = query.database_name,
                  .target = exchange.GetPath(),
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
+                 .is_client_disconnected = query.is_client_disconnected,
                  .history = std::move(history)} {
     if (is_forwarded_) {
       entry_process_name_ = exchange.GetHead().FindField(kEntryProcessField);
