@@ -50,6 +50,11 @@ owners that are cut off refuse forwarded requests, so each entry node woke the d
 
 ## Limits
 
+The budget and the wait cost time if the store has no rate limit after the outage. With 3 nodes and 51 requests a second,
+the last request of a 20 s outage finished 3.4 to 4.1 s after its end (5 runs), against 1.7 to 2.0 s in 0.3.0 (3 runs).
+If requests do not start to wait after the lease has expired, it takes 5.1 and 5.2 s.
+A node cannot serve while the store refuses its writes, so the wait also ends after 5 s of replies. Without that, reads failed after 30 s.
+
 Only throttling lowers a limit or starts the router's wait. An outage without replies still reroutes requests.
 A limit does not help if the store throttles 30% or more of the requests at random, and falls nevertheless. At 40%, wakes
 took 0.45 s at p50 and 2.3 s at p90, against 0.36 s and 0.68 s in 0.3.0.
