@@ -38,6 +38,11 @@ class ShadowTableTest : public testing::TestWithParam<const char*> {
 };
 
 TEST_P(ShadowTableTest, FindsExactlyTheTablesThatTheModuleCreates) {
+  const std::string module = GetParam();
+  if ((module.find("contentless") != std::string::npos && sqlite3_libversion_number() < 3047000) ||
+      (module.starts_with("geopoly") && sqlite3_compileoption_used("ENABLE_GEOPOLY") == 0)) {
+    GTEST_SKIP() << "this SQLite lacks " << module;
+  }
   RunSql(fmt::format(R"(CREATE VIRTUAL TABLE "My ""d_x" USING {})", GetParam()));
   std::set<std::string> expected_names;
   for (const SchemaEntry& entry : QuerySchema()) {
