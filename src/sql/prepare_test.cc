@@ -35,6 +35,11 @@ class LimitedWriteTest : public testing::Test {
     return output;
   }
 
+  bool HasNativeSyntax() {
+    return sqlite3_exec(connection_.get(), "DELETE FROM t LIMIT 0", nullptr, nullptr, nullptr) ==
+           SQLITE_OK;
+  }
+
  private:
   SqliteHandle connection_;
 };
@@ -85,9 +90,7 @@ TEST_F(LimitedWriteTest, JoinsTargetWithWholeFromList) {
 }
 
 TEST_F(LimitedWriteTest, RefusesOnlyGroupedValuesOfJoin) {
-  if (sqlite3_compileoption_used("ENABLE_UPDATE_DELETE_LIMIT") != 0) {
-    GTEST_SKIP() << "this SQLite has the syntax, so no statement is rewritten";
-  }
+  if (HasNativeSyntax()) GTEST_SKIP() << "this SQLite has the syntax, so nothing is rewritten";
   const auto run_update = [&](const std::string& assignment, const std::string& order) {
     return RunScript("WITH q(c) AS (VALUES (1), (2)) UPDATE t SET " + assignment +
                      " FROM q ORDER BY " + order + " LIMIT 1");

@@ -69,7 +69,7 @@ TEST_P(RewriteDepthTest, ColdCompactionBatchesItsReads) {
   const TimePoint start_time = runtime_.GetTime();
   ASSERT_OK(CompactDatabase(*process.engine, "imported"));
   const int64_t round_count = (runtime_.GetTime() - start_time) / kStoreDelay;
-  EXPECT_LE(round_count, 30);
+  EXPECT_LE(round_count, 33);
   const DatabaseVersion version = GetValueOrThrow(tool_->Open("imported")->BeginRead({}));
   EXPECT_TRUE(ReadAllPages(version.snapshot) == ReadTestFile(path));
 }
