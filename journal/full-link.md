@@ -77,3 +77,23 @@ Single runs of the committed code against its parent, on the same busy machine. 
 | `suite` with UUIDs, not tuned on | 435 | 380 |
 
 A wake of the reference schema reads 344 kB instead of 640, in 15 requests instead of 8. One scan of 582 MB takes 7 to 8 s before and after, because the four nodes have 100 MB/s together.
+
+## Together, against 0.3.0
+
+Commit 00e04a3 has this policy, [format 4](format-4.md), the [idle connections](idle-connections.md), the [request budget](request-budget.md) and the
+[CPU work](cold-path-cpu.md). It alternated with 0.3.0 on an idle machine, three runs each, over TLS and with new seeds. Each case had 6 CPUs, and the
+herds followed 3 s of idle time, so they do not show the gain of the idle connections. No answer was wrong or refused.
+
+| Case | 0.3.0 | 00e04a3 |
+|---|---|---|
+| Reference herd, p99 of 291 wakes, ms | 488, 484, 458 | 315, 325, 316 |
+| Its slowest scan | 7,991, 7,948, 7,661 | 8,201, 7,583, 7,942 |
+| `suite-uuid` herd, p99 of 298 wakes | 644, 650, 628 | 404, 379, 353 |
+| Its kB for each wake | 1,240, 1,231, 1,299 | 487, 535, 496 |
+| Steady wakes on 4 nodes, p99 | 232, 245, 255 | 257, 237, 249 |
+| 130 wakes a second on one core, p99 | 313, 306, 308 | 325, 312, 320 |
+| Its p50 | 210, 205, 204 | 227, 220, 225 |
+| A CRM page at 30 MB, median | 236, 216, 215 | 214, 215, 234 |
+| At 300 MB | 415, 390, 404 | 432, 433, 415 |
+
+The reference herd still misses 300 ms. One busy core and the large pages became about 4 to 7% slower. The busy core was already slower with format 4 alone.
