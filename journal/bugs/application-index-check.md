@@ -111,9 +111,12 @@ A model testing the extension found two more regressions of that list:
 | With a `SQLITE_LIMIT_VDBE_OP` of 1,000, each saved `INSERT` returned `SQLITE_NOMEM`, because the pragma's program exceeded it. | The limit is lifted for that prepare. A real lack of memory there refuses the commit. | `test_opcode_limit_fails_saved_commit` |
 | Lookups in an attached database took 80 times the CPU time. It has no page cache, so each one read the root page, and the list. | A transaction lists the functions once for each index. As with a page cache, a later replacement is noticed at its commit. Outside a transaction, each lookup still takes about 0.4 ms. | `test_attached_lookups_repeat_function_list` |
 
-**Remaining.** An authorizer that denies the pragma has that second effect. SQLite has no other list of functions, and no call that returns the authorizer for
-restoring it. Recording no version instead was rejected: every such host would scan its computed indexes after each commit.
-`test_authorizer_hides_replaced_function` is an expected failure.
+An authorizer that denies or ignores the pragma had that second effect too. SQLite has no other list of functions, and no call that returns the authorizer for
+restoring it. Such a host now records a fixed value in place of the hash, if its computed indexes call a function. It trusts that value, so it does not scan after its own
+commits, as it would with no version. Every other process checks the index, and none overwrites it. The cost is that a difference between SQLite versions then needs `REINDEX`.
 
-So is `test_attached_autocommit_lookups_repeat_function_list`. A list that outlasts its transaction was not tried: SQLite does not report a
+Its own check still uses the built-in functions. Forwarding every call to the host was rejected: that loses JSON subtypes and collations, so an intact index would
+differ. With a replaced function, it therefore misses rows that others indexed, as on a local file. Tests: the four that start with `test_authorizer_`.
+
+**Remaining.** `test_attached_autocommit_lookups_repeat_function_list` is an expected failure. A list that outlasts its transaction was not tried: SQLite does not report a
 registration to the VFS, so a lookup with a new function would miss rows instead of failing.

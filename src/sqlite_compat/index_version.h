@@ -12,6 +12,8 @@ namespace coldpage {
 
 inline constexpr int kSqliteVersionBitCount = 22;
 inline constexpr uint32_t kReplacedFunctionMask = UINT32_MAX << kSqliteVersionBitCount;
+// The upper bits for an application that can have replaced any function.
+inline constexpr uint32_t kUnlistedFunctionBits = 2 << kSqliteVersionBitCount;
 
 // The field is valid for one change counter, so a commit by a build that ignores it resets it to
 // zero.

@@ -1,6 +1,7 @@
 #include "sqlite_compat/replaced_functions.h"
 
 #include <climits>
+#include <optional>
 #include <set>
 
 #include "sql/tokenizer.h"
@@ -11,14 +12,17 @@
 namespace coldpage {
 namespace {
 
-// Returns the argument counts of each built-in function that `connection` defines again.
+using ArgumentCountsByName = std::map<std::string, std::set<int>>;
+
+// Returns the built-in functions that `connection` defines again, or nothing if its authorizer
+// denies or ignores the pragma.
 //
 // The program of the pragma only loads constants, which EXPLAIN lists. Running it would call the
 // host's progress handler, which could stop it, or the statement whose commit has been saved.
-std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) {
+std::optional<ArgumentCountsByName> ListReplacedFunctions(sqlite3* connection) {
   enum { kOpcode = 1, kP1 = 2, kP2 = 3, kP4 = 5 };
   enum { kNameRegister = 1, kIsBuiltInRegister = 2, kArgumentCountRegister = 5 };
-  if (connection == nullptr) return {};
+  if (connection == nullptr) return ArgumentCountsByName();
   sqlite3_stmt* statement = nullptr;
   // Exceeding this limit counts as out of memory, which also fails the host's running statement.
   const int opcode_limit = sqlite3_limit(connection, SQLITE_LIMIT_VDBE_OP, INT_MAX);
@@ -33,7 +37,7 @@ std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) 
     return std::string_view(text);
   };
   std::set<std::string> built_in_names;
-  std::map<std::string, std::set<int>> functions;
+  ArgumentCountsByName functions;
   std::string name;
   bool is_built_in = false;
   while (statement != nullptr && StepHostStatement(statement) == SQLITE_ROW) {
@@ -52,14 +56,14 @@ std::map<std::string, std::set<int>> ListReplacedFunctions(sqlite3* connection) 
   }
   // A failed allocation also fails the host's running statement, so its commit must not be saved.
   if (sqlite3_reset(statement) == SQLITE_NOMEM) throw std::bad_alloc();
+  if (built_in_names.empty()) return std::nullopt;
   std::erase_if(functions,
                 [&](const auto& entry) { return !built_in_names.contains(entry.first); });
   return functions;
 }
 
 // Operators such as LIKE and -> call the function of their name.
-void AddCalledFunctions(std::string_view sql, std::set<std::string>& names) {
-  SqlTokenizer tokenizer(sql);
+void AddCalledFunctions(SqlTokenizer tokenizer, std::set<std::string>& names) {
   while (const SqlToken token = tokenizer.ReadToken()) {
     if (token.MatchesAny({"LIKE", "GLOB", "->", "->>"}) || tokenizer.PeekToken().Matches("(")) {
       names.insert(ConvertToLowerCase(token.GetUnquotedText()));
@@ -72,27 +76,32 @@ void AddCalledFunctions(std::string_view sql, std::set<std::string>& names) {
 Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection) {
   const uint32_t version_number = sqlite3_libversion_number();
   const auto replaced_functions = ListReplacedFunctions(connection);
-  if (replaced_functions.empty()) return version_number;
+  if (replaced_functions && replaced_functions->empty()) return version_number;
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
   std::set<std::string> names;
   std::set<size_t> visited_tables;
   for (const ComputedIndex& index : ListComputedIndexes(schema)) {
-    AddCalledFunctions(schema[index.entry_index].sql, names);
+    SqlTokenizer tokenizer(schema[index.entry_index].sql);
+    // The first parenthesis follows the table's name.
+    while (tokenizer.PeekToken() && !tokenizer.PeekToken().Matches("(")) tokenizer.ReadToken();
+    AddCalledFunctions(tokenizer, names);
     if (!visited_tables.insert(index.table_entry_index).second) continue;
     for (const DeclaredColumn& column : ParseDeclaredColumns(schema[index.table_entry_index].sql)) {
-      AddCalledFunctions(column.expression, names);
+      AddCalledFunctions(SqlTokenizer(column.expression), names);
     }
   }
+  if (!replaced_functions) return version_number | (names.empty() ? 0 : kUnlistedFunctionBits);
   uint64_t hash = 0;
   for (const std::string& name : names) {
-    if (replaced_functions.contains(name)) hash = ComputeChecksum(name, hash) | 1;
+    if (replaced_functions->contains(name)) hash = ComputeChecksum(name, hash) | 1;
   }
   return version_number | static_cast<uint32_t>(hash << kSqliteVersionBitCount);
 }
 
 HostFunctionProxy::HostFunctionProxy(sqlite3* connection, sqlite3* host) {
-  for (const auto& [name, argument_counts] : ListReplacedFunctions(host)) {
+  for (const auto& [name, argument_counts] :
+       ListReplacedFunctions(host).value_or(ArgumentCountsByName())) {
     Function& function = functions_[name] = {host, name};
     for (const int argument_count : argument_counts) {
       sqlite3_create_function(connection, name.c_str(), argument_count,

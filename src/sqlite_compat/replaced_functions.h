@@ -11,7 +11,8 @@
 namespace coldpage {
 
 // Returns SQLite's version number. If the computed indexes of `pages` can call built-in functions
-// that `connection` has replaced, the upper bits are a hash of their names. `connection` can be
+// that `connection` has replaced, the upper bits are an odd hash of their names. If they call a
+// function, and its authorizer hides the list, they are kUnlistedFunctionBits. `connection` can be
 // null.
 Result<uint32_t> ComputeIndexVersion(PageSource& pages, sqlite3* connection);
 

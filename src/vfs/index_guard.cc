@@ -162,6 +162,8 @@ Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
   if (indexes_.empty() || GetHost(connection) == nullptr) return {};
   const std::unique_ptr<PageSource> pages = CreatePageSource(session.GetVersion().snapshot, {});
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection));
+  // A host that sets its authorizer only for some statements would scan after each change.
+  if (own_version_ == (version_number | kUnlistedFunctionBits)) return {};
   if (std::exchange(own_version_, version_number) != version_number) {
     mismatches_.reset();
     // A write can have used a root page that was verified for the previous functions.

@@ -108,15 +108,61 @@ except sqlite3.Error as error:
     assert deployment.run_sql("acme", "SELECT a FROM t WHERE round(a) = 3") == "2.5"
 
 
-def test_authorizer_hides_replaced_function(deployment: Deployment) -> None:
-    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+AUTHORIZER_PROLOGUE = HOST_PROLOGUE + """
+def refuse_pragmas(connection, result=sqlite3.SQLITE_DENY):
+    connection.set_authorizer(
+        lambda action, *_: result if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK)
+    return connection
+"""
+
+
+@pytest.mark.parametrize("has_bundled_sqlite", [False, True])
+@pytest.mark.parametrize("result", ["SQLITE_DENY", "SQLITE_IGNORE"])
+def test_authorizer_hides_replaced_function(deployment: Deployment, has_bundled_sqlite: bool,
+                                            result: str) -> None:
+    """Python rounds 2.5 to 2, and SQLite to 3. Each must find the row by its own result."""
+    if has_bundled_sqlite:
+        deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
     deployment.create_database("acme", "CREATE TABLE t(a); CREATE INDEX i ON t(round(a))")
-    deployment.run_python(HOST_PROLOGUE + """
-connection = register_functions(connect("acme"))
-results = {sqlite3.SQLITE_PRAGMA: sqlite3.SQLITE_DENY}
-connection.set_authorizer(lambda action, *_: results.get(action, sqlite3.SQLITE_OK))
-connection.execute("INSERT INTO t VALUES (2.5)")""")
+    prologue = AUTHORIZER_PROLOGUE + f"""
+connection = refuse_pragmas(register_functions(connect("acme")), sqlite3.{result})
+"""
+    deployment.run_python(prologue + 'connection.execute("INSERT INTO t VALUES (2.5)")')
     assert deployment.run_sql("acme", "SELECT a FROM t WHERE round(a) = 3") == "2.5"
+    assert deployment.run_python(prologue + """
+print(*connection.execute("SELECT a FROM t WHERE round(a) = 2"))""").stdout == "(2.5,)\n"
+
+
+def test_authorizer_host_reads_foreign_entries_as_local_file(deployment: Deployment) -> None:
+    """The entries are of the built-in function, which this host has replaced."""
+    script = "CREATE TABLE t(a); CREATE INDEX i ON t(round(a)); INSERT INTO t VALUES (2.5)"
+    deployment.create_database("acme", script)
+    path = deployment.create_file("local.db", script)
+    assert deployment.run_python(AUTHORIZER_PROLOGUE + f"""
+for connection in connect("acme"), sqlite3.connect("{path}"):
+    refuse_pragmas(register_functions(connection))
+    print(connection.execute("SELECT a FROM t WHERE round(a) = 2").fetchall())
+""").stdout == "[]\n[]\n"
+
+
+def test_authorizer_without_replaced_function_shares_index(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(a); CREATE INDEX i ON t(round(a))")
+    for value in (1.25, 2.25):
+        deployment.run_python(AUTHORIZER_PROLOGUE + f"""
+refuse_pragmas(connect("acme")).execute("INSERT INTO t VALUES ({value})")""")
+        deployment.run_sql("acme", f"INSERT INTO t VALUES ({value + 10})")
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t WHERE round(a) > 0") == "4"
+    assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
+
+
+@needs_old_sqlite
+def test_authorizer_keeps_rebuild_of_index_without_function(deployment: Deployment) -> None:
+    """The host formats the sum with 15 digits, and nodes with 17."""
+    deployment.create_database("acme", "CREATE TABLE t(a); CREATE INDEX i ON t(a || '')")
+    deployment.run_python(AUTHORIZER_PROLOGUE + """
+refuse_pragmas(connect("acme")).execute("INSERT INTO t VALUES (0.1 + 0.2)")""")
+    deployment.run_sql("acme", "INSERT INTO t VALUES (1)")
+    assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
 
 
 def test_host_does_not_check_its_own_index(deployment: Deployment) -> None:
