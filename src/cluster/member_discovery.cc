@@ -199,6 +199,10 @@ void MemberDiscovery::SendToMembers(
       if (request.target != kLeavePath) {
         membership_.SetBuild(members[index].node_id, IdentifyBuild(reply));
       }
+      if (reply.load) membership_.SetLoad(members[index].node_id, *reply.load);
+      if (request.target == kProbePath && reply.acknowledgement_delay) {
+        membership_.RecordProbeDelay(members[index].node_id, *reply.acknowledgement_delay);
+      }
       if (handle_reply) handle_reply(members[index], reply);
     }
     return Status();

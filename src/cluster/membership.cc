@@ -9,6 +9,9 @@
 namespace coldpage {
 namespace {
 
+constexpr Duration kMaxLoadAge = std::chrono::minutes(1);
+constexpr Duration kMaxProbeDelayAge = std::chrono::seconds(3);
+
 template <typename Entries>
 auto FindPosition(Entries& entries, std::string_view node_id) {
   return std::partition_point(entries.begin(), entries.end(),
@@ -78,6 +81,50 @@ std::vector<Member> Membership::GetMembersToIdentify() const {
   return SelectMembers([this](const Entry& entry) {
     return !entry.is_suspected && (!entry.is_identified || entry.IsOlderThan(store_format_));
   });
+}
+
+std::optional<NodeLoad> Membership::Entry::FindLoad(TimePoint now) const {
+  if (load_time + std::max(kMaxLoadAge, load.slow_duration) <= now) return std::nullopt;
+  NodeLoad current = load;
+  current.slow_duration = std::max(load_time + load.slow_duration - now, Duration::zero());
+  return current;
+}
+
+void Membership::SetLoad(std::string_view node_id, const NodeLoad& load) {
+  const TimePoint now = GetSystemRuntime().GetTime();
+  const MutexLock lock(mutex_);
+  if (const auto entry = FindEntry(entries_, node_id); entry != entries_.end()) {
+    entry->load = load;
+    entry->load_time = now;
+  }
+}
+
+std::optional<NodeLoad> Membership::FindLoad(std::string_view node_id) const {
+  const TimePoint now = GetSystemRuntime().GetTime();
+  const MutexLock lock(mutex_);
+  const auto entry = FindEntry(entries_, node_id);
+  return entry == entries_.end() ? std::nullopt : entry->FindLoad(now);
+}
+
+void Membership::RecordProbeDelay(std::string_view node_id, Duration delay) {
+  const TimePoint now = GetSystemRuntime().GetTime();
+  const MutexLock lock(mutex_);
+  if (const auto entry = FindEntry(entries_, node_id); entry != entries_.end()) {
+    entry->probe_delay = delay;
+    entry->probe_time = now;
+  }
+}
+
+PeerObservations Membership::GetPeerObservations() const {
+  const TimePoint now = GetSystemRuntime().GetTime();
+  const MutexLock lock(mutex_);
+  PeerObservations peers;
+  for (const Entry& entry : entries_) {
+    if (!IsActive(entry) || entry.member.node_id == local_member_.node_id) continue;
+    if (const std::optional<NodeLoad> load = entry.FindLoad(now)) peers.loads.push_back(*load);
+    if (entry.probe_time + kMaxProbeDelayAge > now) peers.probe_delays.push_back(entry.probe_delay);
+  }
+  return peers;
 }
 
 bool Membership::IsActive(const Entry& entry) const {

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/load_meter.h"
 #include "cluster/peer_transport.h"
 #include "util/mutex.h"
 
@@ -36,6 +37,14 @@ class Membership {
   // Returns the unsuspected members whose build is unknown, may have changed, or is too old.
   std::vector<Member> GetMembersToIdentify() const;
 
+  // Records the load that a member, or this node, has just reported.
+  void SetLoad(std::string_view node_id, const NodeLoad& load);
+  // Returns nullopt if the member has reported no load within the last minute.
+  std::optional<NodeLoad> FindLoad(std::string_view node_id) const;
+  NodeLoad GetLocalLoad() const { return FindLoad(local_member_.node_id).value_or(NodeLoad()); }
+  void RecordProbeDelay(std::string_view node_id, Duration delay);
+  PeerObservations GetPeerObservations() const;
+
   // Also finds a removed member, which can hold streams before this node sees it return.
   std::optional<Member> FindMember(std::string_view node_id) const;
   std::optional<Member> FindActiveMember(std::string_view node_id) const;
@@ -63,7 +72,12 @@ class Membership {
     std::optional<BuildInfo> build;
     bool is_identified = false;  // False if the member may have restarted since `build` was set.
     TimePoint suspicion_end_time = TimePoint::min();
+    NodeLoad load;
+    TimePoint load_time = TimePoint::min();
+    Duration probe_delay{0};
+    TimePoint probe_time = TimePoint::min();
 
+    std::optional<NodeLoad> FindLoad(TimePoint now) const;
     bool IsOlderThan(StoreFormat format) const { return build && build->max_format < format; }
   };
 

@@ -36,6 +36,8 @@ inline constexpr std::string_view kCachedReplyField = "Coldpage-Cached-Reply";
 inline constexpr std::string_view kEntryProcessField = "Coldpage-Entry-Process";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
+// In the reply to a probe or a forwarded query, and in a handover's requests: see NodeLoad.
+inline constexpr std::string_view kLoadField = "Coldpage-Load";
 // In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.
 inline constexpr std::string_view kVersionField = "Coldpage-Version";
 inline constexpr std::string_view kMaxFormatField = "Coldpage-Max-Format";

@@ -80,6 +80,7 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
   reply.is_stalled = !head->FindField(kStalledField).empty();
   reply.is_settled = !head->FindField(kSettledField).empty();
   reply.build = ParseBuildFields(*head);
+  reply.load = ParseNodeLoad(head->FindField(kLoadField));
   HttpResponse& response = reply.response;
   response.status_code = head->status_code;
   response.content_type = head->FindField("Content-Type");
@@ -157,7 +158,8 @@ PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connec
             .error = MakeNotServingError(),
             .is_stalled = reply.is_stalled,
             .uptime = reply.uptime,
-            .build = reply.build};
+            .build = reply.build,
+            .load = reply.load};
   }
   reply.outcome = PeerOutcome::kReplied;
   return reply;

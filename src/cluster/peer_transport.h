@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "cluster/member_build.h"
+#include "cluster/node_load.h"
 #include "net/http_connection.h"
 #include "util/idle_pool.h"
 
@@ -59,6 +60,7 @@ struct PeerReply {
   bool is_settled = false;         // The final reply has kSettledField.
   std::optional<Duration> uptime;  // From kUptimeField, also if the peer is not serving.
   std::optional<BuildInfo> build;  // If the reply announces it.
+  std::optional<NodeLoad> load;    // From kLoadField, which earlier releases do not send.
 };
 
 // Sends requests to other nodes over pooled keep-alive connections. Repeats a request only if its

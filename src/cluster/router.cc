@@ -314,6 +314,7 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
   if (reply.acknowledgement_delay) {
     acknowledgement_timer_.RecordDelay(*reply.acknowledgement_delay, GetSystemRuntime().GetTime());
   }
+  if (reply.load) membership_.SetLoad(hop.peer.node_id, *reply.load);
   if (reply.outcome == PeerOutcome::kReplied) {
     if (reply.response.status_code == kNotOwnerStatusCode) {
       ForgetOwner(engine_, request.database_name, hop.owner.manifest_version);
@@ -384,6 +385,7 @@ HttpResponse Router::MakeProbeResponse() const {
   const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
   response.fields.Add(kUptimeField, std::to_string(uptime / std::chrono::milliseconds(1)));
   AddBuildFields(membership_.GetLocalBuild(), response.fields);
+  response.fields.Add(kLoadField, FormatNodeLoad(membership_.GetLocalLoad()));
   return response;
 }
 

@@ -5,6 +5,7 @@
 #include "server/admission/slot_releasing_runtime.h"
 #include "server/monitoring/process_memory.h"
 #include "util/log.h"
+#include "util/process_limits.h"
 #include "version/build_version.h"
 #include "vfs/application/http_peer_client.h"
 
@@ -155,6 +156,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     if (self->PurgeIfDue()) self->runner_.GetUsageMeter().StoreDueCounts();
   });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
+  self->periodic_tasks_.emplace_back(LoadMeter::kSampleInterval, [self] { self->SampleLoad(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] {
     self->memory_monitor_.CheckMemory();
     self->ReclaimMemory();
@@ -314,6 +316,20 @@ void Node::UpdateTemporaryLimit() {
   const uint64_t max_bytes = options_.engine.cache.disk_bytes;
   temporary_directory_.UpdateLimit(max_bytes -
                                    std::min(max_bytes, engine_->GetCache().GetStats().disk_bytes));
+}
+
+void Node::SampleLoad() {
+  const double idle_fraction = static_cast<double>(AdmissionController::GetIdleCpuCount()) /
+                               static_cast<double>(options_.thread_count);
+  if (!load_meter_.AddSample({.time = GetSystemRuntime().GetTime(),
+                              .process_cpu_time = GetProcessCpuTime(),
+                              .busy_cpu_fraction = runner_.GetAdmissionStats().request_count == 0
+                                                       ? 0
+                                                       : 1 - idle_fraction})) {
+    return;
+  }
+  membership_->SetLoad(options_.node_id,
+                       load_meter_.FinishInterval(membership_->GetPeerObservations()));
 }
 
 void Node::UpdateServingState() {

@@ -73,6 +73,7 @@ class Node {
   void ReclaimMemory();
   void UpdateServingState();
   void UpdateTemporaryLimit();
+  void SampleLoad();
 
   const NodeOptions options_;
   const std::string listen_url_;
@@ -119,9 +120,10 @@ class Node {
   std::atomic<bool> has_reported_other_store_ = false;
   std::atomic<size_t> admin_request_count_ = 0;  // Of those that are running in `admin_endpoint_`.
   std::atomic<uint64_t> resident_bytes_ = 0;
-  TimePoint next_purge_time_;      // Only PurgeIfDue uses it.
-  double next_trim_fraction_ = 0;  // Of the memory limit. Only ReclaimMemory uses it.
-  bool had_valid_lease_ = true;    // At the last call of RefreshMembers.
+  TimePoint next_purge_time_;                    // Only PurgeIfDue uses it.
+  double next_trim_fraction_ = 0;                // Of the memory limit. Only ReclaimMemory uses it.
+  LoadMeter load_meter_{options_.thread_count};  // Only SampleLoad uses it.
+  bool had_valid_lease_ = true;                  // At the last call of RefreshMembers.
 
   // These call into everything above, so they are destroyed first.
   HttpService service_;

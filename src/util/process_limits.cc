@@ -57,10 +57,14 @@ size_t GetAvailableCpuCount() {
   return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
 }
 
-Duration GetThreadCpuTime() {
+static Duration ReadCpuClock(clockid_t clock_id) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock_id, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
+
+Duration GetThreadCpuTime() { return ReadCpuClock(CLOCK_THREAD_CPUTIME_ID); }
+
+Duration GetProcessCpuTime() { return ReadCpuClock(CLOCK_PROCESS_CPUTIME_ID); }
 
 }  // namespace coldpage

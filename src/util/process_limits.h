@@ -24,5 +24,7 @@ uint64_t GetThreadLimit();
 size_t GetAvailableCpuCount();
 // Returns the CPU time that the calling thread has used.
 Duration GetThreadCpuTime();
+// Returns the CPU time that all threads of this process have used.
+Duration GetProcessCpuTime();
 
 }  // namespace coldpage

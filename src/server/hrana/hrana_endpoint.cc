@@ -394,6 +394,8 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
     return is_dump ? StreamDump(node_.runner, exchange, access)
                    : HandleQuery(exchange, access, std::move(history));
   }();
+  if (is_forwarded)
+    response.fields.Add(kLoadField, FormatNodeLoad(node_.membership.GetLocalLoad()));
   if (response.status_code == 200 || is_forwarded) return response;
   if (const std::string baton = FindHeldBaton(exchange.GetBody());
       FindBatonNode(baton, database_name)) {

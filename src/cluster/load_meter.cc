@@ -1,0 +1,74 @@
+#include "cluster/load_meter.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+// The weight of the newest interval in the utilization.
+constexpr double kUtilizationWeight = 0.3;
+// An outlier's delay is above this multiple of the median of the other members.
+constexpr int kOutlierFactor = 4;
+// At most one in this many members is slow, so that the others can take the load.
+constexpr size_t kMembersPerSlowNode = 4;
+
+// One slow peer delays only its own probes, and this node's network delays all of them.
+Duration EstimateNetworkDelay(const std::vector<Duration>& probe_delays) {
+  return probe_delays.size() < 2 ? Duration::zero() : std::ranges::min(probe_delays);
+}
+
+bool IsOutlier(Duration delay, std::vector<NodeLoad> peer_loads) {
+  if (delay < LoadMeter::kMinSlowDelay || peer_loads.empty()) return false;
+  const auto median = peer_loads.begin() + std::ssize(peer_loads) / 2;
+  std::ranges::nth_element(peer_loads, median, {}, &NodeLoad::delay);
+  return delay > kOutlierFactor * median->delay;
+}
+
+}  // namespace
+
+bool LoadMeter::AddSample(const LoadSample& sample) {
+  last_sample_ = sample;
+  if (!interval_start_) {
+    interval_start_ = sample;
+    return false;
+  }
+  ++sample_count_;
+  busy_fraction_sum_ += sample.busy_cpu_fraction;
+  return sample.time >= interval_start_->time + kReportInterval;
+}
+
+NodeLoad LoadMeter::FinishInterval(const PeerObservations& peers) {
+  const Duration elapsed_time = last_sample_.time - interval_start_->time;
+  // The process's CPU time omits what other processes take from it, and the busy fraction omits
+  // transfers and background work.
+  const double cpu_fraction =
+      ToSeconds(last_sample_.process_cpu_time - interval_start_->process_cpu_time) /
+      (ToSeconds(elapsed_time) * static_cast<double>(cpu_count_));
+  const double utilization = std::max(cpu_fraction, busy_fraction_sum_ / sample_count_);
+  cpu_utilization_ += kUtilizationWeight * (std::min(utilization, 1.0) - cpu_utilization_);
+  const Duration timer_delay = elapsed_time / sample_count_ - kSampleInterval;
+  const Duration delay = std::max(timer_delay, EstimateNetworkDelay(peers.probe_delays));
+  const size_t slow_count = std::ranges::count_if(peers.loads, &NodeLoad::IsSlow);
+  UpdateSlowState(IsOutlier(delay, peers.loads),
+                  slow_count < std::max<size_t>(1, (peers.loads.size() + 1) / kMembersPerSlowNode));
+  interval_start_ = last_sample_;
+  sample_count_ = 0;
+  busy_fraction_sum_ = 0;
+  return {.cpu_utilization = cpu_utilization_,
+          .delay = delay,
+          .slow_duration = std::max(slow_end_time_, last_sample_.time) - last_sample_.time};
+}
+
+void LoadMeter::UpdateSlowState(bool is_outlier, bool has_slow_quota) {
+  const TimePoint now = last_sample_.time;
+  outlier_count_ = is_outlier ? outlier_count_ + 1 : 0;
+  if (outlier_count_ < kMinSlowIntervalCount) return;
+  if (now >= slow_end_time_) {
+    if (!has_slow_quota) return;
+    const bool is_relapse = now < slow_end_time_ + kMaxSlowDuration;
+    slow_duration_ = is_relapse ? std::min(2 * slow_duration_, kMaxSlowDuration) : kMinSlowDuration;
+  }
+  slow_end_time_ = now + slow_duration_;
+}
+
+}  // namespace coldpage
