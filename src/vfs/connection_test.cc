@@ -112,6 +112,95 @@ TEST_F(ConnectionTest, RowsOfRefusedGroupAreNeverReleased) {
   EXPECT_OK(second->EndRequest());
 }
 
+// One transaction is open on top of a commit whose manifest write has no reply yet.
+class UnpublishedBaseTest : public ConnectionTest {
+ protected:
+  void StartCommit(const std::string& sql, StoreFault fault = {}) {
+    Engine& node = CreateNode();
+    first_ = Connect(node);
+    second_ = Connect(node);
+    RunRequest(*first_, "CREATE TABLE a AS SELECT 1 AS x; CREATE TABLE b AS SELECT 1 AS x", true);
+    RunRequest(*second_, "SELECT * FROM a, b");
+    fault.hold = StoreFault::Hold::kBeforeReply;
+    SetManifestWriteFault(fault);
+    commit_ = std::jthread([this, sql] {
+      EXPECT_OK(first_->BeginRequest({}));
+      first_->SetCurrentStatement(0, true);
+      TrySql(first_->GetHandle(), sql);
+      EXPECT_OK(first_->EndRequest());
+    });
+    ASSERT_TRUE(store_->WaitForHeldRequests(1));
+  }
+
+  void FinishCommit() {
+    store_->SetFaultHook(nullptr);
+    store_->ReleaseHeldRequests();
+    commit_.join();
+  }
+
+  // Returns whether the request's reply is released. The commit ends while it could be waiting.
+  bool IsReplyReleased(const std::string& sql) {
+    EXPECT_OK(second_->BeginRequest({}));
+    second_->SetCurrentStatement(0, true);
+    RunSql(second_->GetHandle(), sql);
+    const std::jthread finisher([this] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      FinishCommit();
+    });
+    return second_->EndRequest().ok();
+  }
+
+  const StoreFault refusal_ = StoreFault::Fail(StatusCode::kPermissionDenied);
+  std::unique_ptr<Connection> first_;
+  std::unique_ptr<Connection> second_;
+  std::jthread commit_;
+};
+
+TEST_F(UnpublishedBaseTest, TransactionOnOtherPagesDoesNotWait) {
+  StartCommit("UPDATE a SET x = 2");
+  EXPECT_EQ(RunRequest(*second_, "BEGIN IMMEDIATE; UPDATE b SET x = x + 2 RETURNING x", true), "3");
+  FinishCommit();
+  EXPECT_EQ(RunRequest(*second_, "COMMIT; SELECT * FROM a; SELECT * FROM b"), "2 3");
+}
+
+TEST_F(UnpublishedBaseTest, CommitOnRefusedBaseFails) {
+  StartCommit("UPDATE a SET x = 2", refusal_);
+  RunRequest(*second_, "BEGIN IMMEDIATE; UPDATE b SET x = 3", true);
+  FinishCommit();
+  ASSERT_OK(second_->BeginRequest({}));
+  EXPECT_NE(TrySql(second_->GetHandle(), "COMMIT"), SQLITE_OK);
+  std::ignore = second_->EndRequest();
+  EXPECT_EQ(RunRequest(*second_, "SELECT * FROM a; SELECT * FROM b"), "1 1");
+}
+
+TEST_F(UnpublishedBaseTest, LaterRequestWaitsForChangedPage) {
+  StartCommit("UPDATE a SET x = 2", refusal_);
+  RunRequest(*second_, "BEGIN IMMEDIATE; SELECT * FROM b", true);
+  EXPECT_FALSE(IsReplyReleased("SELECT * FROM a"));
+  EXPECT_EQ(RunRequest(*second_, "SELECT * FROM a"), "1");
+}
+
+TEST_F(UnpublishedBaseTest, RollbackBetweenRequestsLeavesNoError) {
+  StartCommit("UPDATE a SET x = 2", refusal_);
+  RunRequest(*second_, "BEGIN IMMEDIATE; SELECT * FROM b", true);
+  EXPECT_EQ(TrySql(second_->GetHandle(), "ROLLBACK"), SQLITE_OK);
+  FinishCommit();
+  EXPECT_EQ(RunRequest(*second_, "SELECT * FROM a"), "1");
+}
+
+class UnpublishedHeaderTest : public UnpublishedBaseTest,
+                              public testing::WithParamInterface<const char*> {};
+
+TEST_P(UnpublishedHeaderTest, EveryTransactionWaits) {
+  StartCommit(GetParam(), refusal_);
+  EXPECT_FALSE(IsReplyReleased("BEGIN IMMEDIATE"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Commits, UnpublishedHeaderTest,
+                         testing::Values("PRAGMA user_version = 7", "PRAGMA application_id = 7",
+                                         "ALTER TABLE a RENAME x TO y", "DELETE FROM t",
+                                         "INSERT INTO a VALUES (zeroblob(20000))"));
+
 TEST_F(ConnectionTest, QueuedWriterRequestsItsPagesBeforeItHasTheLock) {
   Engine& node =
       CreateEngine({.cache = {.hydrates = false}, .lease = LeaseOptions{.node_id = "node"}});

@@ -13,6 +13,8 @@ namespace {
 
 // Each holds a snapshot. Past this count, a request waits for them before it continues.
 constexpr size_t kMaxUnconfirmedWriterCount = 64;
+// A request that reads this many pages of an unconfirmed base waits for it.
+constexpr size_t kMaxUnconfirmedPageCount = 4096;
 constexpr double kMinBundleSpareFraction = 0.5;
 
 // While it exists, the calling thread's StopFlag ends waits for store reads and resources.
@@ -71,10 +73,14 @@ void Session::BeginRequestAt(DatabaseVersion version) {
 Status Session::EndRequest() {
   running_request_.reset();
   ConfirmBases();
-  if (writer_ && !is_base_confirmed_ && confirmation_status_.ok()) {
+  // A wait under the writer lock keeps the next commit out of the current manifest write.
+  if (writer_ && !is_base_confirmed_ && confirmation_status_.ok() &&
+      (unconfirmed_pages_.size() == kMaxUnconfirmedPageCount ||
+       !writer_->ArePagesPublished(unconfirmed_pages_))) {
     confirmation_status_ = writer_->WaitUntilBaseIsPublished();
     is_base_confirmed_ = confirmation_status_.ok();
   }
+  unconfirmed_pages_.clear();
   request_.reset();
   writer_session_.request = nullptr;
   commit_refusal_ = {};
@@ -337,7 +343,8 @@ void Session::EndWrite() {
 }
 
 void Session::RetireWriter() {
-  if (!is_base_confirmed_) unconfirmed_writers_.push_back(std::move(writer_));
+  // Outside a request, the last EndRequest has covered all that the transaction has read.
+  if (request_ && !is_base_confirmed_) unconfirmed_writers_.push_back(std::move(writer_));
   SetWriter(nullptr);
   if (unconfirmed_writers_.size() >= kMaxUnconfirmedWriterCount) ConfirmBases();
 }
@@ -391,6 +398,9 @@ Result<Bytes> Session::ReadObservedPage(PageNumber page_number) {
 
 Result<Bytes> Session::ReadPage(PageNumber page_number) {
   const std::shared_ptr<Snapshot>& snapshot = version_->snapshot;
+  if (writer_ && !is_base_confirmed_ && unconfirmed_pages_.size() < kMaxUnconfirmedPageCount) {
+    unconfirmed_pages_.push_back(page_number);
+  }
   is_prefetcher_used_ = true;
   prefetcher_->HandleRead(snapshot, page_number, context_);
   if (Bytes page = snapshot->FindResidentPage(page_number); !page.empty()) return page;

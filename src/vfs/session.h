@@ -19,6 +19,7 @@ namespace coldpage {
 //  2. Inside a request, each transaction reads the newest state that the request has seen. Outside
 //     a request, each transaction validates its own version.
 //  3. An unpublished state is read only inside a request, and EndRequest waits for its publication.
+//     An open transaction does not wait if all pages that it has read are published.
 //  4. A commit is saved only if every state that its request read before it is published.
 //  5. The commits of a request that are saved are a prefix of those that SQLite saw succeed.
 class Session {
@@ -137,6 +138,8 @@ class Session {
   std::unique_ptr<WriteTransaction> writer_;  // Only SetWriter assigns it.
   std::atomic<bool>* writer_lock_flag_ = nullptr;
   bool is_base_confirmed_ = true;
+  // The pages that the request has read from an unconfirmed base, up to a limit.
+  std::vector<PageNumber> unconfirmed_pages_;
   // Ended write transactions whose bases were read, and may not be published yet.
   std::vector<std::unique_ptr<WriteTransaction>> unconfirmed_writers_;
   bool defers_next_commit_ = false;

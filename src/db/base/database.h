@@ -93,9 +93,12 @@ class WriteTransaction {
   // The newest state. Under group commit it includes commits that are not yet published.
   virtual const DatabaseVersion& GetBase() const = 0;
   // Blocks until the base is published and known to have been current after this transaction
-  // began. Nothing read from the base may reach a client before this or Commit succeeds. May be
-  // called after ReleaseLock.
+  // began. Nothing read from the base may reach a client before this or Commit succeeds, unless
+  // ArePagesPublished is true for its pages. May be called after ReleaseLock.
   virtual Status WaitUntilBaseIsPublished() = 0;
+  // Returns true only if `pages` and page 1 of the base are those of the newest published version,
+  // except for the counters in the header. Requires the writer lock. Does not block.
+  virtual bool ArePagesPublished(std::span<const PageNumber> pages) const = 0;
   // Returns whether a success of Commit proves that the base of `earlier`, a transaction of the
   // same database that ended before this one began, is published.
   virtual bool DependsOnBaseOf(const WriteTransaction& earlier) const = 0;

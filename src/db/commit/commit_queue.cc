@@ -75,6 +75,14 @@ bool CommitQueue::IsStalled() const {
          engine_.runtime.GetTime() > write_start_time_ + engine_.options.limits.commit_timeout;
 }
 
+bool CommitQueue::HasUnsavedChange(std::span<const PageNumber> pages) const {
+  const MutexLock lock(mutex_);
+  const auto is_changed = [this](PageNumber page) REQUIRES(mutex_) {
+    return queued_pages_.contains(page) || in_flight_pages_.contains(page);
+  };
+  return !close_reason_.ok() || is_changed(1) || std::ranges::any_of(pages, is_changed);
+}
+
 void CommitQueue::ReleaseHeadSnapshot() {
   std::shared_ptr<Snapshot> released;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
@@ -153,6 +161,7 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
     if (change.state_id) {
       head_.version.state_id = *change.state_id;
       head_.outcome = group.outcome;
+      queued_pages_.insert(change.changed_pages.begin(), change.changed_pages.end());
       group.page_changes.push_back(
           {engine_.runtime.GetTime(), change.snapshot
                                           ? DescribeDimensions(change.snapshot->GetContent())
@@ -288,6 +297,7 @@ void CommitQueue::RunPublisher() {
     const uint64_t commit_id = engine_.runtime.GenerateRandom() | 1;
     in_flight_commit_id_ = commit_id;
     in_flight_outcome_ = group.outcome;
+    in_flight_pages_ = std::exchange(queued_pages_, {});
     write_start_time_ = engine_.runtime.GetTime();
     lock.unlock();
     AdoptBarrier();
@@ -305,6 +315,7 @@ void CommitQueue::RunPublisher() {
       CloseLocked(result.status());
     }
     in_flight_outcome_.reset();
+    in_flight_pages_ = std::unordered_set<PageNumber>();
     group.outcome.SetValue(std::move(result));
   }
   is_publishing_ = false;

@@ -14,6 +14,8 @@
 //     Only commits of one write can have the same time, if they were queued within a millisecond or
 //     the write has more than kMaxBackdating of them.
 
+#include <unordered_set>
+
 #include "db/commit/upload_batch.h"
 #include "db/commit/version_reader.h"
 #include "db/manifest/request_records.h"
@@ -34,6 +36,8 @@ struct ManifestChange {
   // Optional. A commit carries its record, or is refused because of another one. Any other change
   // carries an empty record, unless one exists.
   TrackedRequest* request = nullptr;
+  // Used with `state_id`. Every transaction reads page 1, so it can stand for any other pages.
+  std::vector<PageNumber> changed_pages = {1};
 };
 
 // The newest state, published or not.
@@ -67,6 +71,9 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     const MutexLock lock(mutex_);
     return head_.version.state_id;
   }
+  // Returns whether the queue is closed, or a change that is not saved lists page 1 or one of
+  // `pages`.
+  bool HasUnsavedChange(std::span<const PageNumber> pages) const;
   // Requires the writer lock. Blocks if the snapshot of the base is not loaded.
   Result<QueueHead> LoadHead(const FetchContext& context);
   // Makes the next LoadHead load the base again. Has no effect while a change is unpublished.
@@ -154,6 +161,9 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   bool expects_commit_ GUARDED_BY(mutex_) = false;
   uint64_t in_flight_commit_id_ GUARDED_BY(mutex_) = 0;
   std::optional<PublishOutcome> in_flight_outcome_ GUARDED_BY(mutex_);
+  // The `changed_pages` of `next_group_`, and of the write in flight.
+  std::unordered_set<PageNumber> queued_pages_ GUARDED_BY(mutex_);
+  std::unordered_set<PageNumber> in_flight_pages_ GUARDED_BY(mutex_);
   TimePoint write_start_time_ GUARDED_BY(mutex_);
   Status close_reason_ GUARDED_BY(mutex_);  // Success while changes are accepted.
 };

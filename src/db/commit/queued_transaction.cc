@@ -1,5 +1,6 @@
 #include "db/commit/queued_transaction.h"
 
+#include "btree/database_header.h"
 #include "db/engine/settings.h"
 #include "util/cancellation.h"
 #include "util/stop_flag.h"
@@ -13,6 +14,30 @@ void RecordFailedCommit(DatabaseHandle& database, StatusCode code, bool has_uplo
   ++(code == StatusCode::kCommitUnknown ? engine.counters.unknown_commit_count
                                         : engine.counters.refused_commit_count);
   if (has_uploads) database.SpawnTask([&database] { database.GetMaintenance().ScheduleCleanup(); });
+}
+
+// Returns ManifestChange::changed_pages. Each commit writes page 1, but no statement can show the
+// change counter, or the fields from its copy in the index version to the end of the header.
+std::vector<PageNumber> ListVisiblePages(Snapshot& base, PageChanges& changes) {
+  constexpr size_t kMaxListedPageCount = 1024;
+  std::vector<PageNumber> pages = changes.ListChangedPages();
+  if (pages.size() > kMaxListedPageCount || base.GetPageCount() == 0 ||
+      base.GetPageCount() != changes.GetPageCount()) {
+    return {1};
+  }
+  const Bytes old_page = base.FindResidentPage(1);
+  const Result<Bytes> new_page = changes.ReadPage(1);
+  if (!new_page.ok() || new_page->size() != old_page.size()) return {1};
+  const auto is_range_equal = [&](size_t begin, size_t end) {
+    return old_page.view().substr(begin, end - begin) ==
+           new_page->view().substr(begin, end - begin);
+  };
+  if (is_range_equal(0, kChangeCounterOffset) &&
+      is_range_equal(kPageCountOffset, kIndexVersionFieldOffset + 4) &&
+      is_range_equal(kDatabaseHeaderSize, old_page.size())) {
+    std::erase(pages, 1);
+  }
+  return pages;
 }
 
 }  // namespace
@@ -134,13 +159,15 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
   commit.version.state_id = database_->GetEngine().runtime.GenerateRandom();
   TrackedRequest* request = session_.request;
   if (request != nullptr && request->position.statement_count == 0) request = nullptr;
+  std::vector<PageNumber> changed_pages = ListVisiblePages(*base_.version.snapshot, changes);
   commit_time_ = database_->GetEngine().runtime.GetTime();
   commit.pending = std::make_unique<Pending>(
       *this, ManifestChange{.snapshot = commit.version.snapshot,
                             .state_id = commit.version.state_id,
                             .uploads = uploads->HasUploads() ? uploads : nullptr,
                             .trace = context.trace,
-                            .request = request});
+                            .request = request,
+                            .changed_pages = std::move(changed_pages)});
   ReleaseLock();
   return commit;
 }

@@ -5,8 +5,8 @@
 // Invariants:
 //  1. Commit succeeds only after the manifest that carries it is saved (P1).
 //  2. An error before the commit is queued means that it never appears.
-//  3. The base counts as read only once it is published, and known to include every commit that
-//     was acknowledged before the transaction began (P2, P6).
+//  3. A page of the base counts as read only once it is published, and known to include every
+//     commit that was acknowledged before the transaction began (P2, P6).
 
 #include "db/commit/database_handle.h"
 
@@ -20,6 +20,9 @@ class QueuedTransaction final : public WriteTransaction {
 
   const DatabaseVersion& GetBase() const override { return base_.version; }
   Status WaitUntilBaseIsPublished() override;
+  bool ArePagesPublished(std::span<const PageNumber> pages) const override {
+    return !base_.outcome || !access_.queue->HasUnsavedChange(pages);
+  }
   bool DependsOnBaseOf(const WriteTransaction& earlier) const override;
   Status ReserveDatabase() override {
     is_reserved_ = true;
