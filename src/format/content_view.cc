@@ -33,6 +33,11 @@ bool IsExtensionOf(const Content& content, const Content& earlier) {
                     IsSameRecord);
 }
 
+void SortAndDeduplicate(std::vector<PageNumber>& page_numbers) {
+  std::ranges::sort(page_numbers);
+  page_numbers.erase(std::unique(page_numbers.begin(), page_numbers.end()), page_numbers.end());
+}
+
 class LayeredView final : public ContentView {
  public:
   explicit LayeredView(std::shared_ptr<const SharedContent> content)
@@ -167,9 +172,34 @@ class LayeredView final : public ContentView {
       std::ranges::copy_if(layer_pages, std::back_inserter(page_numbers),
                            [&](PageNumber number) { return number <= layer.valid_page_count; });
     }
-    std::ranges::sort(page_numbers);
-    page_numbers.erase(std::unique(page_numbers.begin(), page_numbers.end()), page_numbers.end());
+    SortAndDeduplicate(page_numbers);
     return page_numbers;
+  }
+
+  Result<ChangeSummary> SummarizeLog(int record_count, uint32_t page_size) const override {
+    COLDPAGE_CHECK(record_count <= content_.log_size());
+    ChangeSummary summary{.inherited_page_count = UINT32_MAX};
+    LogIndex inline_pages;
+    auto layer = state_.layers.rbegin();
+    for (auto record = content_.log().rbegin(); record_count-- > 0; ++record) {
+      summary.inherited_page_count =
+          std::min(summary.inherited_page_count,
+                   record->page_size() == page_size ? record->page_count() : 0);
+      RETURN_IF_ERROR(inline_pages.AddPageDiffs(record->page_diffs(), record->page_count()));
+      summary.join_index_patches.emplace_back(content_owner_, record->join_index_patch());
+      if (!record->has_segment()) continue;
+      const Segment& segment = *(layer++)->segment;
+      ASSIGN_OR_RETURN(const std::vector<PageNumber> layer_pages, segment.ListPages());
+      std::ranges::copy(layer_pages, std::back_inserter(summary.page_numbers));
+      summary.join_index_patches.push_back(segment.GetJoinIndexData());
+    }
+    std::ranges::reverse(summary.join_index_patches);
+    inline_pages.MergeQueuedPages(nullptr);
+    for (const auto& entry : inline_pages.GetEntries()) {
+      summary.page_numbers.push_back(entry.page_number);
+    }
+    SortAndDeduplicate(summary.page_numbers);
+    return summary;
   }
 
   uint32_t GetValidBootPageCount() const override {

@@ -44,6 +44,14 @@ struct PagePlacement {
   bool IsHole() const { return !frame && encoded_page.empty() && !is_in_log; }
 };
 
+// What a sequence of commits has changed, without the images of the pages.
+struct ChangeSummary {
+  std::vector<PageNumber> page_numbers;  // In ascending order.
+  // The earlier pages above this count were truncated, or have another page size.
+  uint32_t inherited_page_count = 0;
+  std::vector<Bytes> join_index_patches;  // Oldest first.
+};
+
 // Resolves the page numbers of one version, with no I/O. Thread-safe.
 //
 // Interior pages, the schema, the statistics and tiny trees are embedded in segments and need no
@@ -97,6 +105,9 @@ class ContentView {
   virtual Result<bool> DependsOnFrame(PageNumber page_number) const = 0;
   // Returns the pages that the overlay or the log holds, in ascending order.
   virtual Result<std::vector<PageNumber>> ListPagesChangedSinceBoot() const = 0;
+  // Summarizes the last `record_count` records of the log, which follow a version with pages of
+  // `page_size` bytes. `page_numbers` can include pages that a later record truncated.
+  virtual Result<ChangeSummary> SummarizeLog(int record_count, uint32_t page_size) const = 0;
   // Pages of the boot segment above this count were truncated, or have another page size.
   virtual uint32_t GetValidBootPageCount() const = 0;
   // Returns the image that the boot segment embeds, outdated or not, or else an empty range.

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "format/keys.h"
+#include "pack/pending_compaction.h"
 #include "pack/verify_content.h"
 #include "tests/support/assertions.h"
 #include "tests/support/packed_database.h"
@@ -63,6 +64,33 @@ class PageArrayModelTest : public testing::TestWithParam<int> {
     database_.SetContent(RebaseContent(rewritten, database_.GetContent()));
   }
 
+  // Compacts the current version while later ones are flushed, and cleanup deletes their garbage.
+  void CompactBesideFlushes() {
+    const auto source = database_.LoadColdSnapshot();
+    if (source->GetView().GetValidBootPageCount() == 0) return;
+    const PackContext& context = database_.GetContext();
+    PendingCompaction pending(source->GetContent());
+    const auto rewrite_concurrently = [&](const auto& rewrite) {
+      for (uint32_t count = DrawBelow(4); count > 0; --count) CommitRandomChanges();
+      const auto snapshot =
+          DrawBelow(2) == 0 ? database_.LoadColdSnapshot() : database_.GetSnapshot();
+      for (uint32_t count = DrawBelow(3); count > 0; --count) CommitRandomChanges();
+      const Content rewritten = GetValueOrThrow(rewrite(snapshot));
+      // A failed upload discards a result.
+      if (DrawBelow(8) > 0) database_.SetContent(RebaseContent(rewritten, database_.GetContent()));
+    };
+    for (uint32_t count = 1 + DrawBelow(3); count > 0; --count) {
+      rewrite_concurrently([&](const auto& snapshot) { return pending.Flush(snapshot, context); });
+      if (!IsSameSegment(database_.GetContent().boot(), source->GetContent().boot())) return;
+      DeleteUnreferencedObjects();
+    }
+    const auto compacted = GetValueOrThrow(database_.CreateColdLoader()->LoadSnapshot(
+        GetValueOrThrow(RewriteContent(source, RewriteKind::kCompaction, context)), {}));
+    rewrite_concurrently(
+        [&](const auto& snapshot) { return pending.Finish(snapshot, *compacted, context); });
+    ASSERT_TRUE(ReadAllPages(database_.LoadColdSnapshot()) == file_);
+  }
+
   void DeleteUnreferencedObjects() {
     std::set<std::string> referenced_keys;
     for (const ObjectRef& object : database_.GetContent().objects()) {
@@ -88,6 +116,9 @@ TEST_P(PageArrayModelTest, EveryVersionMatchesTheModel) {
     const uint32_t action = DrawBelow(20);
     if (action < 3) {
       RewriteConcurrently(action == 0 ? RewriteKind::kCompaction : RewriteKind::kFlush);
+      DeleteUnreferencedObjects();
+    } else if (action == 3) {
+      ASSERT_NO_FATAL_FAILURE(CompactBesideFlushes());
       DeleteUnreferencedObjects();
     } else {
       CommitRandomChanges();

@@ -87,6 +87,11 @@ bool IsIdleCompactionDue(const Content& content);
 Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, RewriteKind kind,
                                const PackContext& context);
 
+// Returns a Content with the pages and commit number of `snapshot`, an empty log, and the boot
+// segment of `base`. `changes` lead from that boot segment to `snapshot`, and inherit some page.
+Result<Content> WriteOverlay(const std::shared_ptr<Snapshot>& snapshot, const ContentView& base,
+                             const ChangeSummary& changes, const PackContext& context);
+
 // Appends the log records of `later` that follow the last commit of `content`, with the objects
 // that they uploaded. Does not block.
 void AppendLaterCommits(const Content& later, Content& content);

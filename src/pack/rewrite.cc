@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "format/page_codec.h"
 #include "format/shared_content.h"
 #include "join_index/patches/patch.h"
 #include "pack/layer_writer.h"
@@ -180,60 +181,81 @@ Result<Content> CompactContent(const std::shared_ptr<Snapshot>& snapshot,
   return result;
 }
 
-// Adds what earlier flushes and large commits stored to `segment`, and the objects that stay in use
-// to `result`. Returns the pages that the log changed.
-Result<std::vector<PageNumber>> KeepFlushedPages(const ContentView& view, SegmentBuilder& segment,
-                                                 Content& result) {
+struct UnwrittenPages {
+  std::vector<PageNumber> logged_pages;
+  std::vector<PageNumber> rebased_pages;  // Embedded as diffs against another boot segment.
+};
+
+// Adds the `changed_pages` that earlier flushes and large commits stored to `segment`, and their
+// objects to `result`, which has its boot segment. Returns the other pages.
+Result<UnwrittenPages> KeepFlushedPages(const ContentView& view,
+                                        std::span<const PageNumber> changed_pages,
+                                        SegmentBuilder& segment, Content& result) {
   const Content& content = view.GetContent();
-  ASSIGN_OR_RETURN(const std::vector<PageNumber> changed_pages, view.ListPagesChangedSinceBoot());
   ASSIGN_OR_RETURN(const StoredPages stored, LocatePages(view, changed_pages));
   RETURN_IF_ERROR(AddExistingFrames(view, stored.frame_pages, segment));
   std::vector<bool> has_live_pages(content.objects_size());
   for (const FramePage& page : stored.frame_pages) has_live_pages[page.object_index] = true;
   for (int index = 0; index < content.objects_size(); ++index) {
-    // The boot segment refers to every object that is not a delta, and to no other.
-    if (has_live_pages[index] || content.objects(index).role() != GROUP_ROLE_DELTA) {
-      *result.add_objects() = content.objects(index);
-    }
+    const ObjectRef& object = content.objects(index);
+    if (has_live_pages[index] && object.role() == GROUP_ROLE_DELTA) *result.add_objects() = object;
   }
-  std::vector<PageNumber> logged_pages;
+  UnwrittenPages unwritten;
   for (const PageNumber page_number : stored.other_pages) {
     ASSIGN_OR_RETURN(const PagePlacement placement, view.GetPlacement(page_number));
     if (placement.is_in_log) {
-      logged_pages.push_back(page_number);
+      unwritten.logged_pages.push_back(page_number);
+    } else if (IsPageDiff(placement.encoded_page) &&
+               !IsSameSegment(content.boot(), result.boot())) {
+      unwritten.rebased_pages.push_back(page_number);
     } else {
       segment.AddEmbeddedPage(page_number, std::string(placement.encoded_page));
     }
   }
-  return logged_pages;
+  return unwritten;
 }
 
 Result<Content> FlushContent(const std::shared_ptr<Snapshot>& snapshot,
                              const PackContext& context) {
   const ContentView& view = snapshot->GetView();
+  ChangeSummary changes{.inherited_page_count = view.GetValidBootPageCount(),
+                        .join_index_patches = view.GetJoinIndexPatches()};
+  ASSIGN_OR_RETURN(changes.page_numbers, view.ListPagesChangedSinceBoot());
+  return WriteOverlay(snapshot, view, changes, context);
+}
+
+}  // namespace
+
+Result<Content> WriteOverlay(const std::shared_ptr<Snapshot>& snapshot, const ContentView& base,
+                             const ChangeSummary& changes, const PackContext& context) {
+  const ContentView& view = snapshot->GetView();
   Content result = CreateEmptyContent(view.GetContent());
-  *result.mutable_boot() = view.GetContent().boot();
-  SegmentBuilder segment(result.page_size(), view.GetValidBootPageCount());
-  ASSIGN_OR_RETURN(std::vector<PageNumber> logged_pages, KeepFlushedPages(view, segment, result));
+  *result.mutable_boot() = base.GetContent().boot();
+  for (const ObjectRef& object : base.GetContent().objects()) {
+    // The boot segment refers to every object that is not a delta, and to no other.
+    if (object.role() != GROUP_ROLE_DELTA) *result.add_objects() = object;
+  }
+  SegmentBuilder segment(result.page_size(), changes.inherited_page_count);
+  ASSIGN_OR_RETURN(UnwrittenPages unwritten,
+                   KeepFlushedPages(view, changes.page_numbers, segment, result));
   const auto source = CreatePageSource(snapshot, CreateFetchContext(context, "flush"));
-  ASSIGN_OR_RETURN(
-      PageInventory inventory,
-      PageInventory::Scan(context.runtime, *source, std::move(logged_pages), context.concurrency));
-  ASSIGN_OR_RETURN(const LayoutPlan plan, PlanDeltaLayout(*source, std::move(inventory), view));
+  ASSIGN_OR_RETURN(PageInventory inventory,
+                   PageInventory::Scan(context.runtime, *source, std::move(unwritten.logged_pages),
+                                       context.concurrency));
+  ASSIGN_OR_RETURN(LayoutPlan plan, PlanDeltaLayout(*source, std::move(inventory), view));
+  std::ranges::copy(unwritten.rebased_pages, std::back_inserter(plan.embedded_pages));
   const auto compose_patches = [&] {
-    return Bytes(ComposeJoinIndexPatches(view.GetJoinIndexPatches()));
+    return Bytes(ComposeJoinIndexPatches(changes.join_index_patches));
   };
   ASSIGN_OR_RETURN(
       const WrittenLayer layer,
       WriteLayer(*source, plan, std::move(segment),
-                 {.is_delta = true, .diff_base = &view, .build_join_index = compose_patches},
+                 {.is_delta = true, .diff_base = &base, .build_join_index = compose_patches},
                  context));
   AddObjects(layer.objects, result);
   *result.mutable_overlay() = layer.segment;
   return result;
 }
-
-}  // namespace
 
 Result<Content> PackDatabase(PageSource& pages, const PackContext& context) {
   Content content;

@@ -49,6 +49,11 @@ bool IsSaturatedFlush(const EngineContext& engine, RewriteKind kind) {
          engine.scheduler.GetLoadMonitor().GetState() == LoadState::kSaturated;
 }
 
+FetchContext MakeRewriteContext(bool blocks_commit) {
+  return {.priority = blocks_commit ? Priority::kLarge : Priority::kBackground,
+          .reason = "rewrite"};
+}
+
 Status CheckIsOpen(const CommitQueue& queue) {
   if (queue.IsOpen()) return {};
   return {StatusCode::kFenced, "another writer took the database over"};
@@ -100,6 +105,7 @@ Maintenance::Maintenance(EngineContext& engine, std::string database_name,
       database_name_(std::move(database_name)),
       reader_(std::move(reader)),
       ownership_(ownership),
+      compaction_lock_(engine.runtime, 1),
       rewrite_lock_(engine.runtime, 1),
       marker_lock_(engine.runtime, 1) {}
 
@@ -121,7 +127,7 @@ std::shared_ptr<CommitQueue> Maintenance::GetOwnedQueue() const {
 
 bool Maintenance::IsDue(RewriteKind kind, const Content& content, bool is_idle) const {
   if (GetDueKind(content, is_idle) == kind) return true;
-  // Every commit uploads the log, so flushes continue while a compaction waits for admission.
+  // Every commit uploads the log, so flushes continue while a compaction waits or runs.
   return kind == RewriteKind::kFlush &&
          MeasureLog(content).byte_count > engine_.options.pack_limits.flush_log_bytes;
 }
@@ -131,8 +137,7 @@ std::atomic<bool>& Maintenance::GetBackgroundFlag(RewriteKind kind) {
 }
 
 RewriteKind Maintenance::TryStartBackgroundRun(bool is_idle) {
-  if (has_background_flush_ || (has_background_compaction_ && rewrite_lock_.IsExhausted()) ||
-      engine_.runtime.GetTime() < next_attempt_time_.load()) {
+  if (has_background_flush_ || engine_.runtime.GetTime() < next_attempt_time_.load()) {
     return RewriteKind::kNone;
   }
   const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
@@ -169,7 +174,8 @@ Status Maintenance::RunDueRewrite() {
   const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
   if (!queue) return {};
   // The first call only publishes a running rewrite, which can change what is due.
-  Status status = RunForegroundRewrite(*queue, {}, [](const Content&) { return false; });
+  Status status = RunForegroundRewrite(*queue, {.kind = RewriteKind::kCompaction},
+                                       [](const Content&) { return false; });
   const RewriteKind kind = GetDueKind(queue->GetBase()->manifest.content(), true);
   if (status.ok() && kind != RewriteKind::kNone) {
     const auto is_due = [&](const Content& content) { return IsDue(kind, content, true); };
@@ -218,20 +224,32 @@ Status Maintenance::RunForegroundRewrite(CommitQueue& queue, Admission admission
   return status;
 }
 
-Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
-                               const ContentPredicate& is_needed) {
-  ASSIGN_OR_RETURN(const auto rewrite_lock, rewrite_lock_.AcquireUnlessCancelled(kRewriteName));
+Result<FifoSemaphore::Permit> Maintenance::LockRewrites() {
+  ASSIGN_OR_RETURN(auto lock, rewrite_lock_.AcquireUnlessCancelled(kRewriteName));
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
   if (last_outcome_ && !last_outcome_->WaitUntil(deadline)) {
     return MakeError(StatusCode::kOverloaded, "timeout while waiting for {}", kRewriteName);
   }
+  return lock;
+}
+
+Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
+                               const ContentPredicate& is_needed) {
+  FifoSemaphore::Permit compaction_lock;
+  if (admission.kind == RewriteKind::kCompaction) {
+    ASSIGN_OR_RETURN(compaction_lock, compaction_lock_.AcquireUnlessCancelled(kRewriteName));
+  }
+  ASSIGN_OR_RETURN(auto rewrite_lock, LockRewrites());
   const ManifestPointer source = queue.GetBase();
   const Content& content = source->manifest.content();
   if (!is_needed(content)) return {};
   const RewriteKind kind = content.has_boot() ? admission.kind : RewriteKind::kCompaction;
   RETURN_IF_ERROR(CheckIsOpen(queue));
   if (engine_.runtime.GetTime() < backoff_end_time_) return last_failure_;
-  last_failure_ = PublishRewrite(queue, source, std::move(admission));
+  Rewrite rewrite{queue, std::move(admission), std::move(rewrite_lock), source};
+  Status status = PublishRewrite(rewrite);
+  if (!rewrite.lock) return status;
+  last_failure_ = std::move(status);
   if (IsRepeatableFailure(last_failure_.code())) {
     const bool is_denied = last_failure_.code() == StatusCode::kPermissionDenied;
     const Backoff& backoff = is_denied ? kDeniedUploadBackoff : kRewriteBackoff;
@@ -240,8 +258,9 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   }
   RETURN_IF_ERROR(Status(last_failure_));
   failure_count_ = 0;
-  is_compaction_postponed_ =
-      kind == RewriteKind::kFlush && (is_compaction_postponed_ || NeedsNewBootSegment(content));
+  is_compaction_postponed_ = kind == RewriteKind::kFlush
+                                 ? is_compaction_postponed_ || NeedsNewBootSegment(content)
+                                 : rewrite.needs_another_compaction;
   if (kind == RewriteKind::kCompaction) {
     next_repair_time_ = engine_.runtime.GetTime() + kRepairInterval;
   }
@@ -253,22 +272,25 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   if (!engine_.IsNode() || !engine_.IsPlacementNode(database_name_)) {
     engine_.change_log.RecordChange(database_name_);
   }
+  if (compaction_lock) rewrite.lock.reset();
   if (kind == RewriteKind::kCompaction) UpdateSectionBundle();
   if (kind == RewriteKind::kCompaction ||
       LeavesGarbage(content, queue.GetBase()->manifest.content())) {
     ScheduleCleanup();
   }
   if (kind == RewriteKind::kCompaction && !engine_.options.loads_fleet_state) {
-    const Status status = engine_.StoreFleetChanges();
+    status = engine_.StoreFleetChanges();
     if (!status.ok()) GetLogger().warn("cannot store fleet state: {}", status.ToString());
   }
   return {};
 }
 
-Status Maintenance::PublishRewrite(CommitQueue& queue, const ManifestPointer& source,
-                                   Admission admission) {
-  ASSIGN_OR_RETURN(const PublishOutcome outcome,
-                   EnqueueRewrite(queue, source, std::move(admission)));
+Status Maintenance::PublishRewrite(Rewrite& rewrite) {
+  CommitQueue& queue = rewrite.queue;
+  RETURN_IF_ERROR(UploadRewrite(rewrite));
+  rewrite.admission.memory.reservation.reset();
+  rewrite.admission.permit.reset();
+  ASSIGN_OR_RETURN(const PublishOutcome outcome, EnqueueRewrite(rewrite));
   last_outcome_ = outcome;
   if (foreground_caller_count_ == 0) {
     outcome.WaitUntil(engine_.runtime.GetTime() + engine_.options.limits.rewrite_publish_delay);
@@ -279,64 +301,100 @@ Status Maintenance::PublishRewrite(CommitQueue& queue, const ManifestPointer& so
   return {};
 }
 
-Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
-                                                   const ManifestPointer& source,
-                                                   Admission admission) {
-  const FetchContext context{
-      .priority = admission.blocks_commit ? Priority::kLarge : Priority::kBackground,
-      .reason = "rewrite"};
+Status Maintenance::UploadRewrite(Rewrite& rewrite) {
+  CommitQueue& queue = rewrite.queue;
+  Admission& admission = rewrite.admission;
+  const FetchContext context = MakeRewriteContext(admission.blocks_commit);
   if (admission.blocks_commit) {
     ASSIGN_OR_RETURN(admission.memory,
                      ReserveRewriteMemory(engine_, engine_.commit_memory,
-                                          source->manifest.content(), admission.kind));
+                                          rewrite.source->manifest.content(), admission.kind));
   }
-  ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
+  ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(rewrite.source, context));
   // If a small flush is abandoned, its uploads can stay until the cleanup of expired versions.
   const bool is_small_flush = admission.kind == RewriteKind::kFlush && !admission.blocks_commit;
   FetchContext upload_context = context;
   if (is_small_flush && IsSaturatedFlush(engine_, admission.kind)) {
     upload_context.priority = Priority::kSpeculative;
   }
-  std::shared_ptr<UploadBatch> uploads =
-      queue.StartUploads(upload_context, [this, is_small_flush, source] {
+  rewrite.uploads =
+      queue.StartUploads(upload_context, [this, is_small_flush, source = rewrite.source] {
         is_small_flush ? ScheduleExpiry(source->manifest) : ScheduleCleanup();
       });
   // A discarded rewrite must not delay that of the extension's next epoch. Nodes and commands await
   // their uploads, since a cancelled one could be stored after a purge's last listing.
-  if (engine_.IsExtension()) uploads->SetFenceCheck([&queue] { return !queue.IsOpen(); });
-  Content rewritten;
-  ArchiveUploads archived;
-  RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
+  if (engine_.IsExtension()) rewrite.uploads->SetFenceCheck([&queue] { return !queue.IsOpen(); });
+  if (admission.kind == RewriteKind::kCompaction &&
+      snapshot->GetView().GetValidBootPageCount() > 0) {
+    return UploadCompactionBesideFlushes(rewrite, snapshot);
+  }
+  const auto pending = compacted_queue_ == &queue ? pending_compaction_.lock() : nullptr;
+  return UploadContentAndArchive(rewrite, [&](const PackContext& pack_context) {
+    return pending ? pending->Flush(snapshot, pack_context)
+                   : RewriteContent(snapshot, admission.kind, pack_context);
+  });
+}
+
+Status Maintenance::UploadCompactionBesideFlushes(Rewrite& rewrite,
+                                                  const std::shared_ptr<Snapshot>& snapshot) {
+  const auto pending = std::make_shared<PendingCompaction>(snapshot->GetContent());
+  pending_compaction_ = pending;
+  compacted_queue_ = &rewrite.queue;
+  rewrite.lock.reset();
+  const Status status = UploadContentAndArchive(
+      rewrite, std::bind_front(RewriteContent, snapshot, RewriteKind::kCompaction));
+  ASSIGN_OR_RETURN(rewrite.lock, LockRewrites());
+  RETURN_IF_ERROR(Status(status));
+  if (!pending->HasFlushes()) return {};
+  rewrite.source = rewrite.queue.GetBase();
+  RETURN_IF_ERROR(CheckIsOpen(rewrite.queue));
+  const FetchContext context = MakeRewriteContext(/*blocks_commit=*/false);
+  ASSIGN_OR_RETURN(const auto compacted,
+                   reader_->GetLoader().LoadSnapshot(rewrite.content, context));
+  ASSIGN_OR_RETURN(const auto flushed, reader_->LoadSnapshot(rewrite.source, context));
+  RETURN_IF_ERROR(UploadContentAndArchive(rewrite, [&](const PackContext& pack_context) {
+    return pending->Finish(flushed, *compacted, pack_context);
+  }));
+  rewrite.needs_another_compaction = pending->NeedsAnotherCompaction();
+  return {};
+}
+
+Status Maintenance::UploadContentAndArchive(Rewrite& rewrite, const ContentWriter& write_content) {
+  return RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
     if (index == 0) {
-      PackContext pack_context{engine_.runtime, *uploads, reader_->GetLoader(),
-                               admission.memory.concurrency,
+      PackContext pack_context{engine_.runtime, *rewrite.uploads, reader_->GetLoader(),
+                               rewrite.admission.memory.concurrency,
                                engine_.fleet_state->GetObservedJoinColumns()};
       pack_context.layout = engine_.GetLayoutOptions();
-      pack_context.priority = context.priority;
-      ASSIGN_OR_RETURN(rewritten, RewriteContent(snapshot, admission.kind, pack_context));
+      pack_context.priority = MakeRewriteContext(rewrite.admission.blocks_commit).priority;
+      ASSIGN_OR_RETURN(rewrite.content, write_content(pack_context));
     } else {
-      ASSIGN_OR_RETURN(archived, uploads->UploadArchiveNodes(source->manifest));
+      ASSIGN_OR_RETURN(rewrite.archived,
+                       rewrite.uploads->UploadArchiveNodes(rewrite.source->manifest));
     }
     return {};
-  }));
-  admission.memory.reservation.reset();
-  admission.permit.reset();
+  });
+}
 
+Result<PublishOutcome> Maintenance::EnqueueRewrite(Rewrite& rewrite) {
+  CommitQueue& queue = rewrite.queue;
   // Commits wait for the writer lock, and under load a background request can wait for long.
-  const FetchContext locked_context{.priority = Priority::kLarge, .reason = "rewrite"};
+  const FetchContext context = MakeRewriteContext(/*blocks_commit=*/true);
   ASSIGN_OR_RETURN(const auto writer_lock, LockWriter());
   // An import or fork replaces all pages through this queue, and closes it.
   RETURN_IF_ERROR(CheckIsOpen(queue));
-  ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(locked_context));
-  ASSIGN_OR_RETURN(auto rebased, reader_->GetLoader().LoadSnapshot(
-                                     RebaseContent(rewritten, head.version.snapshot->GetContent()),
-                                     locked_context));
+  ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(context));
+  ASSIGN_OR_RETURN(
+      auto rebased,
+      reader_->GetLoader().LoadSnapshot(
+          RebaseContent(rewrite.content, head.version.snapshot->GetContent()), context));
+  const auto archive_source = [&options = engine_.options, source = rewrite.source,
+                               archived = rewrite.archived](Manifest& next) {
+    RetainRewrittenContent(source->manifest, archived, options, next);
+  };
   return queue.Enqueue({.snapshot = std::move(rebased),
-                        .edit =
-                            [&options = engine_.options, source, archived](Manifest& next) {
-                              RetainRewrittenContent(source->manifest, archived, options, next);
-                            },
-                        .uploads = std::move(uploads),
+                        .edit = archive_source,
+                        .uploads = std::move(rewrite.uploads),
                         .is_deferred = true});
 }
 

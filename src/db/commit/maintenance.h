@@ -3,14 +3,18 @@
 // Flush and compaction of one database, and the hints that follow them.
 //
 // Invariants:
-//  1. One rewrite runs at a time, and starts from a published manifest that includes the previous
-//     rewrite. The head then differs from its source by appended commits only.
+//  1. One rewrite holds the rewrite lock at a time, and starts from a published manifest that
+//     includes the previous rewrite. The head then differs from its source by appended commits
+//     only.
 //  2. Its result enters the queue that it started in, so a new epoch discards it.
 //  3. The write that publishes it also archives a copy of its source.
 //  4. A rewrite waits for its permit and memory before it takes the rewrite lock, and the flush of
 //     a full log needs neither. A commit therefore never waits for a rewrite of another database.
+//  5. One compaction holds the compaction lock at a time, and releases the rewrite lock while it
+//     writes its boot segment. After a flush in that time, it ends as a flush of a later source.
 
 #include "db/commit/ownership.h"
+#include "pack/pending_compaction.h"
 
 namespace coldpage {
 
@@ -55,6 +59,19 @@ class Maintenance {
     MemoryPool::Grant memory;
   };
 
+  // One flush or compaction, from its start until it is queued.
+  struct Rewrite {
+    CommitQueue& queue;
+    Admission admission;
+    FifoSemaphore::Permit lock;  // Of `rewrite_lock_`. Null after a failure to take it again.
+    ManifestPointer source;
+    std::shared_ptr<UploadBatch> uploads;
+    Content content;
+    ArchiveUploads archived;
+    bool needs_another_compaction = false;
+  };
+  using ContentWriter = std::function<Result<Content>(const PackContext&)>;
+
   RewriteKind GetDueKind(const Content& content, bool is_idle) const;
   bool IsDue(RewriteKind kind, const Content& content, bool is_idle) const;
   std::atomic<bool>& GetBackgroundFlag(RewriteKind kind);
@@ -64,10 +81,14 @@ class Maintenance {
   Status RunForegroundRewrite(CommitQueue& queue, Admission admission,
                               const ContentPredicate& is_needed);
   Status RunRewrite(CommitQueue& queue, Admission admission, const ContentPredicate& is_needed);
-  // Requires the rewrite lock.
-  Status PublishRewrite(CommitQueue& queue, const ManifestPointer& source, Admission admission);
-  Result<PublishOutcome> EnqueueRewrite(CommitQueue& queue, const ManifestPointer& source,
-                                        Admission admission);
+  // Also waits until the previous rewrite is published or refused.
+  Result<FifoSemaphore::Permit> LockRewrites();
+  Status PublishRewrite(Rewrite& rewrite);
+  Status UploadRewrite(Rewrite& rewrite);
+  Status UploadCompactionBesideFlushes(Rewrite& rewrite, const std::shared_ptr<Snapshot>& snapshot);
+  // Sets `rewrite.content` and `rewrite.archived`.
+  Status UploadContentAndArchive(Rewrite& rewrite, const ContentWriter& write_content);
+  Result<PublishOutcome> EnqueueRewrite(Rewrite& rewrite);
 
   // Writes a cleanup marker for the expiry of the versions that a flush of `source` archives.
   // Blocks.
@@ -81,7 +102,11 @@ class Maintenance {
   const std::string database_name_;
   const std::shared_ptr<VersionReader> reader_;
   Ownership& ownership_;
+  FifoSemaphore compaction_lock_;  // Taken before `rewrite_lock_`.
   FifoSemaphore rewrite_lock_;
+  // The compaction that has released the rewrite lock, and its queue. Guarded by `rewrite_lock_`.
+  std::weak_ptr<PendingCompaction> pending_compaction_;
+  const CommitQueue* compacted_queue_ = nullptr;
   std::optional<PublishOutcome> last_outcome_;  // Guarded by `rewrite_lock_`.
   // Consecutive rewrites that failed, the last one's error, and until when that is repeated without
   // another attempt. Guarded by `rewrite_lock_`.

@@ -222,6 +222,99 @@ TEST_F(RewriteIsolationTest, HeldFlushLeavesMemoryForLargeCommits) {
   EXPECT_LE(RunCommits(1, kPageCount), 6);
 }
 
+// A node's compaction whose upload is held while commits fill the log several times.
+class ConcurrentFlushTest : public RewriteIsolationTest {
+ protected:
+  static constexpr uint64_t kCommitCount = 100;
+
+  ConcurrentFlushTest() {
+    options_.pack_limits.compaction_overlay_bytes = kMiB;
+    options_.retention.reader_grace_period = 2s;
+    EXPECT_OK(node_->engine->Shutdown());
+    node_ = &StartNode("compacting");
+    RunCommits(1, kMiB / kTestPageSize);
+    EXPECT_OK(CompactDatabase(*node_->engine, kTenant));
+    RunCommits(1, 512 * kKiB / kTestPageSize);
+    runtime_.SleepFor(3s);
+    old_boot_ = GetManifest().content().boot();
+    node_->store->SetFaultHook([](const StoreRequest& request) {
+      const bool is_held =
+          request.key.find("/objects/") != std::string::npos && request.body.size() > 256 * kKiB;
+      return is_held ? StoreFault::HoldRequest() : StoreFault();
+    });
+    compaction_ = StartTask([this] { return CompactDatabase(*node_->engine, kTenant); });
+    EXPECT_TRUE(node_->store->WaitForHeldRequests(1));
+    const uint64_t flush_count = node_->engine->GetStats().flush_count;
+    EXPECT_LE(RunCommits(kCommitCount, 2), 2);  // One can follow the manifest write of a flush.
+    EXPECT_GE(node_->engine->GetStats().flush_count, flush_count + 5);
+    EXPECT_TRUE(HasOldBootSegment());
+  }
+
+  bool HasOldBootSegment() { return IsSameSegment(GetManifest().content().boot(), old_boot_); }
+
+  Status FinishCompaction() {
+    node_->Reconnect();
+    node_->store->ReleaseHeldRequests();
+    return compaction_.WaitForValue();
+  }
+
+  // Checks each version after a cleanup.
+  void ExpectHistoryUpTo(uint64_t last_counter) {
+    runtime_.SleepFor(10s);
+    ASSERT_OK(CollectGarbage(*tool_->engine, kTenant, false));
+    EXPECT_THAT(GetValueOrThrow(VerifyDatabase(*tool_->engine, kTenant)).problems,
+                testing::IsEmpty());
+    const TestProcess& reader = StartProcess();
+    uint64_t counter = 0;
+    for (const VersionInfo& info : GetVersions()) {
+      EXPECT_VALUE(reader.ReadAt(std::to_string(info.version)), counter++);
+    }
+    EXPECT_EQ(counter, last_counter + 1);
+  }
+
+  SegmentRef old_boot_;
+  Future<Status> compaction_{runtime_};
+};
+
+TEST_F(ConcurrentFlushTest, CompactionKeepsTheFlushedCommitsAndTheirHistory) {
+  ASSERT_OK(FinishCompaction());
+  EXPECT_FALSE(HasOldBootSegment());
+  EXPECT_LT(GetObjectBytes(GetManifest().content()), 1200 * kKiB);
+  ExpectHistoryUpTo(kCommitCount + 2);
+}
+
+TEST_F(ConcurrentFlushTest, ForkAndLabelKeepTheirVersionAfterTheCompaction) {
+  ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "fork"));
+  ASSERT_OK(CreateSnapshotLabel(*node_->engine, kTenant, "flushed"));
+  RunCommits(20, 2);
+  ASSERT_OK(FinishCompaction());
+  EXPECT_FALSE(HasOldBootSegment());
+  ExpectHistoryUpTo(kCommitCount + 22);
+  EXPECT_EQ(ReadCold("fork"), kCommitCount + 2);
+  EXPECT_VALUE(StartProcess().ReadAt("flushed"), kCommitCount + 2);
+}
+
+TEST_F(ConcurrentFlushTest, TakeoverDiscardsTheCompactionButNoCommit) {
+  ASSERT_OK(StartProcess().Increment(2));
+  RunCommits(20, 2);
+  EXPECT_TRUE(HasOldBootSegment());
+  std::ignore = FinishCompaction();  // The command can repeat it in the new epoch.
+  ExpectHistoryUpTo(kCommitCount + 23);
+}
+
+TEST_F(ConcurrentFlushTest, VeryLargeCommitDuringTheCompactionCausesAnother) {
+  const uint64_t compaction_count = node_->engine->GetStats().compaction_count;
+  node_->Reconnect();
+  MemoryPageChanges changes =
+      MemoryPageChanges::CompareFiles("", std::string(17 * kMiB, '0'), kTestPageSize);
+  ASSERT_OK(GetValueOrThrow(node_->BeginWrite())->Commit(changes));
+  RunCommits(20, 2);
+  ASSERT_OK(FinishCompaction());
+  runtime_.SleepFor(10s);
+  EXPECT_EQ(node_->engine->GetStats().compaction_count, compaction_count + 2);
+  EXPECT_EQ(ReadCold(), 20);
+}
+
 class FlushCostTest : public EngineFixture {
  protected:
   FlushCostTest() {
