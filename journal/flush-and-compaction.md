@@ -75,8 +75,25 @@ rows. [partial-knowledge.md](partial-knowledge.md#aged-tenants) confirms that.
 - A group below a quarter of the target size joins the output unless it is larger than that output.
   After 100,000 commits and 59 compactions, the 2 GB database had 71 objects in place of 61.
 
+## Flushes during a compaction
+
+One rewrite used to run at a time, so commits waited once the log had reached 4 MiB. After a transaction of 500 MB in a database
+of 1 GB, 32 writers of 8 kB rows paused for 13.4 to 13.9 s.
+
+| Option | Result |
+|---|---|
+| A larger log during a compaction | Rejected. Every manifest write repeats the log |
+| Uploading the log as segments, which stay valid across a rebase | Rejected. Each costs a cold query one request, and its diffs need their base pages |
+| Keeping the later records in memory, and flushing them onto the new boot segment | Rejected. Memory grows with the compaction's duration, every page is uploaded twice, and a flush can have dropped a large commit's objects |
+| **Ordinary flushes, and one more at the end, onto the new boot segment** | Chosen |
+
+The compaction needs only the numbers of the pages that changed after its source, the lowest page count, and the join index patches.
+Its last flush refers to the frames that the others uploaded, and encodes again the embedded pages that were diffs against the old
+boot segment. The format is unchanged, and the archive sees a flush. The same run then has a longest pause of 0.16 s.
+
+The flushes also keep the source's objects. Otherwise cleanup could delete one, 15 minutes after a flush replaced its last page, while the
+compaction still reads it.
+
 ## Limits
 
-- One rewrite runs at a time. A compaction of 2 GB takes about 1 s of processing plus its transfers,
-  and commits wait once the log reaches 4 MiB, after about 3,200 reference commits.
 - A compaction uploads each changed join index section whole. Those are most of its 34 MB at 2 GB.

@@ -4,9 +4,8 @@
 
 **Symptom:** After an update of a third of an 800 MB database, 32 writers saw no commit for 6 to 8 s.
 
-**Cause:** One rewrite runs at a time, so the flush of a full log waits for the compaction.
+**Cause:** One rewrite ran at a time, so the flush of a full log waited for the compaction.
 
-**Status:** Open. In a repeated run, the gap was 6.8 s, and none of 1,977 commits failed. The wait obeys the request's
-timeout and cancellation. Removing it needs a compaction that can be rebased over flushes, which was not attempted.
+**Fix:** [Flushes run during a compaction](../flush-and-compaction.md#flushes-during-a-compaction), which ends with a flush onto its own boot segment.
 
-**Test:** `test_compaction_stalls_commits` in tests/regressions, an expected failure.
+**Test:** `test_compaction_stalls_commits` in tests/regressions, and `ConcurrentFlushTest` in src/db/commit/maintenance_test.cc.
