@@ -25,6 +25,7 @@ std::vector<PageNumber> ListVisiblePages(Snapshot& base, PageChanges& changes) {
       base.GetPageCount() != changes.GetPageCount()) {
     return {1};
   }
+  if (pages.empty() || pages.front() != 1) return pages;
   const Bytes old_page = base.FindResidentPage(1);
   const Result<Bytes> new_page = changes.ReadPage(1);
   if (!new_page.ok() || new_page->size() != old_page.size()) return {1};
