@@ -5,6 +5,7 @@
 
 #include "tools/bench/experiments.h"
 #include "tools/bench/herd.h"
+#include "tools/bench/node_loss.h"
 #include "tools/bench/replay.h"
 #include "util/linked_sqlite.h"
 #include "util/process_limits.h"
@@ -92,6 +93,7 @@ class CommandLine {
     app_.option_defaults()->always_capture_default();
     AddReplayCommands();
     AddHerdCommand();
+    AddNodeLossCommand();
     AddClosedLoopCommands();
     AddColdCommands();
     AddPopulateCommand();
@@ -188,6 +190,28 @@ class CommandLine {
         ->check(CLI::NonNegativeNumber);
     command.add_option("--idle-s", herd_.idle_s, "Time without a request before each herd")
         ->check(CLI::NonNegativeNumber);
+  }
+
+  void AddNodeLossCommand() {
+    CLI::App& command = AddCommand(
+        "node-loss", "Replay a trace during which some nodes fail", 9,
+        [this](Benchmark& benchmark) { return RunNodeLoss(benchmark, replay_, node_loss_); });
+    AddReplayOptions(command, replay_);
+    const std::map<std::string, NodeFailure> failures = {
+        {"kill", NodeFailure::kKill},
+        {"pause", NodeFailure::kPause},
+        {"store-partition", NodeFailure::kStorePartition}};
+    command.add_option("--failure", node_loss_.failure, "kill, pause or store-partition")
+        ->transform(CLI::CheckedTransformer(failures).description(""))
+        ->type_name("TEXT")
+        ->default_str("pause");
+    command.add_option("--failed-nodes", node_loss_.failed_node_count, "Of --nodes");
+    command
+        .add_option("--fail-at-s", node_loss_.failure_time_s, "Time of the failure in the trace")
+        ->check(CLI::NonNegativeNumber);
+    command
+        .add_option("--window-s", node_loss_.window_s, "Reported separately, before and after it")
+        ->check(CLI::PositiveNumber);
   }
 
   void AddClosedLoopCommands() {
@@ -303,6 +327,7 @@ class CommandLine {
   std::map<std::string, BenchmarkOptions> options_;  // By subcommand.
   ReplayOptions replay_;
   HerdOptions herd_;
+  NodeLossOptions node_loss_;
   WarmReadOptions warm_reads_;
   CommitOptions commits_;
   CommitOptions hot_tenant_{.commit_count = 10'000, .client_count = 256};

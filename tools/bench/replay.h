@@ -42,6 +42,7 @@ class Replay {
   Status MeasureTrace();
 
   const QueryList& GetFirstQueries() const { return first_queries_; }
+  std::vector<Session> BuildTraceSessions() const { return BuildSessions(trace_, options_.speed); }
 
  private:
   Status AgeTemplates();

@@ -20,6 +20,8 @@ constexpr size_t kAdminConcurrency = 64;
 
 fs::path GetOwnDirectory() { return fs::read_symlink("/proc/self/exe").parent_path(); }
 
+std::string FormatNodeId(size_t number) { return fmt::format("bench-{}-{}", getpid(), number); }
+
 Result<Json> CallNode(const char* method, const std::string& node_url, std::string_view path) {
   rig::ClientRequest request{
       .method = method,
@@ -193,7 +195,7 @@ Status Testbed::StartNodes(size_t node_count) {
   StopNodes();
   for (size_t index = 0; index < node_count; ++index) {
     // A new id waits for no lease of a killed process.
-    const std::string node_id = fmt::format("bench-{}-{}", getpid(), started_node_count_++);
+    const std::string node_id = FormatNodeId(started_node_count_++);
     std::vector<std::string> arguments = {GetColdpagePath(),
                                           "serve",
                                           "--listen=127.0.0.1:0",
@@ -242,6 +244,21 @@ void Testbed::StopNodes(int signal_number) {
   }
   nodes_.clear();
   options_.node_urls.clear();
+}
+
+Result<std::set<std::string>> Testbed::FailNodes(size_t node_count, NodeFailure failure) {
+  std::set<std::string> node_ids;
+  for (size_t index = 0; index < node_count; ++index) {
+    const std::string node_id = FormatNodeId(started_node_count_ - nodes_.size() + index);
+    node_ids.insert(node_id);
+    if (failure == NodeFailure::kStorePartition) {
+      RETURN_IF_ERROR(
+          AddFault(Json({{"action", "blackhole"}, {"user_agent", "coldpage/" + node_id}}).dump()));
+    } else {
+      nodes_[index]->SendSignal(failure == NodeFailure::kKill ? SIGKILL : SIGSTOP);
+    }
+  }
+  return node_ids;
 }
 
 Status Testbed::DropCaches(bool keeps_disk_cache) const {

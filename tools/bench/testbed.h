@@ -2,6 +2,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cluster/membership.h"
 #include "tools/bench/child_process.h"
@@ -26,6 +27,9 @@ struct TestbedOptions {
   std::string rig_url;  // Without it, `store_url` has no counters and no profiles.
   std::vector<std::string> node_urls;
 };
+
+// To its peers, a paused node is like one that is cut off from them and from the store.
+enum class NodeFailure { kKill, kPause, kStorePartition };
 
 struct Traffic {
   double request_count = 0;
@@ -68,6 +72,8 @@ class Testbed {
   // Starts nodes with empty caches, and waits until each knows all. No effect unless OwnsNodes.
   Status StartNodes(size_t node_count);
   void StopNodes(int signal_number = SIGTERM);
+  // Applies `failure` to the first nodes, and returns their ids. Requires OwnsNodes.
+  Result<std::set<std::string>> FailNodes(size_t node_count, NodeFailure failure);
   // Makes every node finish its background work and drop its caches.
   Status DropCaches(bool keeps_disk_cache) const;
   // Deletes the nodes' preload files, and keeps the nodes cold until StartPreload.

@@ -9,9 +9,12 @@ from typing import Any, NamedTuple
 
 from application import QuerySampler
 from crm import CRM
-from generate import SIZE_WEIGHTS, build_active_trace, build_trace, sample_key, write_jsonl
+from generate import (MAX_ACTIVE_RATE_PER_MS, SIZE_WEIGHTS, build_active_trace, build_trace,
+                      sample_key, write_jsonl)
 
-SCENARIOS = ("steady", "sessions", "herd", "active")
+SCENARIOS = ("steady", "sessions", "herd", "active", "zipf")
+# In the zipf scenario, this share of the tenants has the highest rate, MAX_ACTIVE_RATE_PER_MS.
+ZIPF_HEAD_FRACTION = 0.07
 
 
 class Part(NamedTuple):
@@ -37,17 +40,32 @@ def make_request(tenant: str, sampler: QuerySampler, query_class: str,
             "statements": sampler.sample_statements(query_class, int(at_ms))}
 
 
+def build_zipf_trace(tenants: dict[str, QuerySampler], duration_s: int,
+                     rng: random.Random) -> list[dict[str, Any]]:
+    """Returns Poisson traffic in which a tenant's rate is inversely proportional to its rank."""
+    class_weights = CRM.first_query_weights | CRM.session_weights
+    requests = []
+    for rank, (tenant, sampler) in enumerate(tenants.items(), 1):
+        rate_per_ms = MAX_ACTIVE_RATE_PER_MS * min(ZIPF_HEAD_FRACTION * len(tenants) / rank, 1)
+        at_ms = 0.0
+        while (at_ms := at_ms + rng.expovariate(rate_per_ms)) < 1000 * duration_s:
+            requests.append(make_request(tenant, sampler, sample_key(rng, class_weights), at_ms))
+    return requests
+
+
 def build_part_trace(part: Part, tenants: dict[str, QuerySampler], warm_up_read_count: int,
                      rng: random.Random) -> list[dict[str, Any]]:
     if part.scenario == "active":
         trace = build_active_trace(CRM, tenants, part.duration_s, rng)
+    elif part.scenario == "zipf":
+        trace = build_zipf_trace(tenants, part.duration_s, rng)
     else:
         wakes_per_minute = max(round(60 * part.tenant_count / max(part.duration_s, 1)), 1)
         trace = build_trace(CRM, tenants, part.scenario, wakes_per_minute, rng)
     spread_s = part.duration_s if part.scenario == "herd" else 0
     for request in trace:
         request["at_ms"] += int(1000 * (part.start_s + spread_s * rng.random()))
-    if part.scenario == "active":
+    if part.scenario in ("active", "zipf"):
         trace += [make_request(tenant, sampler, sample_key(rng, CRM.first_query_weights),
                                1000 * part.start_s * rng.random())
                   for tenant, sampler in tenants.items() for _ in range(warm_up_read_count)]
