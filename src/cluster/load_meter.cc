@@ -5,8 +5,6 @@
 namespace coldpage {
 namespace {
 
-// The weight of the newest interval in the utilization.
-constexpr double kUtilizationWeight = 0.3;
 // An outlier's delay is above this multiple of the median of the other members.
 constexpr int kOutlierFactor = 4;
 // At most one in this many members is slow, so that the others can take the load.

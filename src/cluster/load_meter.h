@@ -27,6 +27,7 @@ class LoadMeter {
  public:
   static constexpr Duration kSampleInterval = std::chrono::milliseconds(50);
   static constexpr Duration kReportInterval = std::chrono::seconds(1);
+  static constexpr double kUtilizationWeight = 0.3;  // Of the newest interval.
   static constexpr Duration kMinSlowDelay = std::chrono::milliseconds(30);
   static constexpr int kMinSlowIntervalCount = 5;
   // A node stays slow for this long after its last outlier. Each relapse doubles the time.

@@ -99,6 +99,12 @@ void Membership::SetLoad(std::string_view node_id, const NodeLoad& load) {
   }
 }
 
+void Membership::ForgetLoad(std::string_view node_id) {
+  const MutexLock lock(mutex_);
+  const auto entry = FindEntry(entries_, node_id);
+  if (entry != entries_.end() && !entry->load.IsSlow()) entry->load_time = TimePoint::min();
+}
+
 std::optional<NodeLoad> Membership::FindLoad(std::string_view node_id) const {
   const TimePoint now = GetSystemRuntime().GetTime();
   const MutexLock lock(mutex_);
@@ -174,26 +180,31 @@ std::vector<Member> Membership::SelectMembers(
 }
 
 const Member* Membership::FindPlacement(std::string_view database_name,
-                                        std::span<const std::string> excluded_node_ids) const {
+                                        std::span<const std::string> excluded_node_ids,
+                                        bool is_forwarded) const {
   const uint64_t database_hash = ComputeChecksum(database_name);
+  const TimePoint now = GetSystemRuntime().GetTime();
   const Member* best_member = nullptr;
-  uint64_t best_score = 0;
+  std::pair<bool, uint64_t> best_rank;
   for (const Entry& entry : entries_) {
-    const uint64_t score = ComputePlacementScore(entry.node_hash, database_hash);
-    if (score < best_score || !IsActive(entry) ||
+    const bool is_preferred = entry.load_time + entry.load.slow_duration <= now ||
+                              (is_forwarded && entry.member.node_id == local_member_.node_id);
+    const std::pair rank(is_preferred, ComputePlacementScore(entry.node_hash, database_hash));
+    if (rank < best_rank || !IsActive(entry) ||
         std::ranges::count(excluded_node_ids, entry.member.node_id) > 0) {
       continue;
     }
     best_member = &entry.member;
-    best_score = score;
+    best_rank = rank;
   }
   return best_member;
 }
 
 std::optional<Member> Membership::FindRemotePlacement(
-    std::string_view database_name, std::span<const std::string> excluded_node_ids) const {
+    std::string_view database_name, std::span<const std::string> excluded_node_ids,
+    bool is_forwarded) const {
   const MutexLock lock(mutex_);
-  const Member* member = FindPlacement(database_name, excluded_node_ids);
+  const Member* member = FindPlacement(database_name, excluded_node_ids, is_forwarded);
   if (member == nullptr || member->node_id == local_member_.node_id) return std::nullopt;
   return *member;
 }

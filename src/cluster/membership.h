@@ -16,7 +16,8 @@ namespace coldpage {
 // This node's view of the cluster, and the placement of databases on it. Thread-safe.
 //
 // A suspected member stays known, and placement skips it. This node suspects itself while it does
-// not serve. Placement also skips a member that cannot read the store's format.
+// not serve. Placement also skips a member that cannot read the store's format, and a slow one
+// unless no other is left.
 class Membership {
  public:
   explicit Membership(Member local_member, std::string build_version = "");
@@ -39,6 +40,8 @@ class Membership {
 
   // Records the load that a member, or this node, has just reported.
   void SetLoad(std::string_view node_id, const NodeLoad& load);
+  // Keeps a member from getting further load until its next report.
+  void ForgetLoad(std::string_view node_id);
   // Returns nullopt if the member has reported no load within the last minute.
   std::optional<NodeLoad> FindLoad(std::string_view node_id) const;
   NodeLoad GetLocalLoad() const { return FindLoad(local_member_.node_id).value_or(NodeLoad()); }
@@ -56,9 +59,11 @@ class Membership {
   std::vector<Member> GetSuspectedMembers() const;
 
   // Returns the active member with the highest rendezvous score for the database. Returns nullopt
-  // if that is this node, or if no member is active.
-  std::optional<Member> FindRemotePlacement(
-      std::string_view database_name, std::span<const std::string> excluded_node_ids = {}) const;
+  // if that is this node, or if no member is active. With `is_forwarded`, this node is not skipped
+  // for being slow: a peer that does not know that would return the request.
+  std::optional<Member> FindRemotePlacement(std::string_view database_name,
+                                            std::span<const std::string> excluded_node_ids = {},
+                                            bool is_forwarded = false) const;
   // False while this node suspects itself.
   bool IsPlacedLocally(std::string_view database_name) const;
   // Returns at most `max_count` active members other than this node, highest score first.
@@ -84,8 +89,8 @@ class Membership {
   bool IsActive(const Entry& entry) const;
   // Returns null if no member is active.
   const Member* FindPlacement(std::string_view database_name,
-                              std::span<const std::string> excluded_node_ids = {}) const
-      REQUIRES(mutex_);
+                              std::span<const std::string> excluded_node_ids = {},
+                              bool is_forwarded = false) const REQUIRES(mutex_);
   std::vector<Member> SelectMembers(const std::function<bool(const Entry&)>& is_selected) const;
 
   const Member local_member_;

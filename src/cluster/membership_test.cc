@@ -57,6 +57,33 @@ TEST_F(MembershipTest, DatabasesMoveOnlyToANewMember) {
   }
 }
 
+TEST_F(MembershipTest, SlowMemberIsSkippedLikeASuspectedOne) {
+  membership_.SetSuspected("node-3", true);
+  const std::vector<std::string> expected_node_ids = PlaceDatabases(membership_);
+  membership_.SetSuspected("node-3", false);
+  membership_.SetLoad("node-3", {.slow_duration = std::chrono::hours(1)});
+  EXPECT_EQ(PlaceDatabases(membership_), expected_node_ids);
+  membership_.SetLoad("node-3", {});
+  EXPECT_NE(PlaceDatabases(membership_), expected_node_ids);
+}
+
+TEST_F(MembershipTest, SlowNodeForwardsAPeersRequestOnlyToABetterRank) {
+  const std::vector<std::string> node_ids = PlaceDatabases(membership_);
+  membership_.SetLoad("node-0", {.slow_duration = std::chrono::hours(1)});
+  for (int index = 0; index < kDatabaseCount; ++index) {
+    const std::string name = fmt::format("db{}", index);
+    ASSERT_FALSE(membership_.IsPlacedLocally(name));
+    const auto member = membership_.FindRemotePlacement(name, {}, /*is_forwarded=*/true);
+    ASSERT_EQ(member.value_or(MakeMember(0)).node_id, node_ids[index]);
+  }
+}
+
+TEST(LoneMembershipTest, SlowNodeWithoutPeersIsThePlacement) {
+  Membership membership(MakeMember(0));
+  membership.SetLoad("node-0", {.slow_duration = std::chrono::hours(1)});
+  EXPECT_TRUE(membership.IsPlacedLocally("db"));
+}
+
 TEST(LoneMembershipTest, NodeThatSuspectsItselfRunsQueriesButIsNoPlacement) {
   Membership membership(MakeMember(0));
   EXPECT_TRUE(membership.IsPlacedLocally("db"));

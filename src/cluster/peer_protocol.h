@@ -38,10 +38,16 @@ inline constexpr std::string_view kEntryProcessField = "Coldpage-Entry-Process";
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // In the reply to a probe or a forwarded query, and in a handover's requests: see NodeLoad.
 inline constexpr std::string_view kLoadField = "Coldpage-Load";
+// In a handover's requests: its reason, and the CPUs that the database uses.
+inline constexpr std::string_view kHandoverField = "Coldpage-Handover";
+// In its second request: the epoch that the sender has released.
+inline constexpr std::string_view kReleasedEpochField = "Coldpage-Released-Epoch";
+// Present in a read that its receiver runs, whichever node owns the database.
+inline constexpr std::string_view kOffloadedField = "Coldpage-Offloaded";
 // In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.
 inline constexpr std::string_view kVersionField = "Coldpage-Version";
 inline constexpr std::string_view kMaxFormatField = "Coldpage-Max-Format";
-// The sender of an announcement, or the member that an indirect probe is about.
+// The sender of an announcement or a handover, or the member that an indirect probe is about.
 inline constexpr std::string_view kNodeIdField = "Coldpage-Node-Id";
 inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";
 
@@ -53,6 +59,8 @@ inline constexpr std::string_view kCrashesPath = "/internal/crashes";
 inline constexpr std::string_view kDatabaseCrashesPath = "/internal/database-crashes";
 // The reply's body is Router::GetProcessName, also while the node does not serve.
 inline constexpr std::string_view kProcessNamePath = "/internal/process-name";
+// Followed by a database's name.
+inline constexpr std::string_view kHandoverPathPrefix = "/internal/handover/";
 // Each is followed by a baton.
 inline constexpr std::string_view kRenewStreamPathPrefix = "/internal/renew-stream/";
 inline constexpr std::string_view kCloseStreamPathPrefix = "/internal/close-stream/";

@@ -105,8 +105,8 @@ std::optional<Router::Hop> Router::ChooseHop(const RoutedRequest& request) const
   if (std::optional<Hop> hop = ChooseOwnerHop(request, owner)) return hop;
   const std::vector<std::string>& failed_node_ids = request.history.failed_node_ids;
   if (failed_node_ids.size() >= kMaxFailedNodeCount) return {};
-  std::optional<Member> peer =
-      membership_.FindRemotePlacement(request.database_name, failed_node_ids);
+  std::optional<Member> peer = membership_.FindRemotePlacement(
+      request.database_name, failed_node_ids, request.history.is_forwarded);
   if (!peer) return {};
   return Hop{*std::move(peer), {}, GetAcknowledgementTimeout(request)};
 }

@@ -157,6 +157,8 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(LoadMeter::kSampleInterval, [self] { self->SampleLoad(); });
+  self->periodic_tasks_.emplace_back(HandoverPlanner::kPlanInterval,
+                                     [self] { self->rebalancer_.RunDueHandovers(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] {
     self->memory_monitor_.CheckMemory();
     self->ReclaimMemory();
@@ -186,8 +188,8 @@ Node::Node(NodeOptions options, Resources resources)
       runner_(*engine_, options_.node_id,
               AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()),
               memory_budget_, metrics_, quarantine_),
-      hrana_endpoint_({*engine_, *membership_, router_, heartbeats_, runner_, stream_closer_,
-                       memory_budget_, metrics_}),
+      hrana_endpoint_({*engine_, *membership_, router_, rebalancer_, heartbeats_, runner_,
+                       stream_closer_, memory_budget_, metrics_}),
       admin_endpoint_(*engine_, *membership_, router_, heartbeats_, runner_.GetAdmission(),
                       temporary_directory_),
       server_(std::move(resources.server)) {
@@ -328,8 +330,18 @@ void Node::SampleLoad() {
                                                        : 1 - idle_fraction})) {
     return;
   }
-  membership_->SetLoad(options_.node_id,
-                       load_meter_.FinishInterval(membership_->GetPeerObservations()));
+  const NodeLoad load = load_meter_.FinishInterval(membership_->GetPeerObservations());
+  if (load.IsSlow() && !membership_->GetLocalLoad().IsSlow()) {
+    GetLogger().warn(
+        "pauses or the network delay this node by {:.0f} ms, so its databases move to other nodes "
+        "for at least {:.0f} s",
+        ToMilliseconds(load.delay), ToSeconds(load.slow_duration));
+  }
+  membership_->SetLoad(options_.node_id, load);
+}
+
+bool Node::IsDatabaseHeld(const std::string& database_name) {
+  return admin_request_count_ != 0 || runner_.GetStreams().HasNonPortableStream(database_name);
 }
 
 void Node::UpdateServingState() {

@@ -74,6 +74,8 @@ class Node {
   void UpdateServingState();
   void UpdateTemporaryLimit();
   void SampleLoad();
+  // See Rebalancer::NodeState.
+  bool IsDatabaseHeld(const std::string& database_name);
 
   const NodeOptions options_;
   const std::string listen_url_;
@@ -103,6 +105,12 @@ class Node {
       *engine_,  *membership_,         transport_,
       *locator_, runner_.GetStreams(), options_.query.transaction_idle_timeout};
   StreamRenewer stream_renewer_{*membership_, transport_, runner_.GetStreams()};
+  Rebalancer rebalancer_{*engine_,
+                         transport_,
+                         *membership_,
+                         {.is_serving = [this] { return is_serving_.load(); },
+                          .is_database_held = std::bind_front(&Node::IsDatabaseHeld, this)},
+                         {.cpu_count = options_.thread_count}};
   HranaEndpoint hrana_endpoint_;
   AdminEndpoint admin_endpoint_;
   ActivityEndpoint activity_endpoint_{*engine_, *membership_, transport_, runner_};

@@ -262,6 +262,9 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   }
   if (is_post && path.starts_with(kCloseStreamPathPrefix))
     return stream_closer_.HandleRequest(path);
+  if (is_post && path.starts_with(kHandoverPathPrefix)) {
+    return rebalancer_.HandleRequest(path, exchange.GetHead());
+  }
   if (is_post && path.starts_with("/internal/")) {
     const Status status = HandlePeerRequest(exchange);
     return path == kJoinPath && status.ok() ? router_.MakeProbeResponse()
@@ -353,7 +356,9 @@ HttpResponse Node::MakeMetricsResponse() {
       .resident_bytes = resident_bytes_,
       .request_memory_bytes = static_cast<uint64_t>(memory_budget_.GetUsage()),
       .temporary_file_bytes =
-          static_cast<uint64_t>(temporary_directory_.GetBudgets().disk_bytes->GetUsage())};
+          static_cast<uint64_t>(temporary_directory_.GetBudgets().disk_bytes->GetUsage()),
+      .load = membership_->GetLocalLoad(),
+      .rebalancer = rebalancer_.GetStats()};
   return {.content_type = "text/plain; version=0.0.4",
           .body = metrics_.Serialize(*engine_, gauges)};
 }

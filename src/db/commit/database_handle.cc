@@ -299,18 +299,43 @@ void DatabaseHandle::StartTakeoverIfDue() {
     return;
   }
   SpawnTask([this] {
-    const Status status = CatchExceptions([this] { return TakeOver(); });
+    const Status status = CatchExceptions([this] {
+      return TakeOver({.is_background = true,
+                       .live_owner_action = LiveOwnerAction::kFail,
+                       .check_manifest = CheckIsLive});
+    });
     if (!status.ok()) GetLogger().debug("no takeover of {}: {}", name_, status.ToString());
     next_takeover_time_ =
         engine_.runtime.GetTime() + (status.ok() ? Duration::zero() : kTakeoverRetryDelay);
   });
 }
 
-Status DatabaseHandle::TakeOver() {
-  ASSIGN_OR_RETURN(WriteAccess access,
-                   ownership_.Acquire({.is_background = true,
-                                       .live_owner_action = LiveOwnerAction::kFail,
-                                       .check_manifest = CheckIsLive}));
+Result<uint64_t> DatabaseHandle::ReleaseForSuccessor() {
+  RETURN_IF_ERROR(ownership_.Release(/*is_requested=*/true));
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  if (!latest || latest->manifest.owner().id() != 0) {
+    return MakeError(StatusCode::kFenced, "database {:?} still has an owner", name_);
+  }
+  return latest->manifest.epoch();
+}
+
+Status DatabaseHandle::TakeOverReleased(uint64_t released_epoch) {
+  RecordUse();
+  ownership_.ClaimReservation(released_epoch);
+  RETURN_IF_ERROR(reader_->GetTracker().Refresh());
+  const auto check_manifest = [&](const Manifest& manifest) {
+    const bool is_released = manifest.epoch() == released_epoch && manifest.owner().id() == 0;
+    return is_released || ownership_.IsOwner(manifest)
+               ? CheckIsLive(manifest)
+               : MakeError(StatusCode::kFenced, "database {:?} has another owner", name_);
+  };
+  return TakeOver({.is_background = true,
+                   .live_owner_action = LiveOwnerAction::kRouteToNode,
+                   .check_manifest = check_manifest});
+}
+
+Status DatabaseHandle::TakeOver(const AccessRequest& request) {
+  ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire(request));
   if (access.queue->IsOwner() || access.queue->HasUnresolvedWrite()) return {};
   std::shared_ptr<void> takeover_guard;
   if (const auto& lease = engine_.options.lease; lease && lease->begin_read_takeover) {

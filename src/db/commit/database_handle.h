@@ -50,6 +50,10 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   void RunIdleWork(bool is_nearly_evicted);
   // Releases the database in the background if it is idle, and placed on another node.
   void StartReleaseIfDue(const std::function<bool(const std::string&)>& is_in_use);
+  // The two steps of a handover. The first returns the released epoch. The second fails unless the
+  // newest manifest is that release, or this node has taken over since. Both block.
+  Result<uint64_t> ReleaseForSuccessor();
+  Status TakeOverReleased(uint64_t released_epoch);
   // Reads the manifest in the background if this process is its owner, which otherwise never does.
   void StartOwnerValidation();
   // Runs `task` in the background, and keeps this handle open until it ends.
@@ -77,7 +81,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   void StartTakeoverIfDue();
   void StartPreloadedTakeover(const ManifestPointer& preloaded);
   Status FinishTakeover(const ManifestPointer& saved);
-  Status TakeOver();
+  Status TakeOver(const AccessRequest& request);
   void StartRewriteIfDue(bool is_idle);
   // A null `permit` cancels the rewrite.
   void StartRewrite(RewriteKind kind, bool is_idle, FifoSemaphore::Permit permit);

@@ -88,6 +88,8 @@ class Ownership {
   // Writes `owner = none` if this process is the owner, after a bounded wait for the running
   // requests. `is_requested` reserves the database for the process that asked for it. Blocks.
   Status Release(bool is_requested, bool has_waiting_writer = false);
+  // Makes this process the one for which the release of `epoch` has reserved the database.
+  void ClaimReservation(uint64_t epoch) { requested_epoch_ = epoch; }
   // Returns whether a call with `has_waiting_writer` has started or overlapped the running release.
   bool IsReleasingForWriter() const;
   // As a requested Release, during which IsPreempted is true.

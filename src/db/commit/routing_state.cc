@@ -14,6 +14,11 @@ KnownOwner FindKnownOwner(Engine& engine, const std::string& database_name) {
   return database ? database->GetOwnership().GetKnownOwner() : KnownOwner();
 }
 
+bool IsOwnedLocally(Engine& engine, const std::string& database_name) {
+  const uint64_t incarnation = FindKnownOwner(engine, database_name).incarnation;
+  return incarnation != 0 && incarnation == GetLocalIncarnation(engine);
+}
+
 void ForgetOwner(Engine& engine, const std::string& database_name, uint64_t manifest_version) {
   if (const auto database = GetRegistry(engine).Find(database_name)) {
     database->GetOwnership().ForgetOwner(manifest_version);

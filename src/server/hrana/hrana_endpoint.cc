@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "cluster/peer_protocol.h"
+#include "fleet/statement_fingerprint.h"
 #include "format/keys.h"
 #include "server/admission/limits.h"
 #include "server/api/pipeline_parser.h"
@@ -13,6 +14,7 @@
 #include "server/query/pipeline_encoder.h"
 #include "server/query/request_identity.h"
 #include "server/streams/moved_stream.h"
+#include "util/checksum.h"
 #include "util/exceptions.h"
 #include "util/process_limits.h"
 
@@ -83,6 +85,22 @@ HttpResponse StreamDump(QueryRunner& runner, HttpExchange& exchange, const Acces
 std::string FindTransactionBaton(const HttpResponse& response) {
   const std::string baton = FindHeldBaton(response.body);
   return IsTransactionBaton(baton) ? baton : "";
+}
+
+// Returns whether a pipeline that only reads can leave a stream with a setting that cannot move.
+bool MayConfigureStream(const Pipeline& pipeline) {
+  return !ClosesStream(pipeline) &&
+         std::ranges::any_of(pipeline.statements, [](const BoundStatement& statement) {
+           return SqlTokenizer(statement.sql).ReadToken().Matches("PRAGMA");
+         });
+}
+
+uint64_t ComputeReadHash(const Query& query) {
+  uint64_t hash = ComputeChecksum(query.database_name);
+  for (const BoundStatement& statement : query.pipeline.statements) {
+    hash = hash * 31 + ComputeStatementFingerprint(statement.sql);
+  }
+  return hash;
 }
 
 // One pipeline or cursor request on its way through this node.
@@ -240,6 +258,10 @@ class RoutedQuery {
     request_.may_take_lock = effect == PipelineEffect::kLocks ||
                              (query_.allows_writes && (query_.stream_state.has_empty_transaction ||
                                                        MayLeaveTransactionOpen(query_.pipeline)));
+    if (IsOffloaded()) {
+      if (node_.rebalancer.AcceptsOffloadedReads()) return RunLocally();
+      return HttpResponse{.status_code = kNotServingStatusCode};
+    }
     for (;;) {
       if (request_.can_commit) AttachIdentity();
       ASSIGN_OR_RETURN(HttpResponse response, RouteToOwner());
@@ -290,12 +312,35 @@ class RoutedQuery {
     }
   }
 
+  bool IsOffloaded() const {
+    return is_forwarded_ && !exchange_.GetHead().FindField(kOffloadedField).empty();
+  }
+
+  DatabaseTraffic::QueryDescription DescribeTraffic() const {
+    if (query_.pipeline.baton) return {OwnershipUse::kHeldStream};
+    if (request_.can_commit || request_.may_take_lock || MayConfigureStream(query_.pipeline)) {
+      return {OwnershipUse::kNewStream};
+    }
+    if (!node_.rebalancer.MayOffloadReads() || IsOffloaded()) return {};
+    return {.read_hash = ComputeReadHash(query_)};
+  }
+
+  // Runs the query on this node, unless it is an expensive read of a hot database.
   Result<HttpResponse> RunLocally() {
     was_dispatched_ = true;
+    const DatabaseTraffic::QueryDescription description = DescribeTraffic();
+    if (description.read_hash) {
+      if (auto response = node_.rebalancer.OffloadRead(request_, *description.read_hash)) {
+        return *std::move(response);
+      }
+    }
+    DatabaseTraffic::Registration registration(node_.rebalancer.GetTraffic(), description);
+    RETURN_IF_ERROR(registration.BeginQuery(query_.database_name));
     was_last_copy_sent_ = false;
     query_.has_store_error = false;
     query_.may_be_resent = is_forwarded_ && request_.resendable_identity != nullptr;
     Result<HttpResponse> response = node_.runner.RunQuery(query_);
+    registration.SetCpuTime(GetThreadCpuTime() - query_.start_cpu_time);
     // The sender of a forwarded request has resent it after a stalled heartbeat.
     if (is_forwarded_ || !IsIsolated(node_.engine)) return response;
     const StatusCode code = response.status().code();

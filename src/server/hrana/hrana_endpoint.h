@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/router.h"
+#include "cluster/rebalancer.h"
 #include "server/auth/authenticator.h"
 #include "server/http/heartbeat_sender.h"
 #include "server/http/http_exchange.h"
@@ -20,6 +20,7 @@ class HranaEndpoint {
     Engine& engine;
     Membership& membership;
     Router& router;
+    Rebalancer& rebalancer;
     HeartbeatSender& heartbeats;
     QueryRunner& runner;
     StreamCloser& stream_closer;

@@ -5,6 +5,7 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
+#include "cluster/rebalancer.h"
 #include "db/engine/engine.h"
 
 namespace coldpage {
@@ -25,6 +26,8 @@ struct NodeGauges {
   uint64_t resident_bytes = 0;
   uint64_t request_memory_bytes = 0;
   uint64_t temporary_file_bytes = 0;
+  NodeLoad load;
+  RebalancerStats rebalancer;
 };
 
 // Thread-safe.

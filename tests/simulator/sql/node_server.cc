@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kProbeInterval = 1s;
+constexpr Duration kRebalanceInterval = 100ms;
 constexpr Duration kServerReceiveTimeout = 10s;
 
 Member GetHostMember(size_t host_index) {
@@ -27,12 +28,23 @@ QueryOptions DrawQueryOptions(Random& random, const ScheduleConfig& config) {
   return options;
 }
 
+// Computation takes no virtual time, so with these limits every read that overlaps another one can
+// be offloaded.
+PlacementOptions DrawPlacementOptions(Random& random, const ScheduleConfig& config) {
+  if (config.checks_recovery) return {.min_misplaced_time = 24h};  // It counts the takeovers.
+  return {.min_misplaced_time = random.DrawOneOf<Duration>({0s, 2s}),
+          .min_residence_time = random.DrawOneOf<Duration>({0s, 2s}),
+          .min_offloaded_read_cost = 0s,
+          .max_read_queue_time = 0s};
+}
+
 // The parts of a Node between its HttpServer and its Engine. The members are fixed.
 class NodeServer {
  public:
-  NodeServer(Process& process, Membership& membership, OwnerLocator& locator,
+  NodeServer(World& world, Process& process, Membership& membership, OwnerLocator& locator,
              const QueryOptions& options)
-      : process_(process),
+      : world_(world),
+        process_(process),
         membership_(membership),
         locator_(locator),
         runner_(engine_, membership.GetLocalMember().node_id, options, budget_, metrics_,
@@ -50,6 +62,7 @@ class NodeServer {
       if (!is_serving_) return;
       ReleaseMisplacedDatabases(engine_, std::bind_front(&QueryRunner::IsDatabaseInUse, &runner_));
     });
+    StartPeriodicTask(kRebalanceInterval, [this] { Rebalance(); });
     while (!process_.IsStopping() || (request_count_ > 0 && !process_.IsCrashed())) {
       RunMaintenance();
     }
@@ -73,6 +86,32 @@ class NodeServer {
         process_.GetRuntime().SleepFor(interval);
       }
     });
+  }
+
+  // While faults run, the node is at times overloaded or slow, and its peers have outdated loads.
+  void Rebalance() {
+    Random& random = world_.random;
+    const bool changes_load = world_.has_faults && changes_load_;
+    for (const Member& member : membership_.GetActiveMembers()) {
+      if (changes_load && !membership_.FindLoad(member.node_id))
+        membership_.SetLoad(member.node_id, {});
+    }
+    if (!changes_load || random.DrawChance(0.2)) {
+      membership_.SetLoad(membership_.GetLocalMember().node_id,
+                          changes_load
+                              ? NodeLoad{.cpu_utilization = random.DrawOneOf({0.0, 0.6, 1.0}),
+                                         .slow_duration = random.DrawOneOf<Duration>({0s, 0s, 2s})}
+                              : NodeLoad());
+    }
+    rebalancer_.RunDueHandovers();
+    const RebalancerStats stats = rebalancer_.GetStats();
+    const auto count_events = [&](std::string_view name, uint64_t RebalancerStats::*count) {
+      for (; counted_stats_.*count < stats.*count; ++(counted_stats_.*count))
+        world_.recorder.CountEvent(name);
+    };
+    count_events("path: handover", &RebalancerStats::sent_count);
+    count_events("path: abandoned handover", &RebalancerStats::abandoned_count);
+    count_events("path: offloaded read", &RebalancerStats::offloaded_read_count);
   }
 
   void RunMaintenance() {
@@ -105,6 +144,9 @@ class NodeServer {
     if (exchange.GetPath().starts_with(kCloseStreamPathPrefix)) {
       return stream_closer_.HandleRequest(exchange.GetPath());
     }
+    if (exchange.GetPath().starts_with(kHandoverPathPrefix)) {
+      return rebalancer_.HandleRequest(exchange.GetPath(), exchange.GetHead());
+    }
     if (exchange.GetPath() == kIndirectProbePath) {
       return {.status_code =
                   locator_.ProbeForPeer(engine_, exchange.GetHead().FindField(kNodeIdField))};
@@ -112,6 +154,7 @@ class NodeServer {
     return router_.MakeProbeResponse();
   }
 
+  World& world_;
   Process& process_;
   Engine& engine_ = process_.GetEngine();
   Membership& membership_;
@@ -128,8 +171,17 @@ class NodeServer {
   HeartbeatSender heartbeats_{[this] { return router_.IsStalled(); }};
   QueryRunner runner_;
   StreamCloser stream_closer_;
-  HranaEndpoint endpoint_{
-      {engine_, membership_, router_, heartbeats_, runner_, stream_closer_, budget_, metrics_}};
+  const bool changes_load_ = !world_.config.checks_recovery && world_.random.DrawChance(0.5);
+  RebalancerStats counted_stats_;
+  Rebalancer rebalancer_{engine_,
+                         transport_,
+                         membership_,
+                         {.is_serving = [this] { return is_serving_; },
+                          .is_database_held = std::bind_front(&StreamRegistry::HasNonPortableStream,
+                                                              &runner_.GetStreams())},
+                         DrawPlacementOptions(world_.random, world_.config)};
+  HranaEndpoint endpoint_{{engine_, membership_, router_, rebalancer_, heartbeats_, runner_,
+                           stream_closer_, budget_, metrics_}};
 };
 
 }  // namespace
@@ -150,7 +202,8 @@ void ServeOnHosts(World& world, Cluster& cluster, Network& network) {
     options.lease->url = membership->GetLocalMember().url;
     options.lease->locate_owner = std::bind_front(&OwnerLocator::LocateOwner, locator);
     return [&, membership, locator, host_index](Process& process) {
-      NodeServer(process, *membership, *locator, DrawQueryOptions(world.random, world.config))
+      NodeServer(world, process, *membership, *locator,
+                 DrawQueryOptions(world.random, world.config))
           .ServeUntilStopped(network, GetHostAddress(host_index).port);
     };
   });
