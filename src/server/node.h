@@ -21,6 +21,7 @@ class Node {
   ~Node();
 
   const std::string& GetListenUrl() const { return listen_url_; }
+  Engine& GetEngine() const { return *engine_; }
 
   // Reads the certificate, its key and further authorities. After an error, the previous ones stay.
   Status ReloadCertificates();
