@@ -14,8 +14,7 @@ enum class EntryKind : uint64_t {
   kDecodedFrame,
   kDecodedDirectory,
   kObjectBlock,  // On disk. `position` is the index of the block in its object.
-  kBlockBuffer,
-  kHydratedFrame
+  kBlockBuffer
 };
 
 // Every key but that of a boot hint names immutable bytes. Stored as is in disk cache files.

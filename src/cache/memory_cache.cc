@@ -41,39 +41,46 @@ const MemoryCache::Entry& MemoryCache::ClassQueues<kHook>::ChooseEvictedEntry() 
   return queues_[chosen].front();
 }
 
-void MemoryCache::Insert(const CacheKey& key, std::shared_ptr<const void> value,
-                         uint64_t value_bytes, RetentionClass retention) {
-  Item item{key, std::move(value), value_bytes, retention};
-  InsertItems({&item, 1});
+MemoryCache::~MemoryCache() {
+  const MutexLock lock(mutex_);
+  while (!index_.empty()) {
+    EntryList removed;
+    RemoveEntry(entries_.ChooseEvictedEntry().key, removed);
+  }
 }
 
-void MemoryCache::InsertItems(std::span<Item> items) {
-  EntryList added;
-  for (Item& item : items) {
-    added.push_back(std::make_unique<Entry>(Entry{item.key, std::move(item.value),
-                                                  item.value_bytes + kCacheEntryOverheadBytes,
-                                                  item.retention}));
-  }
+void MemoryCache::Insert(const CacheKey& key, std::shared_ptr<const void> value,
+                         uint64_t value_bytes, RetentionClass retention,
+                         std::span<const uint64_t> alias_positions) {
+  auto new_entry = std::make_unique<Entry>(Entry{
+      key,
+      std::move(value),
+      value_bytes + kCacheEntryOverheadBytes + alias_positions.size() * kCacheAliasOverheadBytes,
+      retention,
+      {alias_positions.begin(), alias_positions.end()}});
   EntryList removed;
   const MutexLock lock(mutex_);
-  for (std::unique_ptr<Entry>& entry : added) {
-    const CacheKey key = entry->key;
-    RemoveEntry(key, removed);
-    if (entry->charged_bytes > capacity_bytes_) continue;
-    while (entries_.GetTotalBytes() + entry->charged_bytes > capacity_bytes_) {
-      RemoveEntry(ChooseEvictedEntry(key.database_id).key, removed);
-    }
-    // The queues do not own the entry, so no allocation may fail after it is linked.
-    std::unique_ptr<Entry>& indexed_entry = index_[key];
-    try {
-      entry->database = &databases_[key.database_id];
-    } catch (const std::bad_alloc&) {
-      index_.erase(key);
-      throw;
-    }
-    entry->database->Add(*entry);
-    entries_.Add(*entry);
-    indexed_entry = std::move(entry);
+  RemoveEntry(key, removed);
+  if (new_entry->charged_bytes > capacity_bytes_) return;
+  while (entries_.GetTotalBytes() + new_entry->charged_bytes > capacity_bytes_) {
+    RemoveEntry(ChooseEvictedEntry(key.database_id).key, removed);
+  }
+  Entry*& indexed_entry = index_[key];
+  try {
+    new_entry->database = &databases_[key.database_id];
+  } catch (const std::bad_alloc&) {
+    index_.erase(key);
+    throw;
+  }
+  Entry* const entry = indexed_entry = new_entry.release();
+  entry->database->Add(*entry);
+  entries_.Add(*entry);
+  CacheKey alias = key;
+  for (const uint64_t position : alias_positions) {
+    alias.position = position;
+    if (position == key.position || index_.try_emplace(alias, entry).second) continue;
+    RemoveEntry(alias, removed);
+    index_.emplace(alias, entry);
   }
 }
 
@@ -154,8 +161,19 @@ const MemoryCache::Entry& MemoryCache::ChooseEvictedEntry(uint64_t inserting_dat
 void MemoryCache::RemoveEntry(const CacheKey& key, EntryList& removed) {
   const auto found = index_.find(key);
   if (found == index_.end()) return;
-  Entry& entry = *removed.emplace_back(std::move(found->second));
+  Entry& entry = *found->second;
+  if (entry.key != key) {
+    index_.erase(found);
+    return;
+  }
+  removed.emplace_back().reset(&entry);
   index_.erase(found);
+  CacheKey alias = entry.key;
+  for (const uint64_t position : entry.alias_positions) {
+    alias.position = position;
+    const auto slot = index_.find(alias);
+    if (slot != index_.end() && slot->second == &entry) index_.erase(slot);
+  }
   entries_.Remove(entry);
   entry.database->Remove(entry);
   if (entry.database->GetTotalBytes() == 0) databases_.erase(entry.key.database_id);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 #include <unordered_map>
+#include <vector>
 
 #include "cache/cache_key.h"
 #include "util/mutex.h"
@@ -15,6 +16,8 @@ namespace coldpage {
 
 // Charged for each entry: its node, its slot in the index and the control blocks of its value.
 inline constexpr uint64_t kCacheEntryOverheadBytes = 320;
+// Charged for each alias of an entry.
+inline constexpr uint64_t kCacheAliasOverheadBytes = 80;
 
 // A class can use the whole cache while it is not full. After that, eviction takes from the class
 // that is furthest above its share, so a scan cannot evict what other tenants use.
@@ -32,20 +35,14 @@ enum class RetentionClass {
 // When the cache is full, a database that holds more than a third of it replaces its own entries.
 class MemoryCache {
  public:
-  struct Item {
-    CacheKey key;
-    std::shared_ptr<const void> value;
-    uint64_t value_bytes = 0;
-    RetentionClass retention = RetentionClass::kData;
-  };
-
   explicit MemoryCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  ~MemoryCache();
 
-  // Replaces an existing entry. The kind of `key` determines the type of `value`.
+  // Replaces an existing entry. The kind of `key` determines the type of `value`. The entry also
+  // has the keys that differ from `key` only by one of `alias_positions`. Erasing or replacing such
+  // an alias leaves the entry under its other keys.
   void Insert(const CacheKey& key, std::shared_ptr<const void> value, uint64_t value_bytes,
-              RetentionClass retention);
-  // As Insert for each of `items`, but takes the lock once. Moves their values.
-  void InsertItems(std::span<Item> items);
+              RetentionClass retention, std::span<const uint64_t> alias_positions = {});
   // Has no effect if `key` is absent.
   void SetRetention(const CacheKey& key, RetentionClass retention);
 
@@ -71,6 +68,7 @@ class MemoryCache {
     std::shared_ptr<const void> value;
     uint64_t charged_bytes = 0;
     RetentionClass retention = RetentionClass::kData;
+    std::vector<uint64_t> alias_positions;
     DatabaseEntries* database = nullptr;
     Hook cache_hook;
     Hook database_hook;
@@ -106,14 +104,14 @@ class MemoryCache {
   const Entry& ChooseEvictedEntry(uint64_t inserting_database_id) const REQUIRES(mutex_);
   // Makes `entry` the most recently used one of the class `retention`.
   void RequeueEntry(Entry& entry, RetentionClass retention) REQUIRES(mutex_);
-  // Moves the entry to `removed`, which the caller destroys after it releases `mutex_`.
+  // Moves the entry to `removed`, which the caller destroys after it releases `mutex_`. If `key` is
+  // an alias, it removes only that.
   void RemoveEntry(const CacheKey& key, EntryList& removed) REQUIRES(mutex_);
 
   const uint64_t capacity_bytes_;
   mutable Mutex mutex_;
-  // Declared first, so that the entries outlive the queues.
-  boost::unordered_flat_map<CacheKey, std::unique_ptr<Entry>, CacheKeyHash> index_
-      GUARDED_BY(mutex_);
+  // The slot of an entry's own key owns it.
+  boost::unordered_flat_map<CacheKey, Entry*, CacheKeyHash> index_ GUARDED_BY(mutex_);
   ClassQueues<&Entry::cache_hook> entries_ GUARDED_BY(mutex_);
   std::unordered_map<uint64_t, DatabaseEntries> databases_ GUARDED_BY(mutex_);
 };

@@ -24,6 +24,17 @@ Status MakeFrameError(const FrameLocation& location, std::string_view problem) {
                    location.object_identity, problem);
 }
 
+// Returns the start of the zstd frame in `bytes`, which starts with a stored frame, or an empty
+// range if that is malformed.
+std::string_view SkipFrameHeader(std::string_view bytes, uint64_t& page_count) {
+  ByteReader reader(bytes);
+  reader.ReadBytes(kChecksumBytes);
+  page_count = reader.ReadVarint() & ~kEncodedPointersFlag;
+  if (page_count > kMaxFramePageCount) return {};
+  for (uint64_t index = 0; index < page_count; ++index) reader.ReadVarint();
+  return reader.ok() ? reader.GetRemaining() : std::string_view();
+}
+
 }  // namespace
 
 Bytes Frame::FindPage(PageNumber page_number) const {
@@ -67,13 +78,11 @@ std::vector<FrameLocation> SplitFrames(std::string_view bytes, uint64_t object_i
                                        uint64_t offset) {
   std::vector<FrameLocation> locations;
   while (bytes.size() > kChecksumBytes) {
-    ByteReader reader(bytes.substr(kChecksumBytes));
-    const uint64_t page_count = reader.ReadVarint() & ~kEncodedPointersFlag;
-    if (page_count > kMaxFramePageCount) break;
-    for (uint64_t index = 0; index < page_count; ++index) reader.ReadVarint();
-    const size_t compressed_size = reader.ok() ? FindCompressedSize(reader.GetRemaining()) : 0;
+    uint64_t page_count = 0;
+    const std::string_view compressed = SkipFrameHeader(bytes, page_count);
+    const size_t compressed_size = FindCompressedSize(compressed);
     if (compressed_size == 0) break;
-    const size_t length = bytes.size() - reader.GetRemaining().size() + compressed_size;
+    const size_t length = bytes.size() - compressed.size() + compressed_size;
     locations.push_back({object_identity, offset, static_cast<uint32_t>(length)});
     offset += length;
     bytes.remove_prefix(length);
@@ -92,7 +101,21 @@ Status VerifyFrame(std::string_view stored_bytes, const FrameLocation& location)
   return {};
 }
 
+size_t GetFramePageBytes(std::string_view stored_bytes) {
+  uint64_t page_count = 0;
+  const uint64_t byte_count = GetDecompressedSize(SkipFrameHeader(stored_bytes, page_count));
+  return page_count <= kMaxFramePageCount && byte_count <= page_count * kMaxPageSize ? byte_count
+                                                                                     : 0;
+}
+
 Result<Frame> DecodeFrame(std::string_view stored_bytes, const FrameLocation& location) {
+  const size_t byte_count = GetFramePageBytes(stored_bytes);
+  const auto buffer = std::make_shared_for_overwrite<char[]>(byte_count);
+  return DecodeFrame(stored_bytes, location, {buffer.get(), byte_count}, buffer);
+}
+
+Result<Frame> DecodeFrame(std::string_view stored_bytes, const FrameLocation& location,
+                          std::span<char> output, std::shared_ptr<const void> owner) {
   RETURN_IF_ERROR(VerifyFrame(stored_bytes, location));
   ByteReader reader(stored_bytes.substr(kChecksumBytes));
   const uint64_t flagged_count = reader.ReadVarint();
@@ -107,15 +130,15 @@ Result<Frame> DecodeFrame(std::string_view stored_bytes, const FrameLocation& lo
     page_number = previous_page_number + static_cast<PageNumber>(DecodeZigzag(reader.ReadVarint()));
     previous_page_number = page_number;
   }
-  ASSIGN_OR_RETURN(std::string pages, Decompress(reader.GetRemaining(), page_count * kMaxPageSize));
-  const size_t page_size = pages.size() / page_count;
-  if (pages.size() % page_count != 0 || !IsValidPageSize(page_size)) {
+  const size_t page_size = output.size() / page_count;
+  if (output.size() % page_count != 0 || !IsValidPageSize(page_size)) {
     return MakeFrameError(location, "has an invalid page size");
   }
+  RETURN_IF_ERROR(Decompress(reader.GetRemaining(), output));
   for (size_t index = 0; flagged_count != page_count && index < page_count; ++index) {
-    DecodeCellPointers(std::span(pages).subspan(index * page_size, page_size));
+    DecodeCellPointers(output.subspan(index * page_size, page_size));
   }
-  frame.pages = Bytes(std::move(pages));
+  frame.pages = Bytes(std::move(owner), {output.data(), output.size()});
   return frame;
 }
 

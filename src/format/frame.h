@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -29,7 +30,7 @@ struct FrameLocation {
 
 // The decompressed pages of one frame.
 struct Frame {
-  std::vector<PageNumber> page_numbers;
+  boost::container::small_vector<PageNumber, 2> page_numbers;
   Bytes pages;  // Concatenated in the order of `page_numbers`.
 
   // Returns an empty range if the frame does not hold `page_number`.
@@ -54,5 +55,11 @@ std::vector<FrameLocation> SplitFrames(std::string_view bytes, uint64_t object_i
 Status VerifyFrame(std::string_view stored_bytes, const FrameLocation& location);
 // Verifies and decompresses a frame.
 Result<Frame> DecodeFrame(std::string_view stored_bytes, const FrameLocation& location);
+// Returns the size of the pages of a frame, which is not verified, or zero if it is malformed.
+size_t GetFramePageBytes(std::string_view stored_bytes);
+// As DecodeFrame, into `output`, which has the size that GetFramePageBytes returns. `owner` keeps
+// it valid.
+Result<Frame> DecodeFrame(std::string_view stored_bytes, const FrameLocation& location,
+                          std::span<char> output, std::shared_ptr<const void> owner);
 
 }  // namespace coldpage

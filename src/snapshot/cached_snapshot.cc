@@ -117,16 +117,7 @@ bool CachedSnapshot::HasMissingParts() const {
 }
 
 bool CachedSnapshot::NeedsPartRequest(PageNumber page_number) const {
-  const auto is_part_missing = [&] {
-    const Result<std::optional<FrameLocation>> location = view_->FindFrame(page_number);
-    // An embedded page can be a diff against one in a part.
-    return IsMissingPartError(location.ok() && !*location
-                                  ? view_->ReadPage(page_number, nullptr).status()
-                                  : location.status());
-  };
-  if (!HasMissingParts() || !is_part_missing()) return false;
-  stores_.boot_parts->InstallCachedParts(*view_, TableBucketSet().set());
-  return is_part_missing();
+  return HasMissingParts() && IsMissingPartError(LocatePage(page_number).status());
 }
 
 Status CachedSnapshot::LoadMoreParts(const FetchContext& context) {
@@ -140,11 +131,27 @@ void CachedSnapshot::Hydrate(bool is_transaction_end) {
   });
 }
 
+Result<std::optional<FrameLocation>> CachedSnapshot::LocatePage(PageNumber page_number) const {
+  const auto find_frame = [&]() -> Result<std::optional<FrameLocation>> {
+    Result<std::optional<FrameLocation>> location = view_->FindFrame(page_number);
+    if (!location.ok() || *location || !HasMissingParts()) return location;
+    // An embedded page can be a diff against one in a part.
+    const Status status = view_->ReadPage(page_number, nullptr).status();
+    if (IsMissingPartError(status)) return status;
+    return location;
+  };
+  Result<std::optional<FrameLocation>> location = find_frame();
+  if (!IsMissingPartError(location.status())) return location;
+  stores_.boot_parts->InstallCachedParts(*view_, TableBucketSet().set());
+  return find_frame();
+}
+
 Bytes CachedSnapshot::FindResidentPage(PageNumber page_number) {
-  if (NeedsPartRequest(page_number)) return {};
+  const Result<std::optional<FrameLocation>> location = LocatePage(page_number);
+  if (!location.ok()) return {};
   std::shared_ptr<const Frame> frame;
-  if (const std::optional<FrameLocation> location = FindFrameLocation(page_number)) {
-    frame = stores_.frames->FindFrame(*location);
+  if (*location) {
+    frame = stores_.frames->FindFrame(**location);
     if (!frame) return {};
     stores_.hot_pages->RecordRead(page_number);
   }
@@ -153,9 +160,9 @@ Bytes CachedSnapshot::FindResidentPage(PageNumber page_number) {
 }
 
 bool CachedSnapshot::IsPageRequested(PageNumber page_number) {
-  if (NeedsPartRequest(page_number)) return false;
-  const std::optional<FrameLocation> location = FindFrameLocation(page_number);
-  return !location || stores_.frames->IsFrameRequested(*location);
+  const Result<std::optional<FrameLocation>> location = LocatePage(page_number);
+  if (!location.ok()) return !IsMissingPartError(location.status());
+  return !*location || stores_.frames->IsFrameRequested(**location);
 }
 
 Result<Bytes> CachedSnapshot::ReadPage(PageNumber page_number, const FetchContext& context) {
@@ -195,12 +202,12 @@ Status CachedSnapshot::ReadPages(std::span<const PageNumber> page_numbers,
 
 Future<Status> CachedSnapshot::FetchPages(std::span<const PageNumber> page_numbers,
                                           const FetchContext& context, bool is_last_round) {
-  if (std::ranges::any_of(page_numbers, std::bind_front(&CachedSnapshot::NeedsPartRequest, this)) &&
-      stores_.boot_parts->ListBucketsInFlight(*view_).none()) {
+  bool needs_part_request = false;
+  const std::vector<OrderedFrame> frames = ListFrames(page_numbers, &needs_part_request);
+  if (needs_part_request && stores_.boot_parts->ListBucketsInFlight(*view_).none()) {
     stores_.boot_parts->PrefetchParts(*view_, context);
   }
-  return stores_.frames->FetchFrames(GetContent(), ListFrames(page_numbers), context,
-                                     is_last_round);
+  return stores_.frames->FetchFrames(GetContent(), frames, context, is_last_round);
 }
 
 uint64_t CachedSnapshot::EstimateFetchBytes(std::span<const PageNumber> page_numbers) {
@@ -231,14 +238,19 @@ std::optional<FrameLocation> CachedSnapshot::FindFrameLocation(PageNumber page_n
   return location.ok() ? *location : std::nullopt;
 }
 
-std::vector<OrderedFrame> CachedSnapshot::ListFrames(
-    std::span<const PageNumber> page_numbers) const {
+std::vector<OrderedFrame> CachedSnapshot::ListFrames(std::span<const PageNumber> page_numbers,
+                                                     bool* needs_part_request) const {
   std::vector<OrderedFrame> frames;
   const uint64_t page_size = GetPageSize();
   for (size_t index = 0; index < page_numbers.size(); ++index) {
-    const std::optional<FrameLocation> location = FindFrameLocation(page_numbers[index]);
-    if (location && (frames.empty() || frames.back().location != *location)) {
-      frames.push_back({*location, index * page_size});
+    const Result<std::optional<FrameLocation>> location =
+        needs_part_request != nullptr ? LocatePage(page_numbers[index])
+                                      : view_->FindFrame(page_numbers[index]);
+    if (!location.ok()) {
+      if (needs_part_request != nullptr)
+        *needs_part_request |= IsMissingPartError(location.status());
+    } else if (*location && (frames.empty() || frames.back().location != **location)) {
+      frames.push_back({**location, index * page_size});
     }
   }
   if (!std::ranges::is_sorted(frames, {}, &OrderedFrame::location)) {

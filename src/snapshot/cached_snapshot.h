@@ -61,12 +61,16 @@ class CachedSnapshot final : public Snapshot {
 
  private:
   bool HasMissingParts() const;
+  // As ContentView::FindFrame, but first installs the cached parts if the page needs one.
+  Result<std::optional<FrameLocation>> LocatePage(PageNumber page_number) const;
   // Returns whether the page's part is missing, and no cache has it.
   bool NeedsPartRequest(PageNumber page_number) const;
   // Loads the parts in flight if there are any, and otherwise all. Blocks.
   Status LoadMoreParts(const FetchContext& context);
-  // Returns the frames of the pages, sorted by location and without duplicates.
-  std::vector<OrderedFrame> ListFrames(std::span<const PageNumber> page_numbers) const;
+  // Returns the frames of the pages, sorted by location and without duplicates. Sets the optional
+  // `needs_part_request` if NeedsPartRequest is true of some page.
+  std::vector<OrderedFrame> ListFrames(std::span<const PageNumber> page_numbers,
+                                       bool* needs_part_request = nullptr) const;
   std::vector<ObjectRange> ListUnrequestedFrames(std::span<const PageNumber> page_numbers) const;
 
   const PageStores stores_;

@@ -5,20 +5,20 @@
 namespace coldpage {
 namespace {
 
-// Batches that are never read stay queued. This limits their memory to a few hundred kilobytes.
-constexpr size_t kMaxQueuedBatchCount = 2048;
+// Extents that are never read stay queued. This limits their memory to a few hundred kilobytes.
+constexpr size_t kMaxQueuedExtentCount = 2048;
 // One range that a scan has read then pays for all the ranges that have arrived with it.
-constexpr size_t kBatchesPerDenseRead = 32;
+constexpr size_t kExtentsPerDenseRead = 32;
 
 }  // namespace
 
-void DecodeQueue::AddBatch(const std::shared_ptr<DecodeBatch>& batch) {
-  BatchMap& batches = batch->is_speculative ? speculative_batches_ : exact_batches_;
-  batches.emplace(batch->position, batch);
-  while (batches.begin()->second.expired()) batches.erase(batches.begin());
-  if (batches.size() <= kMaxQueuedBatchCount) return;
-  const bool is_first_passed = batches.begin()->first < read_position_;
-  batches.erase(is_first_passed ? batches.begin() : std::prev(batches.end()));
+void DecodeQueue::AddExtent(const std::shared_ptr<FrameExtent>& extent) {
+  ExtentMap& extents = extent->is_speculative ? speculative_extents_ : exact_extents_;
+  extents.emplace(extent->position, extent);
+  while (extents.begin()->second.expired()) extents.erase(extents.begin());
+  if (extents.size() <= kMaxQueuedExtentCount) return;
+  const bool is_first_passed = extents.begin()->first < read_position_;
+  extents.erase(is_first_passed ? extents.begin() : std::prev(extents.end()));
 }
 
 // A join reads several trees at once, so the window also extends backwards.
@@ -29,36 +29,36 @@ void DecodeQueue::SetWindow(uint64_t read_position, uint64_t window_bytes) {
 }
 
 void DecodeQueue::RecordDenseRead() {
-  speculative_budget_ = std::min(speculative_budget_ + kBatchesPerDenseRead, kMaxQueuedBatchCount);
+  speculative_budget_ = std::min(speculative_budget_ + kExtentsPerDenseRead, kMaxQueuedExtentCount);
 }
 
-size_t DecodeQueue::CountDueBatches(size_t max_count) const {
-  const size_t exact_count = CountInWindow(exact_batches_, max_count);
-  return exact_count + CountInWindow(speculative_batches_,
+size_t DecodeQueue::CountDueExtents(size_t max_count) const {
+  const size_t exact_count = CountInWindow(exact_extents_, max_count);
+  return exact_count + CountInWindow(speculative_extents_,
                                      std::min(max_count - exact_count, speculative_budget_));
 }
 
-std::shared_ptr<DecodeBatch> DecodeQueue::TakeBatch() {
-  if (auto batch = TakeFromWindow(exact_batches_)) return batch;
-  auto batch = speculative_budget_ > 0 ? TakeFromWindow(speculative_batches_) : nullptr;
-  if (batch) --speculative_budget_;
-  return batch;
+std::shared_ptr<FrameExtent> DecodeQueue::TakeExtent() {
+  if (auto extent = TakeFromWindow(exact_extents_)) return extent;
+  auto extent = speculative_budget_ > 0 ? TakeFromWindow(speculative_extents_) : nullptr;
+  if (extent) --speculative_budget_;
+  return extent;
 }
 
-size_t DecodeQueue::CountInWindow(const BatchMap& batches, size_t max_count) const {
+size_t DecodeQueue::CountInWindow(const ExtentMap& extents, size_t max_count) const {
   size_t count = 0;
-  for (auto entry = batches.lower_bound(window_start_);
-       count < max_count && entry != batches.end() && entry->first < window_end_; ++entry) {
+  for (auto entry = extents.lower_bound(window_start_);
+       count < max_count && entry != extents.end() && entry->first < window_end_; ++entry) {
     ++count;
   }
   return count;
 }
 
-std::shared_ptr<DecodeBatch> DecodeQueue::TakeFromWindow(BatchMap& batches) const {
-  while (CountInWindow(batches, 1) > 0) {
-    auto entry = batches.lower_bound(read_position_);
-    if (entry == batches.end() || entry->first >= window_end_) --entry;
-    if (auto batch = batches.extract(entry).mapped().lock()) return batch;
+std::shared_ptr<FrameExtent> DecodeQueue::TakeFromWindow(ExtentMap& extents) const {
+  while (CountInWindow(extents, 1) > 0) {
+    auto entry = extents.lower_bound(read_position_);
+    if (entry == extents.end() || entry->first >= window_end_) --entry;
+    if (auto extent = extents.extract(entry).mapped().lock()) return extent;
   }
   return nullptr;
 }

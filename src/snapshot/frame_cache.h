@@ -3,25 +3,10 @@
 #include <atomic>
 
 #include "snapshot/database_access.h"
-#include "snapshot/decode_queue.h"
+#include "snapshot/frame_extent.h"
 #include "snapshot/hydrator.h"
 
 namespace coldpage {
-
-// The memory cache's entry for a frame.
-struct CachedFrame {
-  CachedFrame(const FrameLocation& frame_location, Bytes bytes, RetentionClass retention_class)
-      : location(frame_location), stored_bytes(std::move(bytes)), retention(retention_class) {}
-
-  const FrameLocation location;
-  const Bytes stored_bytes;            // Must not be a slice of a larger buffer.
-  std::shared_ptr<DecodeBatch> batch;  // Optional.
-  // Owned by a cache entry of its own. It is written once, before `is_decoded` is set.
-  std::weak_ptr<const Frame> decoded;
-  std::atomic<bool> is_decoded = false;
-  mutable std::atomic<RetentionClass> retention;
-  mutable std::atomic<uint32_t> read_count = 0;
-};
 
 // Hydrated frames that a scan is about to read.
 struct HydratedBatch {
@@ -36,7 +21,9 @@ class FrameCache {
  public:
   struct ReadResult {
     std::shared_ptr<const Frame> frame;  // Null if the frame is in no cache.
-    std::shared_ptr<DecodeBatch> batch;  // Set only on the first read of a frame.
+    // Set only on the first read of a fetched frame, with the number of its frames that were read.
+    std::shared_ptr<FrameExtent> extent;
+    size_t read_frame_count = 0;
     bool is_first_hydrated_read = false;
   };
 
@@ -48,31 +35,42 @@ class FrameCache {
   Bytes FindStoredBytes(const FrameLocation& location);
   bool Contains(const FrameLocation& location) const;
 
-  // Adds to the memory cache. A pinned frame is not evicted before it is read or unpinned.
-  void InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries, bool is_pinned = false);
-  void UnpinFrames(const DecodeBatch& batch);
-  // Decodes the unread frames of `batch`, which does not count as a read. Call it once at most.
-  void DecodeAhead(const DecodeBatch& batch);
+  // Returns an extent with a copy of the frames at `locations`, which are in one object. `bytes`
+  // starts at `offset` of that object.
+  std::shared_ptr<FrameExtent> CreateExtent(std::span<const FrameLocation> locations,
+                                            std::string_view bytes, uint64_t offset) const;
+  // Adds to the memory cache. While it has `pinned_bytes`, it is not evicted.
+  void InsertExtent(const std::shared_ptr<FrameExtent>& extent);
+  // Adds one frame to the memory cache. `stored_bytes` must not be a slice of a larger buffer.
+  std::shared_ptr<FrameExtent> InsertFrame(const FrameLocation& location, Bytes stored_bytes,
+                                           RetentionClass retention);
+  // Applies the retention class of `extent`, unless it is pinned.
+  void UpdateRetention(const FrameExtent& extent);
+  // Decodes the unread frames of `extent`, which does not count as a read.
+  void DecodeAhead(FrameExtent& extent);
   // Returns the whole frames at the start of `range` that are hydrated. A frame must start there.
   HydratedBatch ReadHydratedBatch(const ObjectRange& range);
-  void DecodeAhead(const HydratedBatch& batch);
+  // Returns null if the first frame is damaged.
+  std::shared_ptr<FrameExtent> DecodeHydratedBatch(const HydratedBatch& batch);
 
  private:
+  using SlotIndexes = boost::container::small_vector<uint32_t, 64>;
+
+  // Returns an extent without bytes.
+  std::shared_ptr<FrameExtent> CreateEmptyExtent(std::span<const FrameLocation> locations) const;
+  ReadResult ReadFromExtent(std::shared_ptr<FrameExtent> extent, const FrameLocation& location);
   ReadResult ReadHydratedFrame(const FrameLocation& location);
-  // Queues the frame at `location` for the disk cache unless it is part of a scan. The scan of
-  // another database can evict its block from memory.
-  void WriteHydratedFrameToDisk(const FrameLocation& location);
-  CacheKey MakeKey(const FrameLocation& location, EntryKind kind) const;
-  // Verifies and decompresses `entry`. Returns null for a damaged frame, and removes it.
-  std::shared_ptr<const Frame> DecodeEntry(CachedFrame& entry);
-  // As DecodeEntry, for a new entry that replaces any other.
-  std::shared_ptr<const Frame> DecodeAndInsert(const FrameLocation& location, Bytes stored_bytes,
-                                               RetentionClass retention);
-  MemoryCache::Item MakeStoredItem(const std::shared_ptr<CachedFrame>& entry) const;
-  MemoryCache::Item MakeDecodedItem(const FrameLocation& location,
-                                    const std::shared_ptr<const Frame>& frame) const;
-  // Returns the class of a frame from read-ahead or hydration at its first read.
-  RetentionClass ClassifyFirstRead(const FrameLocation& location);
+  // Verifies and decompresses the frames at `indexes` in that order, up to a limit of bytes. Each
+  // is readable at once. A damaged one ends the call, and is removed from the caches.
+  // `stored_bytes` has the layout of FrameExtent::stored_bytes.
+  std::shared_ptr<DecodedFrames> DecodeSlots(FrameExtent& extent, const SlotIndexes& indexes,
+                                             std::string_view stored_bytes);
+  // As DecodeSlots, and caches the result. Returns the first frame, or null if it is damaged.
+  std::shared_ptr<const Frame> DecodeAndInsert(FrameExtent& extent, const SlotIndexes& indexes);
+  // Queues a frame from read-ahead or hydration for the disk cache unless it is part of a scan, and
+  // returns its class. Call it at the first read of the frame.
+  RetentionClass ClassifyFirstRead(const FrameLocation& location, const FrameExtent& extent,
+                                   size_t index, bool is_sequential);
 
   const DatabaseAccess& access_;
   Hydrator& hydrator_;

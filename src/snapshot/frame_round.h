@@ -40,7 +40,7 @@ struct FrameRound {
   // Null unless it pins its frames. A spill reserves disk space instead, until it is written.
   std::shared_ptr<ReservationQueue::Reservation> frame_memory;
   std::vector<std::weak_ptr<FrameRange>> waiting_ranges;  // Until `frame_memory` is granted.
-  std::vector<std::weak_ptr<DecodeBatch>> pinned_batches;
+  std::vector<std::weak_ptr<FrameExtent>> pinned_extents;
   size_t unfinished_range_count = 0;
   TimePoint last_reply_time;
 };

@@ -10,12 +10,12 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kRecentMissInterval = std::chrono::seconds(3);
-// Stored bytes that take about 0.2 ms to decompress, which is the most that a batch delays a
+// Stored bytes that take about 0.2 ms to decompress, which is the most that an extent delays a
 // reader.
-constexpr uint64_t kDecodeBatchBytes = 64 * kKiB;
-constexpr size_t kBatchesPerWorker = 4;
+constexpr uint64_t kExtentBytes = 64 * kKiB;
+constexpr size_t kExtentsPerWorker = 4;
 // Smaller, because no frame of such a batch is readable before its last one.
-constexpr uint64_t kHydratedBatchBytes = kDecodeBatchBytes / 2;
+constexpr uint64_t kHydratedBatchBytes = kExtentBytes / 2;
 constexpr uint64_t kExpectedCompressionRatio = 4;
 // These decompress about 2 GB/s of stored bytes, which is more than SQLite reads.
 constexpr size_t kMaxWorkerCount = 6;
@@ -34,15 +34,14 @@ FrameStore::~FrameStore() {
 
 std::shared_ptr<const Frame> FrameStore::FindFrame(const FrameLocation& location) {
   FrameCache::ReadResult result = cache_.ReadFrame(location);
-  if (result.batch) RecordFirstRead(*result.batch);
+  if (result.extent) RecordFirstRead(*result.extent, result.read_frame_count);
   if (result.is_first_hydrated_read) RecordHydratedRead(location);
   return std::move(result.frame);
 }
 
 void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
                              RetentionClass retention) {
-  const auto entry = std::make_shared<CachedFrame>(location, std::move(stored_bytes), retention);
-  cache_.InsertFrames({&entry, 1});
+  cache_.InsertFrame(location, std::move(stored_bytes), retention);
 }
 
 void FrameStore::Hydrate(const ContentView& view, SectionStore& sections, bool is_transaction_end,
@@ -141,33 +140,34 @@ Future<Status> FrameStore::FetchFrames(const Content& content, std::span<const O
   return SharedRequest::JoinAll(runtime_, requests);
 }
 
-std::shared_ptr<DecodeBatch> FrameStore::CacheBatch(
+std::shared_ptr<FrameExtent> FrameStore::CacheExtent(
     const FrameRange& range, const Bytes& body, std::span<const OrderedFrame> frames,
     const std::weak_ptr<ReservationQueue::Reservation>& frame_memory) {
   const FrameRound& round = *range.round;
-  const bool is_pinned = !frame_memory.expired();
-  auto batch = std::make_shared<DecodeBatch>();
-  batch->position = frames.front().position;
-  batch->is_speculative = round.priority >= Priority::kSpeculative;
-  batch->frame_memory = frame_memory;
-  std::vector<std::shared_ptr<CachedFrame>> entries;
-  for (uint64_t byte_count = 0; byte_count < kDecodeBatchBytes && entries.size() < frames.size();) {
-    const FrameLocation& location = frames[entries.size()].location;
+  boost::container::small_vector<FrameLocation, 64> locations;
+  for (uint64_t byte_count = 0; byte_count < kExtentBytes && locations.size() < frames.size();) {
+    const FrameLocation& location = locations.emplace_back(frames[locations.size()].location);
     // The stored size of a frame that compresses very well understates its work.
     byte_count += std::max<uint64_t>(location.length, kKiB);
-    if (is_pinned) batch->pinned_bytes += location.length + kCacheEntryOverheadBytes;
-    // A slice would keep the whole reply in memory, gaps included, without being charged for it.
-    const Bytes bytes(std::string(
-        body.view().substr(location.offset - range.range.range.offset, location.length)));
-    entries.push_back(std::make_shared<CachedFrame>(location, bytes, round.retention));
-    entries.back()->batch = batch;
-    if (round.retention == RetentionClass::kData) {
-      access_->cache->InsertOnDisk(access_->MakeKey(location), bytes);
-    }
   }
-  batch->frames.assign(entries.begin(), entries.end());
-  cache_.InsertFrames(entries, is_pinned);
-  return batch;
+  // A slice would keep the whole reply in memory, gaps included, without being charged for it.
+  const std::shared_ptr<FrameExtent> extent = cache_.CreateExtent(
+      {locations.data(), locations.size()}, body.view(), range.range.range.offset);
+  extent->position = frames.front().position;
+  extent->is_fetched = true;
+  extent->is_read_ahead = round.retention == RetentionClass::kReadAhead;
+  extent->is_speculative = round.priority >= Priority::kSpeculative;
+  extent->frame_memory = frame_memory;
+  extent->retention = round.retention;
+  if (!frame_memory.expired()) {
+    extent->pinned_bytes =
+        extent->stored_bytes.size() + locations.size() * kCacheEntryOverheadBytes;
+  }
+  for (size_t index = 0; !extent->is_read_ahead && index < locations.size(); ++index) {
+    access_->cache->InsertOnDisk(access_->MakeKey(locations[index]), extent->GetStoredBytes(index));
+  }
+  cache_.InsertExtent(extent);
+  return extent;
 }
 
 Result<Bytes> FrameStore::WaitForFrame(const FrameLocation& location, FrameRange& range,
@@ -193,14 +193,13 @@ Result<Bytes> FrameStore::WaitForFrame(const FrameLocation& location, FrameRange
   return bytes->Slice(location.offset - range.awaited_start_offset, location.length);
 }
 
-void FrameStore::RecordFirstRead(DecodeBatch& batch) {
-  const size_t read_count = ++batch.read_frame_count;
-  if (read_count == batch.frames.size()) UnpinBatch(batch);
-  const bool is_dense = batch.is_speculative && read_count == batch.frames.size() / 2 + 1;
+void FrameStore::RecordFirstRead(FrameExtent& extent, size_t read_count) {
+  if (read_count == extent.slots.size()) UnpinExtent(extent);
+  const bool is_dense = extent.is_speculative && read_count == extent.slots.size() / 2 + 1;
   if (read_count > 1 && !is_dense) return;
   const MutexLock lock(mutex_);
   if (read_count > 1) decode_queue_.RecordDenseRead();
-  decode_queue_.SetWindow(batch.position, access_->cache->GetDecodeWindowBytes());
+  decode_queue_.SetWindow(extent.position, access_->cache->GetDecodeWindowBytes());
   StartWorkerIfDue();
 }
 
@@ -227,9 +226,9 @@ void FrameStore::RecordHydratedRead(const FrameLocation& location) {
 
 void FrameStore::StartWorkerIfDue() {
   if (worker_count_ == kMaxWorkerCount) return;
-  const size_t needed_count = (worker_count_ + 1) * kBatchesPerWorker;
+  const size_t needed_count = (worker_count_ + 1) * kExtentsPerWorker;
   if (queued_replies_.size() <= worker_count_ && hydrated_batches_.size() <= 2 * worker_count_ &&
-      decode_queue_.CountDueBatches(needed_count) < needed_count) {
+      decode_queue_.CountDueExtents(needed_count) < needed_count) {
     return;
   }
   std::atomic<size_t>& total_count = access_->cache->GetWorkerCount();
@@ -271,14 +270,14 @@ bool FrameStore::RunNextJob() {
     hydrated_batches_.pop_front();
     StartWorkerIfDue();
     const ScopedUnlock unlock(mutex_);
-    cache_.DecodeAhead(hydrated_batch);
+    cache_.DecodeHydratedBatch(hydrated_batch);
     return true;
   }
-  const std::shared_ptr<DecodeBatch> batch = decode_queue_.TakeBatch();
-  if (!batch) return false;
+  const std::shared_ptr<FrameExtent> extent = decode_queue_.TakeExtent();
+  if (!extent) return false;
   StartWorkerIfDue();
   const ScopedUnlock unlock(mutex_);
-  cache_.DecodeAhead(*batch);
+  cache_.DecodeAhead(*extent);
   return true;
 }
 

@@ -19,7 +19,7 @@ namespace coldpage {
 class FrameStore : public std::enable_shared_from_this<FrameStore> {
  public:
   explicit FrameStore(std::shared_ptr<const DatabaseAccess> access) : access_(std::move(access)) {}
-  // Waits for the workers, which start no further batch.
+  // Waits for the workers, which start no further job.
   ~FrameStore();
 
   // Returns null if the frame is in no cache.
@@ -101,7 +101,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   bool ReserveFrameMemory(std::span<const RangePointer> ranges);
   void MarkWaitingForMemory(FrameRange& range) REQUIRES(mutex_);
   void StartWaitingRanges(FrameRound& round);
-  void UnpinBatch(DecodeBatch& batch);
+  void UnpinExtent(FrameExtent& extent);
   void UnpinRound(FrameRound& round) REQUIRES(mutex_);
   void UnpinGrantedRounds(const FetchScope* scope) REQUIRES(mutex_);
   void StartPinTimer() REQUIRES(mutex_);
@@ -112,20 +112,20 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
 
   // Caches the first few of `frames`, which are in the reply `body` to `range`. They are pinned
   // unless `frame_memory` has expired.
-  std::shared_ptr<DecodeBatch> CacheBatch(
+  std::shared_ptr<FrameExtent> CacheExtent(
       const FrameRange& range, const Bytes& body, std::span<const OrderedFrame> frames,
       const std::weak_ptr<ReservationQueue::Reservation>& frame_memory);
   // Blocks until `range` has finished, and meanwhile acts as a worker. Returns the stored bytes of
   // `location`, or an empty range after a spill. The current CancellationScope ends a scope's wait.
   Result<Bytes> WaitForFrame(const FrameLocation& location, FrameRange& range,
                              const FetchScope* scope);
-  void RecordFirstRead(DecodeBatch& batch);
+  void RecordFirstRead(FrameExtent& extent, size_t read_count);
   // Queues the hydrated frames that follow `location` for the workers, if it belongs to a scan.
   void RecordHydratedRead(const FrameLocation& location);
   // Starts one more worker if there is enough work for it, and an idle CPU.
   void StartWorkerIfDue() REQUIRES(mutex_);
   void RunWorker();
-  // Caches one reply or decodes one batch, with `mutex_` released. Returns false if none is due.
+  // Caches one reply or decodes one extent, with `mutex_` released. Returns false if none is due.
   bool RunNextJob() REQUIRES(mutex_);
 
   const std::shared_ptr<const DatabaseAccess> access_;

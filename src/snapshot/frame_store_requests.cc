@@ -274,18 +274,18 @@ void FrameStore::FinishRange(const RangePointer& range, Result<Bytes> body) {
   MutexLock lock(mutex_);
   const std::weak_ptr frame_memory = round.frame_memory;
   lock.unlock();
-  std::vector<std::shared_ptr<DecodeBatch>> batches;
+  std::vector<std::shared_ptr<FrameExtent>> extents;
   for (std::span frames = range->frames; body.ok() && !frames.empty();) {
-    batches.push_back(CacheBatch(*range, *body, frames, frame_memory));
-    frames = frames.subspan(batches.back()->frames.size());
+    extents.push_back(CacheExtent(*range, *body, frames, frame_memory));
+    frames = frames.subspan(extents.back()->slots.size());
   }
   lock.lock();
-  for (const auto& batch : batches) {
-    if (round.priority != Priority::kBackground) decode_queue_.AddBatch(batch);
+  for (const auto& extent : extents) {
+    if (round.priority != Priority::kBackground) decode_queue_.AddExtent(extent);
     if (round.frame_memory) {
-      round.pinned_batches.push_back(batch);
+      round.pinned_extents.push_back(extent);
     } else {
-      UnpinBatch(*batch);
+      UnpinExtent(*extent);
     }
   }
   RemoveRange(*range);
@@ -307,7 +307,7 @@ void FrameStore::RemoveRange(FrameRange& range) {
   }
   if (IsScanPriority(round.priority)) --scan_range_count_;
   round.last_reply_time = runtime_.GetTime();
-  if (--round.unfinished_range_count == 0 && round.pinned_batches.empty()) UnpinRound(round);
+  if (--round.unfinished_range_count == 0 && round.pinned_extents.empty()) UnpinRound(round);
   range.reply_memory.reset();
   range.is_waiting_for_memory = false;
   range.is_finished = true;

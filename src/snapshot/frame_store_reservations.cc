@@ -72,16 +72,16 @@ void FrameStore::StartWaitingRanges(FrameRound& round) {
   }
 }
 
-void FrameStore::UnpinBatch(DecodeBatch& batch) {
-  const uint64_t byte_count = batch.pinned_bytes.exchange(0);
+void FrameStore::UnpinExtent(FrameExtent& extent) {
+  const uint64_t byte_count = extent.pinned_bytes.exchange(0);
   if (byte_count == 0) return;
-  cache_.UnpinFrames(batch);
-  if (const auto frame_memory = batch.frame_memory.lock()) frame_memory->ReleaseBytes(byte_count);
+  cache_.UpdateRetention(extent);
+  if (const auto frame_memory = extent.frame_memory.lock()) frame_memory->ReleaseBytes(byte_count);
 }
 
 void FrameStore::UnpinRound(FrameRound& round) {
-  for (const std::weak_ptr<DecodeBatch>& weak_batch : std::exchange(round.pinned_batches, {})) {
-    if (const auto batch = weak_batch.lock()) UnpinBatch(*batch);
+  for (const std::weak_ptr<FrameExtent>& weak_extent : std::exchange(round.pinned_extents, {})) {
+    if (const auto extent = weak_extent.lock()) UnpinExtent(*extent);
   }
   round.frame_memory.reset();
 }

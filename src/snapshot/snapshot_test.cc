@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <random>
+#include <set>
+#include <thread>
 
 #include "format/keys.h"
 #include "snapshot/hydrated_blocks.h"
@@ -146,6 +149,45 @@ TEST_F(SnapshotTest, WideRoundSendsEstimatedRequestsAndFetchesOnlyDamagedFrameAg
   FetchAllPages(*snapshot);
   EXPECT_TRUE(ReadAllPages(snapshot).substr(kPageSize) == file_.substr(kPageSize));
   EXPECT_EQ(store_.GetCounters().request_count, size.request_count + 1);
+}
+
+TEST_F(SnapshotTest, ScanCachesAndDecodesFramesByExtent) {
+  const auto snapshot = Wake({.hydrates = false});
+  ASSERT_OK(FetchAllPages(*snapshot).WaitForValue());
+  store_.ResetCounters();
+  for (PageNumber page_number = 1; page_number <= snapshot->GetPageCount(); ++page_number) {
+    ExpectPage(*snapshot, page_number);
+  }
+  EXPECT_EQ(store_.GetCounters().request_count, 0);
+  std::set<std::shared_ptr<const void>> extents;
+  size_t page_count = 0;
+  for (PageNumber page_number = 1; page_number <= snapshot->GetPageCount(); ++page_number) {
+    const auto location = GetValueOrThrow(snapshot->GetView().FindFrame(page_number));
+    if (!location) continue;
+    ++page_count;
+    extents.insert(
+        cache_->GetMemory().Find<void>({ComputeChecksum(database_.GetName()), EntryKind::kFrame,
+                                        location->object_identity, location->offset}));
+  }
+  EXPECT_FALSE(extents.contains(nullptr));
+  EXPECT_LT(extents.size(), page_count / 20);
+}
+
+TEST_F(SnapshotTest, RandomReadsOfExtentsSurviveEvictions) {
+  const auto snapshot = Wake({.memory_bytes = 3 * kMiB, .hydrates = false});
+  ASSERT_OK(FetchAllPages(*snapshot).WaitForValue());
+  std::vector<std::jthread> readers;
+  for (unsigned seed = 0; seed < 4; ++seed) {
+    readers.emplace_back([&, seed] {
+      std::minstd_rand random(seed + 1);
+      PageNumber index = 0;
+      for (int count = 0; count < 3000; ++count) {
+        index = (random() % 8 == 0 ? random() : index + 1) % snapshot->GetPageCount();
+        ExpectPage(*snapshot, index + 1);
+        if (count % 500 == 0) cache_->GetMemory().EvictBytes(kMiB);
+      }
+    });
+  }
 }
 
 TEST_F(SnapshotTest, WorkersDecodeHydratedFramesAheadOfAScanUpToADamagedOne) {

@@ -66,25 +66,35 @@ std::string Compress(std::string_view input, int level, std::string_view prefix)
 }
 
 Result<std::string> Decompress(std::string_view frame, size_t max_bytes, std::string_view prefix) {
-  const BorrowedContext<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx, ZSTD_sizeof_DCtx> borrowed;
-  ZSTD_DCtx* const context = borrowed.GetPointer();
-  // The error values of ZSTD_getFrameContentSize are the two largest integers.
-  const uint64_t content_size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (content_size >= ZSTD_CONTENTSIZE_ERROR || content_size > max_bytes) {
+  const uint64_t content_size = GetDecompressedSize(frame);
+  if (content_size == UINT64_MAX || content_size > max_bytes) {
     return MakeError(StatusCode::kCorrupt, "zstd frame has no content size within max_bytes={}",
                      max_bytes);
   }
+  std::string content(content_size, '\0');
+  RETURN_IF_ERROR(Decompress(frame, std::span(content), prefix));
+  return content;
+}
+
+Status Decompress(std::string_view frame, std::span<char> output, std::string_view prefix) {
+  const BorrowedContext<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx, ZSTD_sizeof_DCtx> borrowed;
+  ZSTD_DCtx* const context = borrowed.GetPointer();
   ZSTD_DCtx_reset(context, ZSTD_reset_session_and_parameters);
   if (!prefix.empty() && ZSTD_isError(ZSTD_DCtx_refPrefix(context, prefix.data(), prefix.size()))) {
     throw std::bad_alloc();  // After the reset, only the allocation of a dictionary can fail.
   }
-  std::string content(content_size, '\0');
   const size_t result =
-      ZSTD_decompressDCtx(context, content.data(), content.size(), frame.data(), frame.size());
-  if (result != content_size) {
+      ZSTD_decompressDCtx(context, output.data(), output.size(), frame.data(), frame.size());
+  if (result != output.size()) {
     return MakeError(StatusCode::kCorrupt, "malformed zstd frame: {}", ZSTD_getErrorName(result));
   }
-  return content;
+  return {};
+}
+
+uint64_t GetDecompressedSize(std::string_view frame) {
+  // The error values of ZSTD_getFrameContentSize are the two largest integers.
+  const uint64_t content_size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  return content_size >= ZSTD_CONTENTSIZE_ERROR ? UINT64_MAX : content_size;
 }
 
 size_t FindCompressedSize(std::string_view bytes) {
