@@ -190,11 +190,12 @@ void ConnectionPool::ReleaseConnection(const ConnectionPointer& connection,
     address.idle_connections.push_back(connection);
   } else {
     --address.connection_count;
-    // A connection that was in use is replaced, unlike one that has expired.
+    // A connection that was in use is replaced, unlike one that has expired. Under saturation,
+    // CountDueConnects postpones that.
     const Supply supply = MeasureSupply();
-    if (disposition != Disposition::kExpired && !is_saturated_ &&
+    if (disposition != Disposition::kExpired &&
         supply.idle_count + supply.opening_count + requested_connect_count_ <
-            spare_connection_count_) {
+            std::max(spare_connection_count_, GetMinConnectionCount())) {
       ++requested_connect_count_;
     }
   }

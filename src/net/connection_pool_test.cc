@@ -270,6 +270,17 @@ TEST_F(ConnectionPoolTest, SaturatedTlsPoolIsNotRenewed) {
   EXPECT_EQ(RunIdlePeriod(20s).connect_count, 0);
 }
 
+TEST_F(ConnectionPoolTest, ReplacesCancelledConnectionsWhenSaturationEnds) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  pool_->SetSaturated(true);
+  for (int request_index = 0; request_index < 100; ++request_index) {
+    pool_->ReleaseConnection(AcquireConnection(), ConnectionPool::Disposition::kClose);
+  }
+  EXPECT_EQ(OpenDueConnections(), 0);
+  pool_->SetSaturated(false);
+  EXPECT_EQ(OpenDueConnections(), 100);
+}
+
 TEST_F(ConnectionPoolTest, SaturatedTlsPoolGrowsOnlyForALongQueue) {
   CreatePool(64, 1, /*uses_tls=*/true);
   pool_->SetSaturated(true);
