@@ -238,7 +238,11 @@ void AdmissionController::Dispatch(TimePoint now) {
   while (Ticket* const ticket = PopRunnableTicket(now)) {
     // One tenant's backlog must not cost the wakes of others their duplicates.
     if (!ticket->is_scan_ && now - ticket->state_start_time_ > kTargetDelay) {
-      load_monitor_.ReportLoad(ticket->is_wake_ ? LoadState::kSaturated : LoadState::kBusy);
+      // The wakes of a surge arrive together, so they wait for each other also on idle CPUs.
+      const bool is_backlog = load_monitor_.GetBottleneck() != Bottleneck::kLink ||
+                              now - ticket->state_start_time_ > kMaxFullLinkReservedTime;
+      load_monitor_.ReportLoad(ticket->is_wake_ && is_backlog ? LoadState::kSaturated
+                                                              : LoadState::kBusy);
     }
     StartRunning(*ticket, now);
   }

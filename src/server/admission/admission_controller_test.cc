@@ -226,6 +226,19 @@ TEST_F(AdmissionControllerTest, ASmallSurgeStartsAtOnceAndOnlyALargeOneLacksCpuT
   EXPECT_EQ(load_monitor_.GetBottleneck(), Bottleneck::kCpu);
 }
 
+TEST_F(AdmissionControllerTest, WakesOfASurgeThatWaitForEachOtherDoNotLackCpuTime) {
+  // Each wake holds a slot for 15 ms, so the last two wait for 45 ms.
+  for (int index = 0; index < 8; ++index) {
+    runtime_.Spawn([this, index] {
+      Ticket ticket(controller_, MakeWake(std::to_string(index)));
+      ASSERT_OK(ticket.Admit());
+      runtime_.SleepFor(15ms);
+    });
+  }
+  runtime_.SleepFor(100ms);
+  EXPECT_EQ(load_monitor_.GetBottleneck(), Bottleneck::kLink);
+}
+
 TEST_F(AdmissionControllerTest, NoWakeStartsWhileTheStoreThrottles) {
   load_monitor_.SetThrottled(true);
   StartWakes(1, 0ms);
