@@ -129,6 +129,11 @@ class PlanningPrefetcher final : public Prefetcher {
   Pass ResumeOrPlanRound(std::span<const BoundStatement> statements, bool has_missed_page,
                          const FetchContext& context);
   PlanOptions GetPlanOptions() const;
+  // Returns whether `plan` has chosen its fetches at lower prices than the current ones.
+  bool HasLoadRisen(Plan& plan) const {
+    return scheduler_.GetCostModel().GetInputs().spare_fraction <
+           plan.GetState().policy.GetCostModel().GetInputs().spare_fraction;
+  }
   size_t GetFirstBatchPageCount() const {
     return std::max<size_t>(
         std::min(kFirstBatchPageBytes, snapshot_->GetMaxPrefetchBytes()) / snapshot_->GetPageSize(),
@@ -249,6 +254,8 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     if (!WaitForArrival(arrival)) return pass;
     run_again();
   }
+  // A surge shows only after its first wakes have started to plan.
+  if (HasLoadRisen(*pass.plan)) run_again();
   for (const SectionRecorder& recorder : compiled.recorders) {
     recorder.RecordOverruns(pass.plan->GetState().reader, fleet_state_);
   }
@@ -316,9 +323,14 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
     request_.has_dependent_round = !is_last_round || pass.plan->HasUnknownSeeks();
     requested_bytes += FetchBatch(batch, large_priority, is_last_round, context);
   };
+  const auto fetch_speculation = [&] {
+    const PageBatch batch = pass.plan->PredictSpeculation(pass.speculation);
+    // The first miss on an omitted page plans again.
+    fetch(HasLoadRisen(*pass.plan) ? PageBatch() : batch, Priority::kSpeculative);
+  };
   PageBatch requested_batch = pass.batch;
   fetch(pass.batch, Priority::kLarge);
-  fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
+  fetch_speculation();
   const CostModel& model = state.policy.GetCostModel();
   const auto get_step_time = [&, first_step = state.budget.GetStepCount()] {
     return GetNominalStepTime(static_cast<double>(state.budget.GetStepCount() - first_step));
@@ -334,7 +346,7 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
     std::ranges::copy(pass.batch.pages, std::back_inserter(requested_batch.pages));
     if (!pass.batch.is_last) continue;
     pass.speculation = pass.plan->ChooseSpeculation();
-    fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
+    fetch_speculation();
   }
   if (!pass.batch.is_last) {
     read_ahead_.Start(snapshot_, pass.plan, requested_batch, requested_bytes, kPlannedWindowBytes,

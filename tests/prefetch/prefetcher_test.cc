@@ -173,6 +173,14 @@ TEST(FallbackTest, FetchesFewerWholeTreesUnderLoad) {
   EXPECT_LT(bounded.requested_page_count, result.requested_page_count / 2) << bounded;
 }
 
+TEST(FallbackTest, FetchesFewerWholeTreesIfASurgeStartsWhileItPlans) {
+  const ReplayResult idle = GetShopDatabase().Replay({{kJoinSql}}, {{.uses_join_index = false}});
+  const ReplayResult surge = GetShopDatabase().Replay(
+      {{kJoinSql}}, {.prefetch = {.uses_join_index = false}, .starts_surge = true});
+  EXPECT_EQ(surge.round_count, idle.round_count + 1) << surge;
+  EXPECT_LT(surge.requested_page_count, idle.requested_page_count * 2 / 3) << surge;
+}
+
 TEST(FallbackTest, LooksPastALimitWhoseFilterIsUnknown) {
   // One order in 100 has a long body.
   const ReplayResult result = GetShopDatabase().Replay(
@@ -248,6 +256,16 @@ TEST_P(ScanTest, KeepsABoundedWindowInFront) {
   EXPECT_LE(result.round_count, knows_statements ? 4 : 10) << result;
   EXPECT_GE(result.GetPrecision(), 0.99);
   EXPECT_LT(result.max_unread_page_count, result.read_page_count);
+}
+
+TEST(ReadAheadTest, WindowGrowsWithTheScanUnderLoad) {
+  TestDatabase database(R"(
+    CREATE TABLE files(body BLOB);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 6000)
+    INSERT INTO files SELECT randomblob(3500) FROM series;)");
+  const ReplayResult result =
+      database.Replay({{"SELECT count(*) FROM files"}}, {.costs = {.spare_fraction = 1.0 / 32}});
+  EXPECT_LE(result.round_count, 6) << result;
 }
 
 INSTANTIATE_TEST_SUITE_P(

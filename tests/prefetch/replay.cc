@@ -11,7 +11,8 @@ namespace {
 
 class RecordingFleetState final : public FleetState {
  public:
-  explicit RecordingFleetState(ReplayResult& result) : result_(result) {}
+  RecordingFleetState(ReplayResult& result, Task on_statement)
+      : result_(result), on_statement_(std::move(on_statement)) {}
 
   Status Refresh() override { return {}; }
   Status LoadJoinColumns() override { return {}; }
@@ -26,6 +27,7 @@ class RecordingFleetState final : public FleetState {
   void RecordStatement(std::string_view, uint64_t, std::span<const SectionUse> sections,
                        const TableBucketSet&) override {
     result_.sections.insert(result_.sections.end(), sections.begin(), sections.end());
+    on_statement_();
   }
   std::optional<double> PredictStepCount(uint64_t) const override { return std::nullopt; }
   void RecordStepCount(uint64_t, uint32_t) override {}
@@ -33,6 +35,7 @@ class RecordingFleetState final : public FleetState {
 
  private:
   ReplayResult& result_;
+  const Task on_statement_;
 };
 
 class RoundCountingSnapshot final : public Snapshot, private SectionSource {
@@ -163,14 +166,17 @@ ReplayResult ReplayStatements(PackedDatabase& database, const std::string& path,
   const std::vector<PageRead> reads =
       TracePageReads(path, database.GetContent().page_size(), statements);
   ReplayResult result;
-  RecordingFleetState fleet_state(result);
   const auto counter =
       std::make_shared<RoundCountingSnapshot>(database, options.has_sections, result);
   const std::shared_ptr<Snapshot> snapshot = counter;
   const auto known_statements =
       std::span(statements).first(options.knows_statements ? statements.size() : 0);
-  FetchScheduler scheduler(GetSystemRuntime(), std::make_shared<MemoryStore>(),
-                           {.fixed_cost_inputs = options.costs});
+  FetchScheduler scheduler(
+      GetSystemRuntime(), std::make_shared<MemoryStore>(),
+      {.fixed_cost_inputs = options.starts_surge ? std::nullopt : std::optional(options.costs)});
+  RecordingFleetState fleet_state(result, [&] {
+    if (options.starts_surge) scheduler.GetLoadMonitor().ReportSurge();
+  });
   const auto prefetcher = Prefetcher::Create(scheduler, fleet_state, options.prefetch);
   result.planning_milliseconds -= GetCpuMilliseconds();
   prefetcher->PrefetchStatements(snapshot, known_statements, {});

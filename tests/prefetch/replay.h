@@ -18,6 +18,8 @@ struct ReplayOptions {
   bool has_sections = true;  // Round 1 has delivered the join index sections.
   bool knows_statements = true;
   CostInputs costs = kIdleNodeCosts;
+  // Replaces `costs` with those of an idle node, on which a surge starts during the first pass.
+  bool starts_surge = false;
 };
 
 struct ReplayResult {

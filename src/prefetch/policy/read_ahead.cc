@@ -8,6 +8,8 @@ namespace coldpage {
 namespace {
 
 constexpr uint64_t kMinWindowBytes = 256 * kKiB;  // Stored bytes.
+// Under load, the fetch scheduler has at most this many bytes of all scans in flight.
+constexpr uint64_t kMaxLoadedWindowBytes = 8 * kMiB;
 constexpr uint64_t kBatchesPerWindow = 4;
 constexpr uint64_t kMaxBatchPageBytes = 8 * kMiB;
 // Pages that compress better than this count as if they did not, which bounds their number.
@@ -45,11 +47,14 @@ void ReadAhead::Stop() {
   first_batch_number_ = 0;
   empty_batch_count_ = 0;
   requested_bytes_ = 0;
+  reached_bytes_ = 0;
 }
 
+// A scan is expected to read as much again as it has, so those bytes are no speculation.
 uint64_t ReadAhead::GetMaxWindowBytes() const {
   const FetchPolicy policy(scheduler_.GetCostModel());
-  return std::min(policy.GetMaxBytes({.saved_round_count = kSavedRoundsPerWindow}),
+  const uint64_t max_bytes = policy.GetMaxBytes({.saved_round_count = kSavedRoundsPerWindow});
+  return std::min(std::max(max_bytes, std::min(reached_bytes_, kMaxLoadedWindowBytes)),
                   snapshot_->GetMaxPrefetchBytes());
 }
 
@@ -96,6 +101,7 @@ void ReadAhead::HandleRead(PageNumber page_number, const FetchContext& context) 
     const RequestedBatch& batch = batches_.front();
     for (const PageNumber page : batch.pages) batch_numbers_.erase(page);
     requested_bytes_ -= batch.byte_count;
+    reached_bytes_ += batch.byte_count;
     window_bytes_ = std::min(window_bytes_ + 2 * batch.byte_count, GetMaxWindowBytes());
     batches_.pop_front();
   }

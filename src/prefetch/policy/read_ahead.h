@@ -43,6 +43,7 @@ class ReadAhead {
   uint64_t empty_batch_count_ = 0;
   uint64_t window_bytes_ = 0;
   uint64_t requested_bytes_ = 0;  // Of `batches_`.
+  uint64_t reached_bytes_ = 0;    // Of the earlier batches.
 };
 
 }  // namespace coldpage
