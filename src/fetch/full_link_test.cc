@@ -51,9 +51,10 @@ TEST_F(FullLinkTest, HedgesFirstRoundsAndLateLastRoundsUnlessTheCpusAreBusyToo) 
   EXPECT_EQ(scheduler_.ChooseCopyCount(last_round), 1);
   last_round.elapsed_time = 140ms;
   EXPECT_GT(scheduler_.ChooseCopyCount(last_round), 1);
-  EXPECT_EQ(scheduler_.ChooseCopyCount(
-                {.request_count = 60, .byte_count = 2 * kMiB, .elapsed_time = 140ms}),
-            1);
+  RoundDescription wide_round{.request_count = 20, .byte_count = 700 * kKiB, .elapsed_time = 140ms};
+  EXPECT_GT(scheduler_.ChooseCopyCount(wide_round), 1);
+  wide_round.elapsed_time = 70ms;
+  EXPECT_EQ(scheduler_.ChooseCopyCount(wide_round), 1);
   monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kCpu);
   EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 1);
   EXPECT_EQ(scheduler_.ChooseCopyCount(last_round), 1);

@@ -15,7 +15,7 @@ constexpr double kMaxMeanTimeExcessRequestCount = 200;
 // Of the price of a first copy. A duplicate is not decoded, and a large one is cancelled.
 constexpr double kDuplicatePriceFraction = 0.9;
 // Likewise on a full link, whose prices are high enough to stop speculation (journal/full-link.md).
-constexpr double kFullLinkDuplicatePriceFraction = 0.2;
+constexpr double kFullLinkDuplicatePriceFraction = 0.04;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
 constexpr double kMaxPriceDoublingCount = 6;
 // The budget covers this mean number of distinct requests for each query. It would end hedging on a

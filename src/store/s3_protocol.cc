@@ -191,9 +191,7 @@ HttpClientRequest BuildS3Request(const S3Config& config, const StoreRequest& req
   HttpClientRequest http{.url = fmt::format("{}/{}", config.bucket_url, encode_key(request.key))};
   if (request.method == StoreMethod::kGet) {
     if (request.range) http.headers.emplace_back("range", FormatRange(*request.range));
-    if (request.range && request.range->length != ByteRange::kToEnd) {
-      http.expected_body_bytes = request.range->length;
-    }
+    http.expected_body_bytes = request.range ? request.range->length : ByteRange::kToEnd;
     http.on_headers = request.on_headers;
     http.on_progress = request.on_progress;
   } else if (request.method == StoreMethod::kDelete) {

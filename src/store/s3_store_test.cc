@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "store/s3_config.h"
+#include "store/s3_protocol.h"
 #include "tests/support/scripted_http_server.h"
 #include "tests/support/store_requests.h"
 #include "util/future.h"
@@ -46,6 +47,12 @@ class S3StoreTest : public testing::Test {
   ScriptedHttpServer server_;
   std::shared_ptr<ObjectStore> store_;
 };
+
+// HttpClient::Cancel would otherwise keep the request until the store has started its body.
+TEST(S3ProtocolTest, ExpectsAReplyWithoutABoundedRangeToBeLarge) {
+  EXPECT_EQ(BuildS3Request({}, {.key = "key", .range = ByteRange{5, 7}}).expected_body_bytes, 7);
+  EXPECT_EQ(BuildS3Request({}, {.key = "key"}).expected_body_bytes, ByteRange::kToEnd);
+}
 
 TEST_F(S3StoreTest, ClassifiesErrors) {
   const std::tuple<int, const char*, StatusCode> cases[] = {
