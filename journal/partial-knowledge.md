@@ -89,3 +89,18 @@ fresh import, 8 and 10 of 146 joins took three rounds before, and 1 and 2 after.
   200 MB `WITHOUT ROWID` tenant.
 - The extension in a fresh process still takes a third round for a join on a large database. Round 1
   ends before the statement exists, so it would have to fetch every section on every open.
+
+## Prefixes in ranges, `IN` lists and sorters
+
+An activity feed with a polymorphic join on 16-byte keys read 590 pages, and the planner fetched 50 MB. The join was not the cause.
+A section cuts a foreign key to the prefix that identifies it, and three kinds of step took a prefix for an unknown value.
+The figures are from `prefetch-report`, and each row includes those above it.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A range after a prefix, as in `team_id = ? AND time > ?`, had no known start, so its loop covered the whole team. The cost model then chose the whole joined table | The seek completes the prefix, from the interior pages or from a key that the section stores whole | 50.5 MB, 42 ms to plan | 3.5 MB, 22 ms |
+| The values of an `IN` subquery had no order, so no row counted toward the `LIMIT` | Up to 1,024 prefixes are sorted, and count if all neighbors have a known order | 3.5 MB, precision 0.45 | 1.5 MB, 1.00, 8 ms |
+| A top-N sorter kept every row after the first key that was a prefix, such as a timestamp in an index | It stays sorted, and drops a row that is certain to follow the N-th | 1,857 pages for 82, in a test | Precision above 0.8 |
+
+The sorter was the first guess for the feed, and changed nothing there. Treating equal prefixes as equal columns in every comparison
+was rejected: a binary search is wrong if a prefix has several values, and completion checks the values at both ends.

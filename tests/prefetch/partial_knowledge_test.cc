@@ -39,6 +39,46 @@ TEST(PartialKnowledgeTest, SecondKeyColumnChoosesAmongRowsWithOnePrefix) {
   EXPECT_EQ(result.round_count, 2) << result;
 }
 
+// A team has many leaves of the index with 6 teams, and one or two with 300.
+TEST(PartialKnowledgeTest, RangeAfterAKeyPrefixStartsAtItsBound) {
+  for (const int team_count : {6, 300}) {
+    TestDatabase database(kNumbersSql + fmt::format(R"(
+      CREATE TABLE teams(id TEXT PRIMARY KEY);
+      CREATE TABLE members(id INTEGER PRIMARY KEY, team_id TEXT REFERENCES teams, memo TEXT);
+      CREATE TABLE posts(id INTEGER PRIMARY KEY, team_id TEXT REFERENCES teams, time, memo TEXT);
+      CREATE INDEX posts_team ON posts(team_id, time);
+      INSERT INTO teams SELECT printf('%05x-abcdef-abcdef-abcdef', n * 7919) FROM numbers LIMIT 3000;
+      INSERT INTO members SELECT n, printf('%05x-abcdef-abcdef-abcdef', n * 7919), printf('%0300d', n)
+        FROM numbers LIMIT 3000;
+      INSERT INTO posts SELECT n, printf('%05x-abcdef-abcdef-abcdef', (n % {} + 1) * 7919), n,
+                               printf('%0600d', n) FROM numbers;)",
+                                                    team_count));
+    for (const char* suffix : {"AND time > 11400", "AND time > 9 ORDER BY time LIMIT 3"}) {
+      const ReplayResult result =
+          database.Replay({{fmt::format("SELECT memo FROM posts WHERE team_id IN "
+                                        "(SELECT team_id FROM members WHERE id BETWEEN 2 AND 5) {}",
+                                        suffix)}});
+      EXPECT_EQ(result.round_count, 2) << team_count << suffix << ": " << result;
+      EXPECT_LE(result.requested_page_count, result.read_page_count + 60)
+          << team_count << suffix << ": " << result;
+    }
+  }
+}
+
+TEST(PartialKnowledgeTest, SorterWithKeyPrefixesKeepsFewRows) {
+  TestDatabase database(std::string(kNumbersSql) + R"(
+    CREATE TABLE posts(id INTEGER PRIMARY KEY, topic INTEGER, time TEXT, memo TEXT);
+    CREATE INDEX posts_topic ON posts(topic, time);
+    INSERT INTO posts SELECT n, n % 40, datetime(1600000000 + n * 7919 % 12007 * 9973, 'unixepoch'),
+                             printf('%0600d', n) FROM numbers;)");
+  for (const char* order : {"time", "time DESC"}) {
+    const ReplayResult result = database.Replay({{fmt::format(
+        "SELECT memo FROM posts WHERE topic BETWEEN 3 AND 8 ORDER BY {} LIMIT 10", order)}});
+    EXPECT_EQ(result.round_count, 2) << order << ": " << result;
+    EXPECT_GE(result.GetPrecision(), 0.8) << order << ": " << result;
+  }
+}
+
 TEST(PartialKnowledgeTest, IndexEntryWithAnUnknownKeyIsFoundByItsRowid) {
   TestDatabase database(std::string(kNumbersSql) + R"(
     CREATE TABLE users(id INTEGER PRIMARY KEY, login TEXT NOT NULL UNIQUE, city TEXT, memo TEXT);

@@ -23,6 +23,9 @@ class Cursor {
   virtual ~Cursor() = default;
 
   virtual Truth Seek(const SeekRequest& /*request*/) { return Truth::kUnknown; }
+  // The last column of `key` is a prefix. Returns the one value that the rows have for it, or
+  // nullopt if that is not known. It can move the cursor.
+  virtual std::optional<Register> CompletePrefix(Key /*key*/) { return std::nullopt; }
   // Moves to the row with the rowid or key prefix `key`.
   virtual Truth Find(Key /*key*/) { return Truth::kUnknown; }
   // Starts a loop over a virtual table. The parameters are those of xFilter.
@@ -32,6 +35,10 @@ class Cursor {
   virtual Truth Advance(bool /*is_backward*/) { return Truth::kFalse; }
   // Orders the row's leading columns against `key`.
   virtual std::partial_ordering CompareRow(Key /*key*/) { return std::partial_ordering::unordered; }
+
+  // For a top-N sorter whose keys are not all exact. Drops the rows that are certain not to be
+  // among the first N, and returns whether a row with `key` is certain not to be either.
+  virtual bool ExcludesKey(Key /*key*/) { return false; }
 
   // Returns a value without predicting overflow pages. `column` can be kRowidColumn.
   virtual Register ReadColumn(int /*column*/) { return Register::CreateUnknown(1); }

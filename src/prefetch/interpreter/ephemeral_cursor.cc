@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 namespace coldpage {
 namespace {
@@ -10,11 +11,16 @@ constexpr size_t kMaxRowCount = 20'000;
 constexpr size_t kMovedRowsPerStep = 32;
 // Longer searches among rows of unknown order return an unknown result.
 constexpr size_t kMaxLinearSearchRowCount = 256;
+constexpr size_t kMaxPrefixSortRowCount = 1024;
 
 // The join index chose a prefix to single out one key, so two identical prefixes are taken to be
 // equal. Without that, a recursive UNION over a cycle of such keys would not end.
 bool HaveSameValue(const Value& left, const Value& right) {
   return left == right && (left.IsExact() || !left.bytes.empty());
+}
+
+bool IsSortableKey(Key key) {
+  return key[0].IsExact() || (key[0].is_prefix && !key[0].bytes.empty());
 }
 
 }  // namespace
@@ -33,12 +39,45 @@ std::unique_ptr<EphemeralCursor> EphemeralCursor::Duplicate() const {
 }
 
 size_t EphemeralCursor::FindBound(Key key, bool is_after_equal) const {
-  const auto bound = std::ranges::partition_point(table_->rows, [&](const StoredRow& row) {
+  const auto first =
+      table_->rows.begin() + static_cast<ptrdiff_t>(table_->unsortable_row_count.value_or(0));
+  const auto bound = std::partition_point(first, table_->rows.end(), [&](const StoredRow& row) {
     state_.budget.AddSteps(1);
     const auto order = state_.values.CompareKeys(row.key, key, table_->key_info);
     return std::is_lt(order) || (is_after_equal && std::is_eq(order));
   });
   return bound - table_->rows.begin();
+}
+
+size_t EphemeralCursor::ReserveSortedPosition(Key key) {
+  return IsSortableKey(key) ? FindBound(key, true) : (*table_->unsortable_row_count)++;
+}
+
+// The join index cuts a long key, such as a timestamp, and most prefixes still have a known order.
+bool EphemeralCursor::ExcludesKey(Key key) {
+  Table& table = *table_;
+  std::deque<StoredRow>& rows = table.rows;
+  if (!table.unsortable_row_count) {
+    table.unsortable_row_count = 0;
+    for (const StoredRow& row : std::exchange(rows, {})) {
+      state_.budget.AddSteps(rows.size() / kMovedRowsPerStep);
+      const size_t index = ReserveSortedPosition(row.key);
+      rows.insert(rows.begin() + static_cast<ptrdiff_t>(index), row);
+    }
+  }
+  if (excess_row_count >= rows.size() || excess_row_count < *table.unsortable_row_count)
+    return false;
+  const Key last_key = rows[rows.size() - 1 - excess_row_count + *table.unsortable_row_count].key;
+  const auto compare_last_key = [&](Key other) {
+    state_.budget.AddSteps(1);
+    return state_.values.CompareKeys(last_key, other, table.key_info);
+  };
+  for (; excess_row_count > *table.unsortable_row_count &&
+         std::is_lt(compare_last_key(rows.back().key));
+       --excess_row_count) {
+    rows.pop_back();
+  }
+  return std::is_lteq(compare_last_key(key));
 }
 
 Truth EphemeralCursor::LoadRow() {
@@ -52,7 +91,7 @@ Truth EphemeralCursor::LoadRow() {
         1.0 / kMaxRowCount);
   }
   // Any row of a sorter whose order is unknown can be among the first.
-  row_count = table_->is_ordered ? 1 : 0;
+  row_count = table_->is_ordered || table_->is_sorted_by_prefix ? 1 : 0;
   return Truth::kTrue;
 }
 
@@ -67,8 +106,32 @@ void EphemeralCursor::SortAppendedRows() {
   table.sorted_count = table.rows.size();
 }
 
+// SQLite visits the values of an IN subquery in order, and that decides which rows a LIMIT reads.
+void EphemeralCursor::SortByPrefix() {
+  Table& table = *table_;
+  if (table.is_ordered || table.sorted_count != 0 || table.unsortable_row_count ||
+      table.rows.size() > kMaxPrefixSortRowCount) {
+    return;
+  }
+  table.sorted_count = table.rows.size();
+  if (!std::ranges::all_of(table.rows, IsSortableKey, &StoredRow::key)) return;
+  const auto is_before = [&](const StoredRow& left, const StoredRow& right) {
+    state_.budget.AddSteps(1);
+    return std::is_lt(state_.values.CompareKeys(left.key, right.key, table.key_info));
+  };
+  std::ranges::stable_sort(table.rows, is_before);
+  const auto is_duplicate = [&](const StoredRow& left, const StoredRow& right) {
+    return table.is_unique && !left.is_uncertain &&
+           std::ranges::equal(left.fields, right.fields, HaveSameValue);
+  };
+  table.rows.erase(std::ranges::unique(table.rows, is_duplicate).begin(), table.rows.end());
+  table.is_sorted_by_prefix =
+      std::ranges::adjacent_find(table.rows, std::not_fn(is_before)) == table.rows.end();
+}
+
 Truth EphemeralCursor::Seek(const SeekRequest& request) {
   SortAppendedRows();
+  if (request.key.empty() && !request.is_backward) SortByPrefix();
   is_seek_inexact_ = !request.key.empty() && (!table_->is_ordered || !IsExactKey(request.key));
   size_t index = request.is_backward ? table_->rows.size() : 0;
   if (!request.key.empty() && !is_seek_inexact_) {
@@ -137,9 +200,12 @@ void EphemeralCursor::Insert(const Register* rowid, Key fields, bool is_uncertai
   row.key = rowid != nullptr ? state_.values.CopyRecord(Key(rowid, 1))
                              : row.fields.first(std::min(fields.size(), table.key_info.size()));
   table.is_ordered = table.is_ordered && IsExactKey(row.key);
+  table.is_sorted_by_prefix = false;
   // A sorter is read only after its last insertion.
   if (!table.is_unique) return table.rows.push_back(row);
-  const size_t index = table.is_ordered ? FindBound(row.key, true) : table.rows.size();
+  const size_t index = table.unsortable_row_count ? ReserveSortedPosition(row.key)
+                       : table.is_ordered         ? FindBound(row.key, true)
+                                                  : table.rows.size();
   // The sequence number of a top-N sorter follows its key, so whole rows are compared.
   if (table.is_ordered && index > 0) {
     StoredRow& previous = table.rows[index - 1];
@@ -165,6 +231,7 @@ void EphemeralCursor::Delete() {
   const size_t index = position_->index;
   if (index >= table_->rows.size() || position_->is_deleted) return;
   table_->rows.erase(table_->rows.begin() + static_cast<ptrdiff_t>(index));
+  table_->unsortable_row_count.reset();
   for (const auto& weak_position : table_->positions) {
     const auto position = weak_position.lock();
     if (position && position->index == index) position->is_deleted = true;
@@ -179,6 +246,7 @@ void EphemeralCursor::Clear() {
   table_->is_truncated = false;
   table_->last_rowid = 0;
   table_->sorted_count = 0;
+  table_->unsortable_row_count.reset();
 }
 
 }  // namespace coldpage

@@ -21,6 +21,7 @@ class EphemeralCursor : public Cursor {
   Truth Find(Key key) override;
   Truth Advance(bool is_backward) override;
   std::partial_ordering CompareRow(Key key) override;
+  bool ExcludesKey(Key key) override;
   Register ReadColumn(int column) override;
   Register ReadRow() override;
   double EstimateRemainingRowCount(bool is_backward, Key end_key) override;
@@ -46,8 +47,13 @@ class EphemeralCursor : public Cursor {
     KeyInfo key_info;
     bool is_unique = false;
     bool is_ordered = true;
+    // Not `is_ordered`, but the prefixes of the keys have put the rows in SQLite's order.
+    bool is_sorted_by_prefix = false;
     size_t sorted_count = 0;    // Of a sorter: the rows before those that were only appended.
     bool is_truncated = false;  // Rows past the limit were dropped.
+    // Set by ExcludesKey. This many rows have an unknown first column, and the others follow them
+    // in the order of what is known of their keys.
+    std::optional<size_t> unsortable_row_count;
     int64_t last_rowid = 0;
     std::deque<StoredRow> rows;
     std::vector<std::weak_ptr<Position>> positions;
@@ -55,8 +61,11 @@ class EphemeralCursor : public Cursor {
 
   EphemeralCursor(PlanState& state, std::shared_ptr<Table> table);
   size_t FindBound(Key key, bool is_after_equal) const;
+  // Returns the position of a new row in a table that has `unsortable_row_count`.
+  size_t ReserveSortedPosition(Key key);
   Truth LoadRow();
   void SortAppendedRows();
+  void SortByPrefix();
 
   PlanState& state_;
   std::shared_ptr<Table> table_;

@@ -164,6 +164,15 @@ void Interpreter::ExecuteSeek(const Instruction& instruction) {
         cursor.has_equality_seeks ||
         (IsRangeTest(next) && next.count == instruction.count && next.p3 == instruction.p3);
     request.is_single_row = request.is_equality && instruction.loop_end == 0;
+    // A range has a known start only if the columns before its bound are exact.
+    for (size_t column = 0; !request.is_equality && column + 1 < request.key.size(); ++column) {
+      if (request.key[column].IsExact()) continue;
+      const auto value = request.key[column].is_prefix
+                             ? cursor.CompletePrefix(request.key.first(column + 1))
+                             : std::nullopt;
+      if (!value) break;
+      GetMutableRegister(instruction.p3 + static_cast<int>(column)) = *value;
+    }
     if (instruction.count == 0 || instruction.text.empty()) {
       rowid = request.key[0];
       values_.ApplyAffinity(rowid, 'C');
@@ -207,13 +216,15 @@ void Interpreter::ExecuteFind(const Instruction& instruction) {
 void Interpreter::ExecuteRangeTest(const Instruction& instruction) {
   const Opcode opcode = instruction.opcode;
   Cursor& cursor = GetCursor(instruction.p1);
-  const auto order = cursor.CompareRow(GetRegisters(instruction.p3, instruction.count));
+  const Key key = GetRegisters(instruction.p3, instruction.count);
+  const auto order = cursor.CompareRow(key);
   const bool is_unknown = order == std::partial_ordering::unordered;
   const std::vector<Instruction>& instructions = frame_->routine.instructions;
   const Instruction& next =
       instructions[std::min<size_t>(GetPath().address, instructions.size() - 1)];
   if (next.opcode == kDelete && next.p1 == instruction.p1 && (is_unknown || !cursor.IsOrdered())) {
-    // A top-N sorter keeps every row once it cannot tell which one to drop.
+    // A top-N sorter that cannot tell which row to drop keeps both.
+    if (cursor.ExcludesKey(key)) return JumpIf(Truth::kTrue, instruction.p2);
     ++cursor.excess_row_count;
     return JumpIf(Truth::kTrue, GetPath().address + 1);
   }

@@ -320,6 +320,29 @@ bool TreeCursor::RecordUnknownSeek(int round_count) {
   return true;
 }
 
+// Interior pages have whole keys, and so has a section for a key that many rows repeat.
+std::optional<Register> TreeCursor::CompletePrefix(Key key) {
+  TreePath first = path_;
+  TreePath last = path_;
+  DescendToKey(first, key, false, false);
+  DescendToKey(last, key, true, true);
+  const int column = static_cast<int>(key.size()) - 1;
+  const auto read_end_value = [&](bool is_backward) {
+    if (first.GetLeaf().leaf_page != last.GetLeaf().leaf_page) {
+      const std::optional<Cell> cell = (is_backward ? last : first).GetSeparator(is_backward);
+      return cell ? ReadCellColumn(*cell, column) : Register::CreateUnknown(1);
+    }
+    const bool has_row =
+        SeekStoredRow({.key = key, .is_backward = is_backward, .is_equality = true}) ==
+            Truth::kTrue &&
+        CompareRow(key) == std::partial_ordering::unordered;
+    return has_row ? ReadColumn(column) : Register::CreateUnknown(1);
+  };
+  const Register value = read_end_value(false);
+  if (!value.IsExact() || value != read_end_value(true)) return std::nullopt;
+  return value;
+}
+
 Truth TreeCursor::Find(Key key) {
   if (FindWrittenRow(key)) return Truth::kTrue;
   const Truth has_row = Seek({.key = key, .is_equality = true, .is_single_row = true});

@@ -15,6 +15,7 @@ class TreeCursor : public Cursor {
   TreeCursor(PlanState& state, PageNumber root_page, KeyInfo key_info, bool needs_cells);
 
   Truth Seek(const SeekRequest& request) override;
+  std::optional<Register> CompletePrefix(Key key) override;
   Truth Find(Key key) override;
   Truth Advance(bool is_backward) override;
   std::partial_ordering CompareRow(Key key) override;
