@@ -20,6 +20,14 @@ constexpr size_t kMaxTransferBytes = kGiB;  // OpenSSL takes an int.
 // OpenSSL's state for one connection, without and with its record and handshake buffers.
 constexpr uint64_t kIdleTlsBytes = 16 * kKiB;
 constexpr uint64_t kActiveTlsBytes = 64 * kKiB;
+// Without read-ahead, OpenSSL makes two system calls for each record of up to 16 KiB. It moves the
+// rest of the buffer after each record, so a larger buffer would cost more than it saves.
+constexpr size_t kTlsReadAheadBytes = 64 * kKiB;
+
+// SSL_get_error requires an empty error queue. ERR_clear_error visits every slot of an empty one.
+void ClearTlsErrors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
 
 void SetTimeoutOption(int descriptor, int option, Duration timeout) {
   const int64_t microseconds = std::chrono::ceil<std::chrono::microseconds>(timeout).count();
@@ -140,6 +148,12 @@ Status Socket::ContinueTlsHandshake() {
   }
 }
 
+void Socket::EnableReadAhead() {
+  if (tls_ == nullptr) return;
+  SSL_set_read_ahead(tls_, 1);
+  SSL_set_default_read_buffer_len(tls_, kTlsReadAheadBytes);
+}
+
 Status Socket::AcceptTls(const TlsContext& tls_context) {
   tls_ = SSL_new(tls_context.get());
   if (tls_ == nullptr || SSL_set_fd(tls_, descriptor_) != 1) return MakeTlsError("start TLS");
@@ -197,7 +211,7 @@ Status Socket::GetTransferError(std::string_view operation, int result) const {
 Result<size_t> Socket::Receive(std::span<char> buffer) {
   const int capacity = static_cast<int>(std::min(buffer.size(), kMaxTransferBytes));
   for (;;) {
-    if (tls_ != nullptr) ERR_clear_error();
+    if (tls_ != nullptr) ClearTlsErrors();
     const int result = tls_ != nullptr ? SSL_read(tls_, buffer.data(), capacity)
                                        : recv(descriptor_, buffer.data(), capacity, 0);
     if (result >= 0) return static_cast<size_t>(result);
@@ -208,7 +222,7 @@ Result<size_t> Socket::Receive(std::span<char> buffer) {
 Status Socket::SendRemaining(std::string_view& bytes) {
   while (!bytes.empty()) {
     const int size = static_cast<int>(std::min(bytes.size(), kMaxTransferBytes));
-    if (tls_ != nullptr) ERR_clear_error();
+    if (tls_ != nullptr) ClearTlsErrors();
     const int result = tls_ != nullptr ? SSL_write(tls_, bytes.data(), size)
                                        : send(descriptor_, bytes.data(), size, MSG_NOSIGNAL);
     if (result > 0) {
