@@ -18,6 +18,10 @@ inline constexpr std::string_view kLeasePrefix = "nodes/";
 inline constexpr std::string_view kCommandNodeIdPrefix = "coldpage-command-";
 inline constexpr std::string_view kExtensionNodeIdPrefix = "embedded-";
 inline constexpr Duration kMaxLeaseDuration = std::chrono::hours(1);
+// Every release ends a lease that it cannot decode by overwriting it once its ETag has stayed the
+// same for the first time, and then waiting for the second. So a longer revocation delay is safe
+// only within their sum of the holder's last write.
+inline constexpr Duration kDamagedLeaseWatchTime = std::chrono::milliseconds(3500);
 inline constexpr Duration kMaxRevocationDelay = std::chrono::seconds(1);
 
 enum class LeaseState {

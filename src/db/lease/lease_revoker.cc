@@ -130,7 +130,7 @@ Result<std::optional<ObservedLease>> LeaseRevoker::RevokeLease(const Owner& owne
 Status LeaseRevoker::RevokeUnlessRenewed(const Owner& owner, ObservedLease lease) {
   for (int renewal_count = 0; renewal_count < kRenewalCountOfLiveNode;) {
     const TimePoint expiry_time =
-        lease.reply_time + (lease.record ? lease.record->duration : LeaseOptions().duration);
+        lease.reply_time + (lease.record ? lease.record->duration : kDamagedLeaseWatchTime);
     // Polls only detect a running holder early. The last one must not delay the revocation.
     const TimePoint poll_time = scheduler_.GetRuntime().GetTime() + kMaxCountedPollTime;
     const bool is_last_step = poll_time + kMaxCountedPollTime >= expiry_time;

@@ -16,6 +16,10 @@ constexpr int kMaxFailedRenewalCount = 4;
 constexpr Duration kKeyWriteInterval = std::chrono::seconds(1);
 constexpr int kHedgeCopyCount = 2;
 constexpr int kMaxEndingFailureCount = 3;
+// With these, lease reads continue while a request takes up to 2 s.
+constexpr Duration kSlowStoreRevocationDelay = std::chrono::milliseconds(2500);
+constexpr Duration kSlowStoreRenewalInterval = std::chrono::seconds(2);
+constexpr Duration kMaxExtensionTime = kDamagedLeaseWatchTime + kMaxRevocationDelay;
 
 // The lease is safe while two clocks differ in rate by less than 10%.
 Duration SubtractDriftMargin(Duration duration) { return duration - duration / 10; }
@@ -27,6 +31,8 @@ Duration GetPollInterval(const LeaseOptions& options) {
 }
 
 Duration GetRenewalInterval(Duration duration) { return duration * 2 / 7; }
+
+bool IsExtended(const LeaseRecord& record) { return record.revocation_delay > kMaxRevocationDelay; }
 
 }  // namespace
 
@@ -58,9 +64,13 @@ Status NodeLease::Start(TaskGroup& tasks, std::function<void(const std::string&)
 
 bool NodeLease::IsValid(uint64_t incarnation) const {
   // The incarnation is cleared before the times of the next one are set, so it is loaded last.
-  const TimePoint expiry_time =
-      std::min(confirmation_time_.load() + SubtractDriftMargin(options_.revocation_delay),
-               expiry_time_.load());
+  const TimePoint confirmation_time = confirmation_time_;
+  const TimePoint extended_time =
+      std::min(confirmation_time + SubtractDriftMargin(kSlowStoreRevocationDelay),
+               extension_end_time_.load());
+  const TimePoint expiry_time = std::min(
+      std::max(confirmation_time + SubtractDriftMargin(options_.revocation_delay), extended_time),
+      expiry_time_.load());
   return incarnation != 0 && incarnation == incarnation_ && runtime_.GetTime() < expiry_time &&
          !is_stopped_;
 }
@@ -76,10 +86,22 @@ void NodeLease::WaitForConfirmation(uint64_t incarnation, TimePoint deadline) {
   poll_succeeded_->WaitUntil(lock, deadline, [&] { return !IsUnconfirmed(incarnation); });
 }
 
+bool NodeLease::HasFailedFor(Duration duration) const {
+  return runtime_.GetTime() >=
+         std::min(confirmation_time_.load(), renewal_start_time_.load()) + duration;
+}
+
 bool NodeLease::IsHeld() const {
-  return incarnation_ != 0 && !is_stopped_ &&
-         runtime_.GetTime() <
-             std::min(confirmation_time_.load() + options_.duration, write_deadline_.load());
+  return incarnation_ != 0 && !is_stopped_ && !HasFailedFor(options_.duration);
+}
+
+bool NodeLease::IsFailing() const {
+  return incarnation_ != 0 && !is_stopped_ && HasFailedFor(options_.duration / 2);
+}
+
+bool NodeLease::IsStoreSlow() const {
+  const MutexLock lock(mutex_);
+  return slow_store_detector_.IsStoreSlow();
 }
 
 bool NodeLease::IsCutOff() const {
@@ -146,6 +168,9 @@ void NodeLease::SendPoll(int copy_count) {
              send_time = runtime_.GetTime()](const ObservedLease& lease) {
               const MutexLock reply_lock(mutex_);
               if (incarnation != incarnation_) return;
+              const bool was_store_slow = slow_store_detector_.IsStoreSlow();
+              slow_store_detector_.RecordReply(send_time, runtime_.GetTime());
+              if (slow_store_detector_.IsStoreSlow() != was_store_slow) state_changed_->NotifyAll();
               if (lease.IsHeldBy(incarnation)) {
                 confirmation_time_ = std::max(confirmation_time_.load(), send_time);
                 poll_succeeded_->NotifyAll();
@@ -210,14 +235,24 @@ Status NodeLease::EndPredecessor(const ObservedLease& lease) {
   return status.AddContext("another process uses the same node id");
 }
 
+TimePoint NodeLease::GetRenewalTime() const {
+  const LeaseRecord& record = *known_lease_.record;
+  if (IsExtended(record) != slow_store_detector_.IsStoreSlow()) return send_time_;
+  const Duration interval = GetRenewalInterval(record.duration);
+  return send_time_ +
+         (IsExtended(record) ? std::min(interval, kSlowStoreRenewalInterval) : interval);
+}
+
 std::optional<ObservedLease> NodeLease::WaitForChange() {
   MutexLock lock(mutex_);
-  const TimePoint renewal_time = send_time_ + GetRenewalInterval(known_lease_.record->duration);
-  const auto is_ready = [&]() REQUIRES(mutex_) { return changed_lease_ || shutdown_.IsSet(); };
+  const auto is_ready = [&]() REQUIRES(mutex_) {
+    return changed_lease_ || shutdown_.IsSet() || runtime_.GetTime() >= GetRenewalTime();
+  };
   TimePoint time = send_time_;
-  while (!state_changed_->WaitUntil(lock, time + GetRenewalInterval(options_.duration), is_ready)) {
+  while (!state_changed_->WaitUntil(
+      lock, std::min(time + GetRenewalInterval(options_.duration), GetRenewalTime()), is_ready)) {
     time = runtime_.GetTime();
-    if (has_failed_write_.exchange(false) || time >= renewal_time) break;
+    if (has_failed_write_.exchange(false)) break;
   }
   return std::exchange(changed_lease_, {});
 }
@@ -238,8 +273,10 @@ Status NodeLease::AdoptLease(uint64_t incarnation, const ObservedLease& lease) {
 }
 
 Status NodeLease::RenewLease(uint64_t incarnation) {
-  write_deadline_ = runtime_.GetTime() + options_.duration;
+  renewal_start_time_ = runtime_.GetTime();
   ObservedLease next{.record = CreateRecord(incarnation)};
+  if (IsStoreSlow()) next.record->revocation_delay = kSlowStoreRevocationDelay;
+  if (!IsExtended(*next.record)) extension_end_time_ = TimePoint::min();
   for (;;) {
     if (next.body.empty()) {
       next.body = EncodeLeaseRecord(*next.record, runtime_.GenerateRandom());
@@ -247,7 +284,9 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
     }
     const bool follows_write = runtime_.GetTime() < change_time_ + kKeyWriteInterval;
     const std::string known_etag = GetKnownLease().etag;
-    const bool is_store_slow = failed_renewal_count_ >= kMaxFailedRenewalCount && IsStoreReplying();
+    const bool is_store_slow =
+        (IsExtended(*next.record) || failed_renewal_count_ >= kMaxFailedRenewalCount) &&
+        IsStoreReplying();
     Result<std::string> etag =
         WriteLease(scheduler_, options_.node_id, known_etag, next.body, is_store_slow);
     if (etag.status().code() == StatusCode::kPreconditionFailed) {
@@ -256,7 +295,7 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
         etag = lease->etag;
       } else if (lease.ok() && lease->etag != known_etag) {
         RETURN_IF_ERROR(AdoptLease(incarnation, *lease));
-        write_deadline_ = runtime_.GetTime() + options_.duration;
+        renewal_start_time_ = runtime_.GetTime();
         next.body = {};
         continue;
       }
@@ -275,7 +314,10 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
   const MutexLock lock(mutex_);
   confirmation_time_ = std::max(confirmation_time_.load(), send_time_);
   expiry_time_ = send_time_ + SubtractDriftMargin(next.record->duration);
-  write_deadline_ = kNoDeadline;
+  if (IsExtended(*next.record)) {
+    extension_end_time_ = send_time_ + SubtractDriftMargin(kMaxExtensionTime);
+  }
+  renewal_start_time_ = kNoDeadline;
   return {};
 }
 

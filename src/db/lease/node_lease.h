@@ -1,6 +1,6 @@
 #pragma once
 
-// Acquires and polls this node's lease (P6). See models/lease.pml.
+// Acquires and polls this node's lease (P6). See models/lease.pml and lease_delay.pml.
 //
 // Invariants:
 //  1. An incarnation is random, and owns nothing before its first lease write succeeded.
@@ -9,11 +9,14 @@
 //     within the lease duration. Both count from the first send, less a margin for clock drift.
 //  4. An incarnation whose lease was revoked is never valid again.
 //  5. Lease reads stop before this node writes its own lease as ended.
+//  6. While the store is slow, the lease declares a longer revocation delay. That applies from the
+//     reply to its write until a shorter one is sent, and for a limited time from each write.
 
 #include <atomic>
 
 #include "db/base/engine_options.h"
 #include "db/lease/lease_revoker.h"
+#include "db/lease/slow_store_detector.h"
 
 namespace coldpage {
 
@@ -39,6 +42,8 @@ class NodeLease {
   // Returns whether an incarnation is registered, and neither its reads nor its writes of the lease
   // have failed for a lease duration. Unlike IsValid, it stays true during a slow poll.
   bool IsHeld() const;
+  // Returns whether an incarnation is registered, and they have failed for half of that time.
+  bool IsFailing() const;
   bool IsCutOff() const;  // See Engine::IsCutOffFromStore.
   // Returns whether the store still replies to polls, so that a timeout means latency, not an
   // outage.
@@ -60,6 +65,11 @@ class NodeLease {
   Status EndOwnLease();
 
  private:
+  // Returns whether the lease's reads, or a renewal, have failed for `duration`.
+  bool HasFailedFor(Duration duration) const;
+  bool IsStoreSlow() const;
+  // Returns the time at which the next write of the lease is due.
+  TimePoint GetRenewalTime() const REQUIRES(mutex_);
   void RunPolls();
   void SendPoll(int copy_count);
   void RunIncarnations();
@@ -87,9 +97,11 @@ class NodeLease {
   std::atomic<uint64_t> incarnation_ = 0;
   // The send time of the last request that found the lease live. Written under `mutex_`.
   std::atomic<TimePoint> confirmation_time_ = TimePoint::min();
-  std::atomic<TimePoint> expiry_time_ = TimePoint::min();   // By the lease duration.
-  std::atomic<TimePoint> write_deadline_ = kNoDeadline;     // Of a pending renewal, for IsHeld.
-  std::atomic<TimePoint> cut_off_time_ = TimePoint::min();  // When a poll last found IsCutOff.
+  std::atomic<TimePoint> expiry_time_ = TimePoint::min();  // By the lease duration.
+  // Until then, lease reads can rely on the revocation delay of a slow store.
+  std::atomic<TimePoint> extension_end_time_ = TimePoint::min();
+  std::atomic<TimePoint> renewal_start_time_ = kNoDeadline;  // Of a pending renewal.
+  std::atomic<TimePoint> cut_off_time_ = TimePoint::min();   // When a poll last found IsCutOff.
   std::atomic<bool> has_failed_write_ = false;
   std::atomic<int> failed_renewal_count_ = 0;  // Attempts since any write last succeeded.
   std::atomic<bool> is_stopped_ = false;
@@ -99,6 +111,7 @@ class NodeLease {
   const std::unique_ptr<Condition> poll_succeeded_;
   ObservedLease known_lease_ GUARDED_BY(mutex_);
   std::optional<ObservedLease> changed_lease_ GUARDED_BY(mutex_);
+  SlowStoreDetector slow_store_detector_ GUARDED_BY(mutex_);
   Future<Status> start_result_;
   std::optional<Future<bool>> writes_finished_;
   // These belong to RunIncarnations until it has finished.

@@ -104,8 +104,8 @@ TEST_F(PolledLeaseTest, ProcessThatFindsARevocationWaitsToo) {
 
 TEST_F(PolledLeaseTest, PollCountsFromItsSend) {
   const TestProcess& owner = StartOwner();
-  DelayPolls(owner, [] { return 400ms; });
-  runtime_.SleepFor(2s);
+  owner.store->SetDelay(2300ms);  // Just above the time for which the longest delay is valid.
+  runtime_.SleepFor(10s);
   owner.store->ResetCounters();
   for (int step = 0; step < 500; ++step) {
     ASSERT_FALSE(owner.Open()->CanReadUnderLease());
@@ -114,6 +114,102 @@ TEST_F(PolledLeaseTest, PollCountsFromItsSend) {
   }
   EXPECT_TRUE(owner.engine->GetStats().has_valid_lease);
   EXPECT_LE(owner.CountRequests(StoreMethod::kGet, "nodes/owner"), 20);
+}
+
+TEST_F(PolledLeaseTest, LeaseReadsContinueOnASlowStore) {
+  TestProcess& owner = StartOwner();
+  for (const Duration latency : {400ms, 1000ms, 1900ms}) {
+    owner.store->SetDelay(latency);
+    runtime_.SleepFor(8s);
+    owner.store->ResetCounters();
+    for (int step = 0; step < 2000; ++step) {
+      ASSERT_TRUE(owner.Open()->CanReadUnderLease());
+      ASSERT_TRUE(owner.engine->GetStats().has_valid_lease);
+      runtime_.SleepFor(10ms);
+    }
+    EXPECT_LE(owner.CountRequests(StoreMethod::kPut, "nodes/owner"), 11);
+  }
+  owner.store->SetDelay(kStoreDelay);
+  runtime_.SleepFor(6s);
+  EXPECT_EQ(GetLease().revocation_delay, 500ms);
+  owner.Disconnect();
+  runtime_.SleepFor(450ms);
+  EXPECT_FALSE(owner.Open()->CanReadUnderLease());
+}
+
+TEST_F(PolledLeaseTest, RevocationOnASlowStoreOutlastsLeaseReadsAtEveryPhase) {
+  TestProcess& owner = StartOwner();
+  for (int phase = 0; phase < 10; ++phase) {
+    owner.store->SetDelay(600ms);
+    runtime_.SleepFor(6s + phase * 210ms);
+    ASSERT_TRUE(owner.Open()->CanReadUnderLease());
+    owner.Disconnect();
+    ASSERT_OK(StartRevocation(*tool_).WaitForValue());
+    EXPECT_FALSE(owner.Open()->CanReadUnderLease());
+    owner.store->SetDelay(kStoreDelay);
+    owner.Reconnect();
+    runtime_.SleepFor(4s);
+    ASSERT_OK(owner.Increment());
+  }
+}
+
+TEST_F(PolledLeaseTest, LongerDelayAppliesOnlyAfterItsWrite) {
+  const TestProcess& owner = StartOwner();
+  owner.store->SetFaultHook([](const StoreRequest& request) {
+    return request.method == StoreMethod::kPut ? StoreFault::Fail()
+                                               : StoreFault{.reply_delay = 500ms};
+  });
+  runtime_.SleepFor(500ms);
+  for (int step = 0; step < 1000; ++step) {
+    ASSERT_FALSE(owner.Open()->CanReadUnderLease());
+    runtime_.SleepFor(10ms);
+  }
+}
+
+TEST_F(PolledLeaseTest, LongerDelayEndsBeforeADamagedLeaseCan) {
+  const TestProcess& owner = StartOwner();
+  owner.store->SetDelay(500ms);
+  runtime_.SleepFor(6s);
+  ASSERT_TRUE(owner.Open()->CanReadUnderLease());
+  owner.store->SetFaultHook([](const StoreRequest& request) {
+    return request.method == StoreMethod::kPut ? StoreFault::Fail() : StoreFault();
+  });
+  runtime_.SleepFor(4050ms);
+  EXPECT_FALSE(owner.Open()->CanReadUnderLease());
+}
+
+TEST_F(PolledLeaseTest, LongerDelayEndsBeforeAShorterOneIsSent) {
+  TestProcess& owner = StartOwner();
+  owner.store->SetDelay(500ms);
+  runtime_.SleepFor(6s);
+  owner.store->SetDelay(kStoreDelay);
+  owner.store->SetFaultHook([](const StoreRequest& request) {
+    return request.method == StoreMethod::kPut ? StoreFault{.reply_delay = 1400ms} : StoreFault();
+  });
+  while (GetLease().revocation_delay != 500ms) runtime_.SleepFor(10ms);
+  DelayPolls(owner, [] { return 10s; });
+  runtime_.SleepFor(450ms);
+  EXPECT_FALSE(owner.Open()->CanReadUnderLease());
+}
+
+TEST_F(PolledLeaseTest, RepliesAfterAStallDoNotLengthenTheDelay) {
+  const TestProcess& owner = StartOwner();
+  owner.store->ResetCounters();
+  DelayPolls(owner, [this, end_time = runtime_.GetTime() + 3s] {
+    return std::max<Duration>(end_time - runtime_.GetTime(), {});
+  });
+  runtime_.SleepFor(10s);
+  EXPECT_EQ(owner.CountRequests(StoreMethod::kPut, "nodes/owner"), 0);
+}
+
+TEST_F(PolledLeaseTest, HolderOnASlowStoreServesAReleaseRequest) {
+  TestProcess& program = StartProcess(LeaseOptions{.node_id = "owner"});
+  ASSERT_OK(program.Increment());
+  program.store->SetDelay(500ms);
+  tool_->store->SetDelay(500ms);
+  runtime_.SleepFor(6s);
+  EXPECT_OK(tool_->Increment());
+  EXPECT_EQ(program.engine->GetStats().lost_lease_count, 0);
 }
 
 TEST_F(PolledLeaseTest, LateRepliesDoNotMakeANodeLookFailed) {
