@@ -12,7 +12,6 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kIdleThreadTimeout = std::chrono::seconds(60);
 constexpr Duration kThreadRetryDelay = std::chrono::milliseconds(50);
 // SQLite runs on these threads, and the depth that it may reach must not depend on `ulimit -s`.
 constexpr size_t kThreadStackBytes = 4 * kMiB;
@@ -101,14 +100,33 @@ void ThreadPool::StartThreadsForQueuedTasks() {
   }
 }
 
+// A timeout for each thread would never expire, because periodic tasks wake the threads in turn.
+bool ThreadPool::TakeSurplusThread() {
+  if (const auto now = std::chrono::steady_clock::now(); now >= interval_end_time_) {
+    surplus_thread_count_ = min_spare_thread_count_;
+    min_spare_thread_count_ = CountSpareThreads();
+    interval_end_time_ = now + idle_interval_;
+  }
+  surplus_thread_count_ = std::min(surplus_thread_count_, CountSpareThreads());
+  if (surplus_thread_count_ == 0) return false;
+  --surplus_thread_count_;
+  --idle_thread_count_;
+  min_spare_thread_count_ = std::min(min_spare_thread_count_, CountSpareThreads());
+  if (surplus_thread_count_ > 0) task_added_.notify_one();
+  return true;
+}
+
 void ThreadPool::RunTasks() {
   MutexLock lock(mutex_);
-  const auto has_task = [this]() REQUIRES(mutex_) { return !tasks_.empty(); };
-  while (task_added_.wait_for(lock, kIdleThreadTimeout, has_task) || !HasSpareThread()) {
-    if (!has_task()) continue;
+  while (!tasks_.empty() || !TakeSurplusThread()) {
+    if (tasks_.empty()) {
+      task_added_.wait_for(lock, idle_interval_);
+      continue;
+    }
     Task task = std::move(tasks_.front());
     tasks_.pop_front();
     --idle_thread_count_;
+    min_spare_thread_count_ = std::min(min_spare_thread_count_, CountSpareThreads());
     lock.unlock();
     const ForkGuard fork_guard;
     LogExceptions(task);
@@ -116,7 +134,6 @@ void ThreadPool::RunTasks() {
     lock.lock();
     ++idle_thread_count_;
   }
-  --idle_thread_count_;
 }
 
 }  // namespace coldpage

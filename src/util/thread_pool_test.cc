@@ -43,6 +43,30 @@ TEST(ThreadPoolTest, OnlySpawnUsesReservedThreads) {
   is_released.SetValue(true);
 }
 
+TEST(ThreadPoolTest, SurplusThreadsEndWhileShortTasksContinue) {
+  static std::atomic<int> thread_count = 0;
+  const auto start_thread = [](Task task) {
+    ++thread_count;
+    return StartDetachedThread([task = std::move(task)] {
+      task();
+      --thread_count;
+    });
+  };
+  static auto* const pool =
+      new ThreadPool(GetSystemRuntime(), start_thread, std::chrono::milliseconds(200));
+  const Future<bool> is_released(GetSystemRuntime());
+  for (int index = 0; index < 40; ++index)
+    pool->Spawn([is_released] { is_released.WaitForValue(); });
+  EXPECT_GE(thread_count, 40);
+  is_released.SetValue(true);
+  const TimePoint deadline = GetSystemRuntime().GetTime() + std::chrono::seconds(30);
+  while (thread_count > 10 && GetSystemRuntime().GetTime() < deadline) {
+    ASSERT_TRUE(SpawnSignal(*pool).WaitForValue());
+    GetSystemRuntime().SleepFor(std::chrono::milliseconds(1));
+  }
+  EXPECT_LE(thread_count, 10);
+}
+
 TEST(ThreadPoolTest, FailedAllocationOfThreadIsRetried) {
   static auto* const pool =
       new ThreadPool(GetSystemRuntime(), [should_throw = true](Task task) mutable {
