@@ -7,25 +7,33 @@
 namespace coldpage {
 namespace {
 
-// Lowered by 10 throttled replies in a row, or by a lasting share above a third. If a tenth of the
-// replies are throttled at random, that happens about once in 10^9 requests. The minimum is a third
-// of a node's share of one S3 partition in a fleet of 200.
-constexpr AdaptiveRateLimit::Options kLimitOptions{.throttled_weight = 2,
-                                                   .max_score = 20,
+// Lowered by 20 throttled replies in a row, or by a lasting share above 60%, which the retries of
+// any lasting overload reach. If 40% of the replies are throttled at random, that happens about
+// once in 10^6 requests. An effective limit is lowered again by a share above a third. The minimum
+// is a third of a node's share of one S3 partition in a fleet of 200.
+constexpr AdaptiveRateLimit::Options kLimitOptions{.throttled_weight = 2.0 / 3,
+                                                   .effective_limit_weight = 2,
+                                                   .max_score = 13,
                                                    .needs_several_tenants = true,
                                                    .accepted_rate_share = 0.85,
                                                    .min_rate = 10,
-                                                   .doubling_time = std::chrono::seconds(2)};
+                                                   .doubling_time = std::chrono::seconds(2),
+                                                   .recovery_step = std::chrono::milliseconds(200)};
 // Lowered by 3 throttled replies in about 35.
 constexpr AdaptiveRateLimit::Options kDeferrableLimitOptions{
     .throttled_weight = 32,
+    .effective_limit_weight = 32,
     .max_score = 65,
     .needs_several_tenants = false,
     .accepted_rate_share = 0.5,
     .min_rate = 4,
-    .doubling_time = std::chrono::seconds(15)};
+    .doubling_time = std::chrono::seconds(15),
+    .recovery_step = Duration::zero()};
 
 constexpr int kLimitDurationInDoublingTimes = 3;
+// A limit is effective if at most this many of the first replies under it were throttled.
+constexpr int kMaxThrottledProbeReplyCount = 2;
+constexpr int kProbeReplyCount = 16;
 constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
 constexpr double kAcceptedRateWindowSeconds = 1;
 constexpr double kBucketSeconds = 0.25;
@@ -61,10 +69,10 @@ size_t GetPriorityIndex(const Fetch& fetch) {
 }  // namespace
 
 double AdaptiveRateLimit::GetRate(TimePoint now) const {
-  if (now >= lowering_time_ + kLimitDurationInDoublingTimes * options_.doubling_time) {
+  if (now >= growth_start_time_ + kLimitDurationInDoublingTimes * options_.doubling_time) {
     return kUnlimitedRate;
   }
-  const double age = ToSeconds(now - lowering_time_) / ToSeconds(options_.doubling_time);
+  const double age = ToSeconds(now - growth_start_time_) / ToSeconds(options_.doubling_time);
   return lowered_rate_ * std::exp2(age * age);
 }
 
@@ -96,14 +104,27 @@ double AdaptiveRateLimit::GetAcceptedRate(TimePoint now) const {
 void AdaptiveRateLimit::RecordAcceptedRequest(TimePoint now) {
   accepted_rate_ = GetAcceptedRate(now) + 1 / kAcceptedRateWindowSeconds;
   accepted_time_ = now;
+  if (is_outage_limit_ && GetRate(now) != kUnlimitedRate) {
+    growth_start_time_ -= options_.recovery_step;
+  }
+}
+
+bool AdaptiveRateLimit::IsLimitEffective(TimePoint now) const {
+  return probe_reply_count_ == kProbeReplyCount &&
+         throttled_probe_reply_count_ <= kMaxThrottledProbeReplyCount &&
+         GetRate(now) != kUnlimitedRate;
 }
 
 bool AdaptiveRateLimit::RecordReply(const std::string& tenant, bool is_throttled,
                                     TimePoint send_time, TimePoint now) {
   // The reply to an earlier request says nothing about the current rate.
   if (send_time < lowering_time_) return false;
+  if (probe_reply_count_ < kProbeReplyCount) {
+    ++probe_reply_count_;
+    throttled_probe_reply_count_ += is_throttled;
+  }
   if (!is_throttled) {
-    score_ = std::max(score_ - 1, 0);
+    score_ = std::max(score_ - 1, 0.0);
     return false;
   }
   if (score_ == 0) {
@@ -111,14 +132,17 @@ bool AdaptiveRateLimit::RecordReply(const std::string& tenant, bool is_throttled
     has_several_throttled_tenants_ = false;
   }
   has_several_throttled_tenants_ |= tenant != first_throttled_tenant_;
-  score_ = std::min(score_ + options_.throttled_weight, options_.max_score);
+  score_ += IsLimitEffective(now) ? options_.effective_limit_weight : options_.throttled_weight;
+  score_ = std::min(score_, options_.max_score);
   if (score_ < options_.max_score ||
       (options_.needs_several_tenants && !has_several_throttled_tenants_)) {
     return false;
   }
-  lowered_rate_ = std::max(options_.min_rate, options_.accepted_rate_share *
-                                                  std::min(GetAcceptedRate(now), GetRate(now)));
-  lowering_time_ = token_time_ = now;
+  const double accepted_rate = std::min(GetAcceptedRate(now), GetRate(now));
+  lowered_rate_ = std::max(options_.min_rate, options_.accepted_rate_share * accepted_rate);
+  is_outage_limit_ = accepted_rate < options_.min_rate;
+  probe_reply_count_ = throttled_probe_reply_count_ = 0;
+  lowering_time_ = growth_start_time_ = token_time_ = now;
   token_count_ = 0;
   score_ = 0;
   return true;

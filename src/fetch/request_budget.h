@@ -23,15 +23,21 @@ namespace coldpage {
 class AdaptiveRateLimit {
  public:
   struct Options {
-    // A throttled reply adds this to a score, and another reply subtracts 1. So the score rises
-    // only while more than 1 in `throttled_weight` + 1 replies is throttled.
-    int throttled_weight;
-    int max_score;               // Reaching it lowers the rate.
+    // A throttled reply adds `throttled_weight` to a score, and another reply subtracts 1. So the
+    // score rises only while more than 1 in `throttled_weight` + 1 replies is throttled.
+    double throttled_weight;
+    // Replaces it during a limit under which the throttling had stopped, and so depends on the
+    // rate.
+    double effective_limit_weight;
+    double max_score;            // Reaching it lowers the rate.
     bool needs_several_tenants;  // Whether the throttled replies of one tenant never lower it.
     double accepted_rate_share;  // The lowered rate, divided by the rate that the store accepted.
     double min_rate;             // Requests a second.
     // After `n` times this, the rate is 2^(n * n) times the lowered rate. The limit ends at n = 3.
     Duration doubling_time;
+    // An accepted rate below `min_rate` is an outage, and says nothing about the store's limit.
+    // Each accepted request then adds this to the age of the limit.
+    Duration recovery_step;
   };
 
   explicit AdaptiveRateLimit(const Options& options) : options_(options) {}
@@ -51,13 +57,20 @@ class AdaptiveRateLimit {
   double CountTokens(double rate, TimePoint now) const;
   double GetAcceptedRate(TimePoint now) const;
 
+  bool IsLimitEffective(TimePoint now) const;
+
   const Options options_;
-  int score_ = 0;
+  double score_ = 0;
+  // Of the first replies since `lowering_time_`.
+  int probe_reply_count_ = 0;
+  int throttled_probe_reply_count_ = 0;
   std::string first_throttled_tenant_;  // Since `score_` was zero.
   bool has_several_throttled_tenants_ = false;
   double accepted_rate_ = 0;  // A moving average, as of `accepted_time_`.
   TimePoint accepted_time_;
   double lowered_rate_ = 0;
+  bool is_outage_limit_ = false;
+  TimePoint growth_start_time_ = TimePoint::min();  // The age of the limit counts from it.
   TimePoint lowering_time_ = TimePoint::min();
   double token_count_ = 0;  // As of `token_time_`.
   TimePoint token_time_;

@@ -86,12 +86,22 @@ class RequestBudgetTest : public testing::Test {
 };
 
 TEST_F(RequestBudgetTest, RandomThrottlingDelaysNoRequest) {
-  ThrottleRequests([this](const StoreRequest&) { return random_() % 10 == 0; });
-  for (int index = 0; index < 500; ++index) {
-    SendTraffic(40ms, {{Priority::kInteractive, 1000}, {Priority::kBackground, 100}});
-    ASSERT_EQ(GetLoadState(), LoadState::kIdle);
-    ASSERT_EQ(scheduler_.GetStats().queued_count, 0);
+  for (const unsigned percentage : {10, 30, 40}) {
+    ThrottleRequests([=, this](const StoreRequest&) { return random_() % 100 < percentage; });
+    for (int index = 0; index < 500; ++index) {
+      SendTraffic(40ms, {{Priority::kInteractive, 1000}, {Priority::kBackground, 100}});
+      ASSERT_EQ(GetLoadState(), LoadState::kIdle) << percentage;
+      ASSERT_EQ(scheduler_.GetStats().queued_count, 0);
+    }
   }
+}
+
+TEST_F(RequestBudgetTest, LimitOfAnOutageEndsUnderRandomThrottling) {
+  ThrottleRequests([](const StoreRequest&) { return true; });
+  SendTraffic(3s, {{}});
+  ThrottleRequests([this](const StoreRequest&) { return random_() % 100 < 40; });
+  SendTraffic(3s, {{}});
+  EXPECT_EQ(GetLoadState(), LoadState::kIdle);
 }
 
 TEST_F(RequestBudgetTest, RetriesDoNotMultiplyRequestsInAnOutage) {
@@ -103,7 +113,9 @@ TEST_F(RequestBudgetTest, RetriesDoNotMultiplyRequestsInAnOutage) {
   EXPECT_EQ(scheduler_.ChooseCopyCount({}), 1);
 
   store_->SetFaultHook(nullptr);
-  SendTraffic(7s, {{}});
+  SendTraffic(1600ms, {{}});
+  EXPECT_EQ(scheduler_.GetStats().queued_count, 0);
+  SendTraffic(1s, {{}});
   EXPECT_EQ(GetLoadState(), LoadState::kIdle);
   SendTraffic(1s, {{Priority::kInteractive, 1000}});
   EXPECT_EQ(outcomes_[Priority::kInteractive].slow_count, 0);
