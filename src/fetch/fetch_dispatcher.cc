@@ -474,8 +474,7 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   const TimePoint now = runtime_.GetTime();
   attempt.first_byte_time = now;
   if (attempt.is_in_flight) attempt.transfer = bandwidth_model_.StartTransfer(now);
-  unresponsive_store_detector_.RecordReply(now);
-  detectors_by_method_[GetDetectorIndex(fetch.request.method)].RecordReply(now);
+  RecordStoreActivity(fetch, attempt);
   const StoreTraits traits = store_.GetTraits();
   const uint64_t max_drain_bytes = IsLinkBottleneck()
                                        ? std::min(traits.max_drain_bytes, kMaxFullLinkDrainBytes)
@@ -494,6 +493,27 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   if (attempt_index >= 2 || fetch.initial_copy_count == 1) return;
   if (const Attempt& other = fetch.attempts[1 - attempt_index]; other.first_byte_time) {
     latency_model_.AddPair(now - attempt.start_time, *other.first_byte_time - other.start_time);
+  }
+}
+
+void FetchDispatcher::RecordStoreActivity(const Fetch& fetch, const Attempt& attempt) {
+  const TimePoint now = runtime_.GetTime();
+  const bool ends_outage =
+      unresponsive_store_detector_.GetUnresponsiveDuration(now) > Duration::zero() &&
+      IsPromptReply(now - attempt.start_time);
+  unresponsive_store_detector_.RecordReply(now);
+  detectors_by_method_[GetDetectorIndex(fetch.request.method)].RecordReply(now);
+  if (!ends_outage) return;
+  // The stall timeouts that the outage has doubled would outlast it.
+  for (const auto& [id, other] : fetches_) {
+    if (other->state != Fetch::State::kActive || other->has_first_byte || other->stall_count == 0) {
+      continue;
+    }
+    const TimePoint stall_time = other->state_end_time;
+    other->stall_count = 0;
+    StartStallTimeout(*other, other->request.body.size());
+    other->state_end_time = std::min(other->state_end_time, stall_time);
+    ScheduleTimer(other);
   }
 }
 
@@ -519,10 +539,7 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
   if (result.ok() && result->store_time) {
     clock_.RecordReply(*result->store_time, attempt.start_time);
   }
-  if (!IsTransientError(code)) {
-    unresponsive_store_detector_.RecordReply(runtime_.GetTime());
-    detectors_by_method_[GetDetectorIndex(fetch.request.method)].RecordReply(runtime_.GetTime());
-  }
+  if (!IsTransientError(code)) RecordStoreActivity(fetch, attempt);
   if (!attempt.first_byte_time && fetch.request.method == StoreMethod::kGet &&
       (result.ok() || code == StatusCode::kNotFound)) {
     RecordFirstByte(fetch, attempt_index, body_size);

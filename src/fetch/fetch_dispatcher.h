@@ -58,6 +58,8 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   void ActivateFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void SendAttempt(const FetchPointer& fetch) REQUIRES(mutex_);
   void RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64_t body_size) REQUIRES(mutex_);
+  // Records that the store has replied to `attempt`, other than with a transient error.
+  void RecordStoreActivity(const Fetch& fetch, const Attempt& attempt) REQUIRES(mutex_);
   void EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t body_size) REQUIRES(mutex_);
   void RecordReply(Fetch& fetch, size_t attempt_index, const Result<StoreResponse>& result)
       REQUIRES(mutex_);

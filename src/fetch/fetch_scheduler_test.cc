@@ -120,6 +120,16 @@ TEST_F(FetchSchedulerTest, SucceedsOnStoreSlowerThanStallTimeout) {
   EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
 }
 
+TEST_F(FetchSchedulerTest, StallTimeoutsDoNotOutlastAnOutage) {
+  store_->SetFaultHook([](const StoreRequest&) { return StoreFault::HoldRequest(); });
+  SubmitReads(4, Priority::kBackground, "a");
+  runtime_.SleepFor(17s);
+  store_->SetFaultHook(nullptr);
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
+  runtime_.SleepFor(1200ms);
+  EXPECT_EQ(CountResults("a"), 4);
+}
+
 TEST_F(FetchSchedulerTest, ReportsNoDefiniteFailureAfterWriteWithUnknownOutcome) {
   InjectFaults({StoreFault::LoseReply(), StoreFault::Fail(StatusCode::kPermissionDenied)});
   EXPECT_STATUS(scheduler_.Execute(MakePutRequest("key", "1"), {}), kUnavailable);

@@ -41,6 +41,8 @@ Duration ComputeStallTimeout(const LatencyModel& latency_model, StoreMethod meth
   return timeout * (1 << std::min(stall_count, kMaxDoublingCount));
 }
 
+bool IsPromptReply(Duration latency) { return latency < kMinReadStallTimeout; }
+
 Duration ComputeTimeoutExtension(uint64_t byte_count) {
   return ComputeTransferTime(byte_count - std::min(byte_count, kMiB), kMinBytesPerSecond);
 }

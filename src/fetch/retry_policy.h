@@ -18,6 +18,9 @@ Duration ComputeBackoff(int failure_count, uint64_t random_value);
 Duration ComputeStallTimeout(const LatencyModel& latency_model, StoreMethod method,
                              Priority priority, uint64_t byte_count, int stall_count);
 
+// Returns whether no stall timeout is as short as `latency`.
+bool IsPromptReply(Duration latency);
+
 // Returns the time that a transfer of `byte_count` bytes adds to FetchOptions::timeout.
 Duration ComputeTimeoutExtension(uint64_t byte_count);
 
