@@ -4,6 +4,15 @@
 #include "snapshot/hydration_copy.h"
 
 namespace coldpage::simulator {
+namespace {
+
+PartitionKind DrawPartitionKind(Random& random) {
+  using enum PartitionKind;
+  return random.DrawOneOf(
+      {kResetConnections, kThrottleRequests, kDropRequests, kDropReplies, kDelayRequests});
+}
+
+}  // namespace
 
 FaultInjector::FaultInjector(World& world, Cluster& cluster)
     : environment_(world), cluster_(cluster) {
@@ -18,6 +27,8 @@ void FaultInjector::StartFaults() {
     environment_.scheduler.StartTimer(environment_.random.DrawUniform(config.workload_duration),
                                       std::move(task));
   };
+  if (environment_.random.DrawChance(0.2)) schedule([this] { SlowDownStore(); });
+  if (environment_.random.DrawChance(0.2)) schedule([this] { StartStoreOutage(); });
   for (size_t count = 0; count < config.process_fault_count; ++count) {
     schedule([this] {
       // The faults of an owner test the most.
@@ -34,6 +45,7 @@ void FaultInjector::StartFaults() {
 void FaultInjector::StopFaults() {
   environment_.recorder.LogEvent("faults stop");
   environment_.has_faults = false;
+  environment_.slow_store_end_time = {};
   environment_.scheduler.SetFaults({});
 }
 
@@ -50,11 +62,8 @@ void FaultInjector::InjectFault(Process& process) {
 std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, Duration duration) {
   Random& random = environment_.random;
   const auto start_store_partition = [&](PartitionScope scope = PartitionScope::kAllRequests) {
-    using enum PartitionKind;
     process.GetStore().SetPartition(
-        {random.DrawOneOf(
-             {kResetConnections, kThrottleRequests, kDropRequests, kDropReplies, kDelayRequests}),
-         scope, environment_.scheduler.GetTime() + duration});
+        {DrawPartitionKind(random), scope, environment_.scheduler.GetTime() + duration});
   };
   switch (random.DrawIndex(environment_.config.has_bounded_drift ? 12 : 15)) {
     case 0:
@@ -98,6 +107,29 @@ std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, 
       process.GetRuntime().StepWallClock(random.DrawOneOf<Duration>({-48h, -60s, -10s, 10s, 192h}));
       return "fault: wall clock step";
   }
+}
+
+void FaultInjector::SlowDownStore() {
+  if (!environment_.has_faults) return;
+  Random& random = environment_.random;
+  // A lease's revocation delay rises after about 2 s.
+  environment_.slow_store_end_time = environment_.scheduler.GetTime() + 2s + random.DrawUniform(8s);
+  environment_.slow_store_delay = random.DrawOneOf<Duration>({300ms, 500ms, 1s});
+  environment_.recorder.CountEvent("fault: slow store");
+  environment_.recorder.LogEvent("slow store");
+}
+
+void FaultInjector::StartStoreOutage() {
+  if (!environment_.has_faults) return;
+  Random& random = environment_.random;
+  const Duration duration = random.DrawUniform(environment_.config.max_fault_duration);
+  const StorePartition partition{
+      DrawPartitionKind(random),
+      random.DrawChance(0.8) ? PartitionScope::kAllRequests : PartitionScope::kLeaseRequests,
+      environment_.scheduler.GetTime() + duration};
+  for (Process& process : cluster_.GetProcesses()) process.GetStore().SetPartition(partition);
+  environment_.recorder.CountEvent("fault: store outage");
+  environment_.recorder.LogEvent("store outage, {:.3f} ms", ToMilliseconds(duration));
 }
 
 void FaultInjector::ScheduleRestart(size_t host_index, Duration delay) {

@@ -18,6 +18,9 @@ class FaultInjector {
   void InjectFault(Process& process);
   // Returns the name of the fault.
   std::string_view ApplyFault(Process& process, size_t host_index, Duration duration);
+  void SlowDownStore();
+  // Gives every process the same partition from the store.
+  void StartStoreOutage();
   void ScheduleRestart(size_t host_index, Duration delay);
   void DamageHint(bool is_copy);
 

@@ -71,6 +71,12 @@ StoreConnection::Delivery StoreConnection::DrawDelivery(const StoreRequest& requ
   Delivery delivery{.apply_delay = environment_.random.DrawUniform(latency)};
   delivery.reply_delay = *delivery.apply_delay + environment_.random.DrawUniform(latency);
   if (!environment_.has_faults && !environment_.has_isolated_fault) return delivery;
+  if (environment_.scheduler.GetTime() < environment_.slow_store_end_time) {
+    const Duration delay = environment_.slow_store_delay;
+    const Duration request_delay = environment_.random.DrawUniform(delay);
+    delivery.apply_delay = request_delay + *delivery.apply_delay;
+    delivery.reply_delay += delay + request_delay;
+  }
   if (IsPartitioned(request)) {
     AddPartitionFault(delivery);
   } else if (environment_.has_faults) {

@@ -26,7 +26,10 @@ struct World {
   StoreChecker checker{bucket, states, databases, recorder};
   bool has_faults = false;          // Whether new faults are injected.
   bool has_isolated_fault = false;  // Whether partitions apply without `has_faults`.
-  Duration last_write_time{0};      // No write that has been sent applies later.
+  // Until then, each direction of every request takes longer, also beside other faults.
+  Duration slow_store_end_time{0};
+  Duration slow_store_delay{0};
+  Duration last_write_time{0};  // No write that has been sent applies later.
 
  private:
   std::deque<DatabaseModel> CreateModels() {
