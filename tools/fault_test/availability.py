@@ -5,10 +5,11 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from fault_test.observations import Violation
-from fault_test.record import OK, Fault, Operation, describe_operation
+from fault_test.record import OK, STORE_RECOVERY_SUFFIX, Fault, Operation, describe_operation
 
 TARGET_SECONDS_BY_KIND = {"read": 1.0, "write": 6.0}
 OVERLAPPING_TARGET_SECONDS = 60.0
+STORE_RECOVERY_TARGET_SECONDS = 10.0
 TRANSACTION_LEASE_SECONDS = 1.0
 
 
@@ -49,6 +50,14 @@ def is_error_allowed(operation: Operation, fault: Fault) -> bool:
     return is_sent_to_target or operation.tenant in fault.affected_tenants
 
 
+def get_target_seconds(fault: Fault, probe_kind: str) -> float:
+    if fault.is_isolated:
+        return TARGET_SECONDS_BY_KIND[probe_kind]
+    if fault.kind.endswith(STORE_RECOVERY_SUFFIX):
+        return STORE_RECOVERY_TARGET_SECONDS
+    return OVERLAPPING_TARGET_SECONDS
+
+
 def find_missed_targets(operations: list[Operation], recoveries: list[Recovery]) -> list[Violation]:
     errors = [operation for operation in operations if operation.outcome != OK]
     queued_writes = [operation for operation in operations if operation.kind == "queued_write"]
@@ -57,8 +66,7 @@ def find_missed_targets(operations: list[Operation], recoveries: list[Recovery])
         fault = recovery.fault
         name = f"{fault.kind} of {fault.target or 'the store'} at {fault.start_time:.3f}"
         for kind, seconds in recovery.seconds_by_kind.items():
-            if seconds > (TARGET_SECONDS_BY_KIND[kind] if fault.is_isolated
-                          else OVERLAPPING_TARGET_SECONDS):
+            if seconds > get_target_seconds(fault, kind):
                 violations.append(
                     Violation("recovery", "", f"{name}: the first {kind} took {seconds:.2f} s"))
         if fault.is_isolated:

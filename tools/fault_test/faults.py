@@ -168,6 +168,15 @@ NODE_FAULTS = {
     "damaged_cache": NodeFault(damage_cache, 0, 0),
 }
 
+# Each of these runs by itself, and lasts longer than a lease.
+LASTING_STORE_RULES: dict[str, Json] = {
+    "slow_store": {"action": "delay", "delay_ms": 750},
+    "throttled_store": {"action": "slow_down", "requests_per_second": 100, "prefix_length": 1},
+    "throttled_leases": {"action": "error", "status": 503, "key": "*nodes/*"},
+    "status_503_outage": {"action": "error", "status": 503},
+    "silent_outage": {"action": "blackhole"},
+}
+
 STORE_FAULTS = {
     "store_outage": StoreFault({"action": "reset"}, 5),
     "lost_replies": StoreFault({"action": "lost_reply", "probability": 0.1}),

@@ -9,11 +9,11 @@ from functools import partial
 from pathlib import Path
 from typing import Callable, ContextManager, Iterator, TypeVar
 
-from fault_test.faults import (NODE_FAULTS, STORE_FAULTS, kill_all_nodes, pause_process,
-                               terminate_node)
+from fault_test.faults import (LASTING_STORE_RULES, NODE_FAULTS, STORE_FAULTS, kill_all_nodes,
+                               pause_process, terminate_node)
 from fault_test.node_client import LoadBalancer, NodeClient, call_admin_api
 from fault_test.owners import list_manifest_urls, read_owners
-from fault_test.record import Fault, Operation, Recorder
+from fault_test.record import STORE_RECOVERY_SUFFIX, Fault, Operation, Recorder
 from fault_test.schema import Tenants
 from fault_test.testbed import Node, Testbed
 from fault_test.workload import run_transaction
@@ -22,6 +22,7 @@ PROBE_TIMEOUT_SECONDS = 60.0
 PROBE_RETRY_SECONDS = 0.05
 PROBED_TENANT_COUNT = 2
 ISOLATED_FAULT_SECONDS = 5.0
+LASTING_STORE_FAULT_SECONDS = 8.0
 SETTLE_SECONDS = 3.0
 OWNER_READ_SECONDS = 0.5  # The last part of SETTLE_SECONDS.
 FAULT_INTERVAL_SECONDS = 0.85
@@ -123,6 +124,17 @@ class Injector:
         for node in self.testbed.nodes:
             self.testbed.add_proxy(node)
             self.restart_node("terminate_new_url", node)
+
+    def run_lasting_store_faults(self) -> None:
+        """Probes from the start of each fault, and again from its end."""
+        for kind, rule in LASTING_STORE_RULES.items():
+            probe_after_end = partial(self.probe_store_recovery, kind)
+            self.run_fault(Fault(kind), self.testbed.apply_store_rule(rule),
+                           LASTING_STORE_FAULT_SECONDS, probe_after_end,
+                           settle_seconds=SETTLE_SECONDS)
+
+    def probe_store_recovery(self, kind: str) -> None:
+        self.run_fault(Fault(kind + STORE_RECOVERY_SUFFIX), contextlib.nullcontext(), 0)
 
     def restart_node(self, kind: str, node: Node) -> None:
         """Probes from the signal, and again from the exit, when `node` can no longer answer."""

@@ -88,6 +88,8 @@ class LocalRun:
             time.sleep(WARM_UP_SECONDS)
             self.print_phase("isolated faults and rolling restarts")
             injector.run_isolated_faults(arguments.isolated_rounds)
+            self.print_phase("lasting store faults")
+            injector.run_lasting_store_faults()
         self.print_phase("overlapping faults")
         injector.restart_behind_proxies()
         self.start_load("--role", "lifecycle", f"--retention={' '.join(RETENTION_ARGUMENTS)}")

@@ -13,6 +13,7 @@ from typing import Any, Iterable, Iterator
 OK = "ok"
 FAILED = "failed"
 UNKNOWN = "unknown"
+STORE_RECOVERY_SUFFIX = "_end"  # Of the kind of a fault that starts when a store fault ends.
 
 UNKNOWN_OUTCOME_CODE = "COMMIT_OUTCOME_UNKNOWN"
 PARTIALLY_SAVED_CODE = "PARTIALLY_SAVED"
