@@ -18,6 +18,7 @@ constexpr AdaptiveRateLimit::Options kLimitOptions{.throttled_weight = 2.0 / 3,
                                                    .accepted_rate_share = 0.85,
                                                    .min_rate = 10,
                                                    .doubling_time = std::chrono::seconds(2),
+                                                   .hold_time = Duration::zero(),
                                                    .recovery_step = std::chrono::milliseconds(200)};
 // Lowered by 3 throttled replies in about 35.
 constexpr AdaptiveRateLimit::Options kDeferrableLimitOptions{
@@ -28,7 +29,8 @@ constexpr AdaptiveRateLimit::Options kDeferrableLimitOptions{
     .accepted_rate_share = 0.5,
     .min_rate = 4,
     .doubling_time = std::chrono::seconds(15),
-    .recovery_step = Duration::zero()};
+    .hold_time = std::chrono::minutes(2),
+    .recovery_step = std::chrono::milliseconds(750)};
 
 constexpr int kLimitDurationInDoublingTimes = 3;
 // A limit is effective if at most this many of the first replies under it were throttled.
@@ -72,7 +74,8 @@ double AdaptiveRateLimit::GetRate(TimePoint now) const {
   if (now >= growth_start_time_ + kLimitDurationInDoublingTimes * options_.doubling_time) {
     return kUnlimitedRate;
   }
-  const double age = ToSeconds(now - growth_start_time_) / ToSeconds(options_.doubling_time);
+  const double age =
+      std::max(ToSeconds(now - growth_start_time_), 0.0) / ToSeconds(options_.doubling_time);
   return lowered_rate_ * std::exp2(age * age);
 }
 
@@ -140,9 +143,10 @@ bool AdaptiveRateLimit::RecordReply(const std::string& tenant, bool is_throttled
   }
   const double accepted_rate = std::min(GetAcceptedRate(now), GetRate(now));
   lowered_rate_ = std::max(options_.min_rate, options_.accepted_rate_share * accepted_rate);
-  is_outage_limit_ = accepted_rate < options_.min_rate;
+  is_outage_limit_ = lowered_rate_ == options_.min_rate;
+  growth_start_time_ = now + (is_outage_limit_ ? Duration::zero() : options_.hold_time);
   probe_reply_count_ = throttled_probe_reply_count_ = 0;
-  lowering_time_ = growth_start_time_ = token_time_ = now;
+  lowering_time_ = token_time_ = now;
   token_count_ = 0;
   score_ = 0;
   return true;

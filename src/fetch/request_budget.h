@@ -35,8 +35,10 @@ class AdaptiveRateLimit {
     double min_rate;             // Requests a second.
     // After `n` times this, the rate is 2^(n * n) times the lowered rate. The limit ends at n = 3.
     Duration doubling_time;
-    // An accepted rate below `min_rate` is an outage, and says nothing about the store's limit.
-    // Each accepted request then adds this to the age of the limit.
+    // The lowered rate first stays for this long, since each rise ends in throttled requests.
+    Duration hold_time;
+    // A fall to `min_rate` is an outage, and says nothing about the store's limit. The rate is then
+    // not held, and each accepted request adds this to the age of the limit.
     Duration recovery_step;
   };
 
