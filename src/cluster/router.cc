@@ -17,7 +17,7 @@ namespace {
 // Each attempt follows a failed node or a change of the owner.
 constexpr int kMaxRoutingAttemptCount = 32;
 // A store can answer reads and still refuse the lease's writes. Reads then succeed without a lease.
-constexpr Duration kMaxWaitAfterOutage = std::chrono::seconds(5);
+constexpr Duration kMaxWaitAfterOutage = std::chrono::seconds(2);
 
 bool HasFailed(const RoutedRequest& request, const std::string& node_id) {
   return std::ranges::count(request.history.failed_node_ids, node_id) > 0;
@@ -190,7 +190,7 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
       AddFailedNode(request, membership_.GetLocalMember().node_id);
     }
     const std::optional<Hop> hop = ChooseHop(request);
-    if (!hop && IsInThrottledOutage()) {
+    if (!hop && IsInSharedOutage()) {
       // Running it here would wake another node's database, and cost requests after the outage.
       if (error = WaitForStableStore(request, outage_deadline); !error.ok()) break;
       request.history.failed_node_ids.clear();
@@ -348,29 +348,38 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
 
 bool Router::IsStoreStable() const { return engine_.GetContext().lease->IsStoreStable(); }
 
-bool Router::IsInThrottledOutage() const {
+bool Router::IsInSharedOutage() const {
+  if (!engine_.IsCutOffFromStore() || engine_.GetContext().is_draining || IsIsolated(engine_)) {
+    return false;
+  }
+  // Throttling tells an outage from a few slow replies sooner than silence does.
   const FetchScheduler& scheduler = engine_.GetScheduler();
-  return scheduler.GetLoadMonitor().GetBottleneck() == Bottleneck::kRequestRate &&
-         engine_.IsCutOffFromStore() && scheduler.GetUnresponsiveDuration() > Duration::zero() &&
-         !engine_.GetContext().is_draining && !IsIsolated(engine_);
+  return scheduler.GetLoadMonitor().GetBottleneck() == Bottleneck::kRequestRate
+             ? scheduler.GetUnresponsiveDuration() > Duration::zero()
+             : !engine_.GetContext().lease->IsStoreReplying();
 }
 
 Status Router::WaitForStableStore(const RoutedRequest& request, TimePoint deadline) const {
   Runtime& runtime = GetSystemRuntime();
   TimePoint outage_time = runtime.GetTime();
   do {
-    if (runtime.GetTime() >= deadline) {
-      return {StatusCode::kUnavailable, "the store throttles all requests of this node"};
+    const bool is_in_outage = !engine_.GetContext().lease->IsStoreReplying();
+    if (is_in_outage) outage_time = runtime.GetTime();
+    if ((is_in_outage && store_fault_monitor_.IsOutageLong()) || runtime.GetTime() >= deadline) {
+      return {StatusCode::kUnavailable,
+              "the store is in an outage, so the request did not run; repeat it later"};
     }
     runtime.SleepFor(kCancellationCheckInterval);
     if (request.is_client_disconnected()) {
       return {StatusCode::kCancelled, "the client disconnected"};
     }
-    if (!engine_.GetContext().lease->IsStoreReplying()) outage_time = runtime.GetTime();
-  } while (!(IsStoreStable() && is_serving_()) &&
-           runtime.GetTime() < outage_time + kMaxWaitAfterOutage &&
+  } while (!IsStoreStable() && runtime.GetTime() < outage_time + kMaxWaitAfterOutage &&
            !engine_.GetContext().is_draining && !IsIsolated(engine_));
   return {};
+}
+
+bool Router::IsStoreFaultShared() const {
+  return store_fault_monitor_.IsFaultShared() && !engine_.GetContext().is_draining;
 }
 
 bool Router::IsStalled() const {
@@ -381,6 +390,7 @@ bool Router::IsStalled() const {
 HttpResponse Router::MakeProbeResponse() const {
   HttpResponse response{.status_code = AcceptsRequests() ? 200 : kNotServingStatusCode,
                         .body = "{}"};
+  if (engine_.GetContext().lease->IsFailing()) response.body = kFailingLeaseProbeBody;
   if (engine_.IsCutOffFromStore()) response.fields.Add(kStalledField, "true");
   const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
   response.fields.Add(kUptimeField, std::to_string(uptime / std::chrono::milliseconds(1)));
@@ -416,22 +426,21 @@ bool Router::IsProcessRunning(const std::string& process_name) {
          revoker.StartRequest(holder, "").WaitForValue().code() == StatusCode::kBusy;
 }
 
-bool Router::IsOutageShared() {
-  const std::vector<PeerReply> replies = SendToPeers(
-      membership_.GetLocalMember().node_id, kMaxProberCount, MakeProbeRequest(kProbeTimeout));
-  const auto has_store = [](const PeerReply& reply) {
-    return reply.outcome == PeerOutcome::kReplied;
-  };
-  return replies.empty() || (std::ranges::none_of(replies, has_store) &&
-                             std::ranges::any_of(replies, &PeerReply::is_stalled));
-}
-
 void Router::UpdateIsolation() {
   const TimePoint now = GetSystemRuntime().GetTime();
-  const bool has_lost_store_alone = engine_.IsCutOffFromStore() && !IsOutageShared();
-  isolation_time_ =
-      has_lost_store_alone ? std::min(isolation_time_, now + kIsolationDelay) : kNoDeadline;
-  SetIsolated(engine_, now >= isolation_time_);
+  const NodeLease& lease = *engine_.GetContext().lease;
+  const StoreFaultMonitor::LocalState state{
+      .is_serving = is_serving_(),
+      .is_lease_failing = lease.IsFailing(),
+      .is_cut_off = lease.IsCutOff(),
+      .is_store_unresponsive = engine_.GetScheduler().GetUnresponsiveDuration() > Duration::zero()};
+  std::vector<PeerReply> replies;
+  if (store_fault_monitor_.NeedsProbes(state)) {
+    replies = SendToPeers(membership_.GetLocalMember().node_id, kMaxProberCount,
+                          MakeProbeRequest(kProbeTimeout));
+  }
+  store_fault_monitor_.Update(state, replies, now);
+  SetIsolated(engine_, store_fault_monitor_.IsIsolated());
 }
 
 }  // namespace coldpage

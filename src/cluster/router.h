@@ -12,6 +12,7 @@
 
 #include "cluster/acknowledgement_timer.h"
 #include "cluster/owner_locator.h"
+#include "cluster/store_fault_monitor.h"
 #include "db/commit/routing_state.h"
 #include "db/manifest/request_records.h"
 
@@ -81,6 +82,8 @@ class Router {
   bool IsProcessRunning(const std::string& process_name);
   // Calls SetIsolated. Call it periodically, from one thread. Blocks for a probe at most.
   void UpdateIsolation();
+  // See StoreFaultMonitor::IsFaultShared. False while this node drains.
+  bool IsStoreFaultShared() const;
 
  private:
   struct Hop {
@@ -92,15 +95,13 @@ class Router {
 
   bool AcceptsRequests() const { return is_serving_() && !engine_.IsCutOffFromStore(); }
   bool IsStoreStable() const;  // See NodeLease.
-  // Returns whether the store throttles every request of this node, it does not drain, and no peer
-  // is known to have the store.
-  bool IsInThrottledOutage() const;
-  // Blocks until IsStoreStable and this node serves, or until this node is isolated or drains.
-  // The wait also ends once the store has replied for kMaxWaitAfterOutage. Returns an error at
+  // Returns whether the store accepts no request of this node, it does not drain, and no peer is
+  // known to have the store.
+  bool IsInSharedOutage() const;
+  // Blocks until IsStoreStable, or until this node is isolated or drains. The wait also ends once
+  // the store has replied for kMaxWaitAfterOutage. Returns an error in a long outage, at
   // `deadline`, or once the client of `request` has disconnected.
   Status WaitForStableStore(const RoutedRequest& request, TimePoint deadline) const;
-  // Probes peers. Returns false if one has the store, or if none reports that it lacks the store.
-  bool IsOutageShared();
   // True for a read, which can run anywhere, while this node is not under load.
   bool IsResendCheap(const RoutedRequest& request) const;
   Duration GetAcknowledgementTimeout(const RoutedRequest& request) const;
@@ -126,7 +127,7 @@ class Router {
   const TimePoint start_time_ = GetSystemRuntime().GetTime();
   const uint64_t process_nonce_ = GetSystemRuntime().GenerateRandom();
   AcknowledgementTimer acknowledgement_timer_;
-  TimePoint isolation_time_ = kNoDeadline;  // Only UpdateIsolation uses it.
+  StoreFaultMonitor store_fault_monitor_;
 };
 
 }  // namespace coldpage

@@ -38,11 +38,11 @@ nlohmann::json ConvertLoadToJson(const std::optional<NodeLoad>& load) {
 }
 
 HttpResponse MakeHealthResponse(const Membership& membership, const Engine& engine,
-                                bool is_serving) {
+                                bool is_healthy) {
   nlohmann::json body = ConvertBuildToJson(membership.GetLocalBuild());
   body["store_format"] = engine.GetWritableFormat();
   HttpResponse response;
-  if (!is_serving) {
+  if (!is_healthy) {
     response =
         MakeErrorResponse(503, {"NOT_SERVING", "the node is draining, or has lost its lease"});
     body.update(nlohmann::json::parse(response.body));
@@ -133,7 +133,8 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
   if (path == "/health") {
     UpdateServingState();  // After a pause, this request can precede the periodic update.
-    return MakeHealthResponse(*membership_, *engine_, is_serving_);
+    // Without a lease, a node still runs what the store allows, and names the cause of its errors.
+    return MakeHealthResponse(*membership_, *engine_, is_serving_ || router_.IsStoreFaultShared());
   }
   if (auto response = ApplyOriginPolicy(exchange)) return *std::move(response);
   if (const Status status = CheckRequestOptions(exchange); !status.ok()) {

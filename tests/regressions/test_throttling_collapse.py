@@ -1,24 +1,24 @@
-"""An outage of a throttling store must not multiply the requests of cached reads."""
+"""Nodes on a store that is slow, throttles, or is in an outage."""
 
 import http.client
 import socket
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
-from typing import Iterator
+from contextlib import closing
 
 import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
+from support.haproxy import run_haproxy
+from support.hrana import send_request
 from support.processes import wait_until
 from support.streams import CLOSE_REQUEST, encode_pipeline
 
 DATABASE_COUNT = 16
 READ_COUNT = 160
-BACKLOG_COUNT = 48
-THROTTLED_LOAD_STATE = 3
+OUTAGE_MESSAGE = "the store is in an outage"
 
 
 def start_owners(deployment: Deployment, node_count: int = 2) -> tuple[list[Node], list[str]]:
@@ -32,6 +32,21 @@ def start_owners(deployment: Deployment, node_count: int = 2) -> tuple[list[Node
     return nodes, names
 
 
+def read_until_accepted(node: Node, name: str) -> object:
+    """Repeats a read while the node refuses it for a long outage."""
+    while OUTAGE_MESSAGE in str(reply := node.send_sql(name, "SELECT value FROM t")):
+        time.sleep(0.2)
+    return reply.get_rows()
+
+
+def has_lease(node: Node) -> bool:
+    return node.read_metric("coldpage_has_valid_lease") == 1
+
+
+def is_cut_off(node: Node) -> bool:
+    return "Coldpage-Stalled" in node.send_request("GET", "/internal/probe").headers
+
+
 def test_reads_in_outage_do_not_multiply_requests(deployment: Deployment) -> None:
     nodes, names = start_owners(deployment)
     with ThreadPoolExecutor(READ_COUNT) as executor:
@@ -39,51 +54,53 @@ def test_reads_in_outage_do_not_multiply_requests(deployment: Deployment) -> Non
             reads = []
             for index in range(READ_COUNT):
                 node = nodes[index // DATABASE_COUNT % 2]
-                reads.append(executor.submit(node.run_sql, names[index % DATABASE_COUNT],
-                                             "SELECT value FROM t"))
+                name = names[index % DATABASE_COUNT]
+                reads.append(executor.submit(read_until_accepted, node, name))
                 time.sleep(0.02)
             throttled_count = deployment.rig.call_api("GET", "faults")["faults"][0]["hit_count"]
         assert [read.result() for read in reads] == [[(7,)]] * READ_COUNT
     assert throttled_count < 2 * READ_COUNT
 
 
-@contextmanager
-def expire_lease_in_outage(deployment: Deployment, node: Node) -> Iterator[None]:
-    """Throttles every store request, and enters once `node` has a backlog and no lease."""
-    with ThreadPoolExecutor(BACKLOG_COUNT) as executor, ExitStack() as faults:
-        # Status 500 does not start the router's wait, so these requests reach the store.
-        with deployment.rig.inject_fault("error", status=500):
-            wait_until(lambda: not node.is_healthy())
-            for index in range(BACKLOG_COUNT):
-                executor.submit(node.send_sql, f"missing-{index}", "SELECT 1")
-            wait_until(lambda: node.read_metric("coldpage_running_requests") >= BACKLOG_COUNT)
-            faults.enter_context(deployment.rig.inject_fault("error", status=503))
-        wait_until(lambda: node.read_metric("coldpage_load_state") == THROTTLED_LOAD_STATE)
-        yield
+@pytest.mark.parametrize("action", ["error", "blackhole"])
+def test_long_outage_refuses_requests_through_haproxy(deployment: Deployment, action: str) -> None:
+    nodes, names = start_owners(deployment)
+    with run_haproxy(nodes, deployment.work_directory) as url:
+        with deployment.rig.inject_fault(action):
+            wait_until(lambda: not any(has_lease(node) for node in nodes))
+            for name in names:
+                response = send_request("POST", f"{url}/db/{name}/v3/pipeline",
+                                        encode_pipeline("UPDATE t SET value = 8", CLOSE_REQUEST))
+                assert (response.status, response.parse_json()["code"]) == (503, "UNAVAILABLE")
+                assert OUTAGE_MESSAGE in response.parse_json()["message"]
+            assert all(node.is_healthy() for node in nodes)
+        assert all(read_until_accepted(nodes[0], name) == [(7,)] for name in names)
+    assert nodes[1].run_sql(names[0], "UPDATE t SET value = 9 RETURNING value") == [(9,)]
 
 
-def test_reads_wait_after_the_lease_has_expired(deployment: Deployment) -> None:
-    (node, _), names = start_owners(deployment)
-    with ThreadPoolExecutor(DATABASE_COUNT) as executor:
-        with expire_lease_in_outage(deployment, node):
-            running_count = node.read_metric("coldpage_running_requests")
-            reads = [executor.submit(node.run_sql, name, "SELECT value FROM t") for name in names]
-            time.sleep(1)
-            started_count = node.read_metric("coldpage_running_requests") - running_count
-        assert [read.result() for read in reads] == [[(7,)]] * DATABASE_COUNT
-    assert started_count < DATABASE_COUNT / 2
+def test_throttled_leases_fail_no_health_check(deployment: Deployment) -> None:
+    nodes, names = start_owners(deployment)
+    with deployment.rig.inject_fault("error", key="*nodes/*", status=503):
+        while any(has_lease(node) for node in nodes):
+            assert any(node.is_healthy() for node in nodes)
+            time.sleep(0.02)
+        wait_until(lambda: all(node.is_healthy() for node in nodes))
+        assert all(read_until_accepted(nodes[0], name) == [(7,)] for name in names)
 
 
 def test_disconnect_ends_the_wait_of_a_request(deployment: Deployment) -> None:
     (node, _), names = start_owners(deployment)
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(node.url).netloc, timeout=10)
-    with closing(connection), expire_lease_in_outage(deployment, node):
+    with closing(connection), deployment.rig.inject_fault("error", status=503):
+        wait_until(lambda: is_cut_off(node))
+        time.sleep(1)
         connection.request("POST", f"/db/{names[0]}/v3/pipeline",
                            encode_pipeline("UPDATE t SET value = 8", CLOSE_REQUEST))
-        time.sleep(0.5)
+        time.sleep(0.3)
         connection.sock.shutdown(socket.SHUT_WR)
-        assert b"the client disconnected" in connection.getresponse().read()
-    assert node.run_sql(names[0], "SELECT value FROM t") == [(7,)]
+        body = connection.getresponse().read().decode()
+        assert "the client disconnected" in body or OUTAGE_MESSAGE in body
+    assert read_until_accepted(node, names[0]) == [(7,)]
 
 
 @pytest.mark.slow
@@ -94,9 +111,24 @@ def test_waiting_reads_succeed_while_only_writes_are_throttled(deployment: Deplo
         with deployment.rig.inject_fault("error", method="PUT", status=503):
             # A failed commit makes the node renew its lease, which fails too.
             executor.submit(node.send_sql, "written", "CREATE TABLE u(value)")
-            wait_until(lambda: not node.is_healthy())
-            with expire_lease_in_outage(deployment, node):
-                reads = [executor.submit(node.run_sql, name, "SELECT value FROM t")
-                         for name in names]
-                time.sleep(1)
+            wait_until(lambda: not has_lease(node))
+            with deployment.rig.inject_fault("error", status=503):
+                time.sleep(1.5)
+                reads = [executor.submit(read_until_accepted, node, name) for name in names]
+                time.sleep(0.5)
             assert [read.result() for read in reads] == [[(7,)]] * DATABASE_COUNT
+            assert node.is_healthy()
+
+
+def test_cached_reads_on_a_slow_store_make_no_request(deployment: Deployment) -> None:
+    (node,), names = start_owners(deployment, node_count=1)
+    with deployment.rig.inject_fault("delay", delay_ms=600):
+        time.sleep(1)  # The last prompt poll has then expired.
+
+        def are_reads_local() -> bool:
+            start_count = node.read_metric("coldpage_validated_reads_total")
+            assert all(node.run_sql(name, "SELECT value FROM t") == [(7,)] for name in names[:2])
+            return node.read_metric("coldpage_validated_reads_total") == start_count
+
+        wait_until(are_reads_local)
+    assert node.read_metric("coldpage_lease_reads_total") > 0
