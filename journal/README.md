@@ -84,6 +84,7 @@ describes the present.
 - [backup.md](backup.md): Backup to a second store
 - [upgrades.md](upgrades.md): Upgrades (running beside 0.1.0 is superseded by the next entry)
 - [manifest-fence.md](manifest-fence.md): Fencing earlier releases through the manifest
+- [zones.md](zones.md): Zones, and nodes that leave
 
 ## Load and isolation
 
@@ -117,6 +118,7 @@ describes the present.
 - [misread-input.md](misread-input.md): Input that SQLite accepts with another meaning
 - [migration-directories.md](migration-directories.md): Ordered migrations from a directory
 - [cutover.md](cutover.md): Updating a database from a file that is being written
+- [catalog.md](catalog.md): Listing millions of databases
 - [bulk-commands.md](bulk-commands.md): Resuming a migration across all databases
 
 ## Tests and the build

@@ -1,5 +1,3 @@
-#include <csignal>
-
 #include "cli/bulk_job.h"
 #include "cli/command_engine.h"
 #include "cli/commands.h"
@@ -34,15 +32,6 @@ Result<std::vector<Member>> ListRunningNodes(Engine& engine) {
   return members;
 }
 
-// A TLS write to a closed connection raises SIGPIPE. A closed standard output must still do so.
-template <typename Function>
-auto CallIgnoringSigpipe(const Function& function) {
-  const auto previous_handler = signal(SIGPIPE, SIG_IGN);
-  auto result = function();
-  signal(SIGPIPE, previous_handler);
-  return result;
-}
-
 Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArguments& arguments) {
   if (arguments.selects_all != arguments.database_name.empty()) {
     return {StatusCode::kInvalidArgument, "expected 'usage NAME' or 'usage --all'"};
@@ -69,14 +58,16 @@ Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArgum
     return {};
   }
 
-  RETURN_IF_ERROR(
-      ListDatabasePrefixes(engine.GetScheduler(), [&](const std::vector<std::string>& names) {
-        for (const std::string& name : names) totals.try_emplace(name);
-        return Status();
-      }));
+  ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, arguments.bulk.shard));
+  RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), shard,
+                                       [&](const std::vector<std::string>& names) {
+                                         for (const std::string& name : names)
+                                           totals.try_emplace(name);
+                                         return Status();
+                                       }));
   std::vector<std::string> names;
   for (const auto& [name, counts] : totals) {
-    if (arguments.bulk.shard.ContainsDatabase(name)) names.push_back(name);
+    if (shard.ContainsDatabase(name)) names.push_back(name);
   }
   RowPrinter printer(arguments.prints_json);
   const auto print_row = [&](const std::string& name) -> Result<ItemOutcome> {

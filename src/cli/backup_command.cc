@@ -28,14 +28,12 @@ Status RunBackup(Engine& engine, const BackupArguments& arguments) {
                      ReadManifest(engine.GetScheduler(), name, Priority::kLarge));
     if (stored->etag.empty()) return CheckIsLive(stored->manifest);
   }
+  ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, arguments.bulk.shard));
   if (names.empty()) {
-    ASSIGN_OR_RETURN(names, backup.ListDatabaseNames());
+    ASSIGN_OR_RETURN(names, backup.ListDatabaseNames(shard));
   }
-  // A scheduled job without COLDPAGE_STORE would otherwise report success.
-  if (names.empty()) return {StatusCode::kNotFound, "the source store has no database"};
   RETURN_IF_ERROR(backup.Prepare());
-  std::erase_if(names,
-                [&](const auto& name) { return !arguments.bulk.shard.ContainsDatabase(name); });
+  std::erase_if(names, [&](const auto& name) { return !shard.ContainsDatabase(name); });
   return RunBulkJob(names, arguments.bulk, {"backup", "unchanged", &backup.GetCopiedBytes()},
                     [&](const std::string& name) -> Result<ItemOutcome> {
                       ASSIGN_OR_RETURN(const bool is_copied, backup.CopyDatabase(name));

@@ -4,7 +4,6 @@
 
 #include "cli/terminal.h"
 #include "server/api/api_error.h"
-#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -43,11 +42,7 @@ int GetFailureSeverity(StatusCode code) {
   return code == StatusCode::kOk || IsRetryableByClient(code) ? 0 : 1;
 }
 
-bool BulkShard::ContainsDatabase(std::string_view database_name) const {
-  return ComputeChecksum(database_name) % count == index;
-}
-
-CLI::Option* AddShardOption(CLI::App& command, BulkShard& shard) {
+CLI::Option* AddShardOption(CLI::App& command, NameShard& shard) {
   const auto parse_shard = [&shard](const std::string& text) {
     const char* const end = text.data() + text.size();
     uint64_t number = 0;
@@ -65,10 +60,14 @@ CLI::Option* AddShardOption(CLI::App& command, BulkShard& shard) {
       ->type_name("K/N");
 }
 
-void AddBulkOptions(CLI::App& command, BulkOptions& options) {
-  command.add_option("--jobs", options.job_count, "Databases that are processed at the same time")
+CLI::Option* AddJobsOption(CLI::App& command, size_t& job_count) {
+  return command.add_option("--jobs", job_count, "Databases that are processed at the same time")
       ->check(CLI::Range(size_t{1}, kMaxJobCount))
       ->capture_default_str();
+}
+
+void AddBulkOptions(CLI::App& command, BulkOptions& options) {
+  AddJobsOption(command, options.job_count);
   command.add_option("--rate", options.max_items_per_second, "Databases started a second, at most")
       ->check(CLI::Range(0.001, 1e6))
       ->capture_default_str();

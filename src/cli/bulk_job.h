@@ -6,28 +6,22 @@
 #include <span>
 #include <string>
 
-#include "util/status.h"
+#include "db/base/name_listing.h"
 
 namespace coldpage {
-
-// One of `count` disjoint parts of all database names. Every build computes the same parts.
-struct BulkShard {
-  uint64_t index = 0;
-  uint64_t count = 1;
-
-  bool ContainsDatabase(std::string_view database_name) const;
-};
 
 struct BulkOptions {
   size_t job_count = 8;
   double max_items_per_second = 100;
-  BulkShard shard;  // The caller of RunBulkJob applies it.
+  NameShard shard;  // The caller of RunBulkJob resolves and applies it.
 };
 
+// Adds --jobs.
+CLI::Option* AddJobsOption(CLI::App& command, size_t& job_count);
 // Adds --jobs and --rate.
 void AddBulkOptions(CLI::App& command, BulkOptions& options);
 // Adds --shard.
-CLI::Option* AddShardOption(CLI::App& command, BulkShard& shard);
+CLI::Option* AddShardOption(CLI::App& command, NameShard& shard);
 
 // The exit code of a command on many databases is that of its most severe failure.
 int GetFailureSeverity(StatusCode code);

@@ -47,10 +47,12 @@ Status ExportDirectory(Engine& engine, const std::string& directory, bool should
   std::filesystem::create_directories(directory, error);
   if (error) return MakeError(StatusCode::kIoError, "create {}: {}", directory, error.message());
   std::vector<std::string> names;
-  RETURN_IF_ERROR(ListDatabases(engine, [&](const std::string& name) {
-    if (options.shard.ContainsDatabase(name)) names.push_back(name);
+  const auto add_name = [&](const std::string& name) {
+    names.push_back(name);
     return Status();
-  }));
+  };
+  ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, options.shard));
+  RETURN_IF_ERROR(ListDatabases(engine, add_name, {.shard = shard}));
   std::atomic<uint64_t> byte_count = 0;
   const auto export_database = [&](const std::string& name) -> Result<ItemOutcome> {
     const auto path = std::filesystem::path(directory) / (name + ".db");

@@ -81,7 +81,7 @@ bool HasOwnDatabaseName(const fs::directory_entry& entry) {
 // Its methods throw fs::filesystem_error.
 class DirectoryLister {
  public:
-  DirectoryLister(fs::path directory, bool includes_subdirectories, const BulkShard& shard)
+  DirectoryLister(fs::path directory, bool includes_subdirectories, const NameShard& shard)
       : directory_(std::move(directory)),
         includes_subdirectories_(includes_subdirectories),
         shard_(shard) {}
@@ -212,7 +212,7 @@ class DirectoryLister {
 
   const fs::path directory_;
   const bool includes_subdirectories_;
-  const BulkShard shard_;
+  const NameShard shard_;
   bool has_database_file_ = false;  // In any shard.
   std::map<std::string, std::string> paths_by_name_;
   std::map<std::string, std::string> paths_by_target_;  // In any shard.
@@ -223,7 +223,7 @@ class DirectoryLister {
 
 Result<std::map<std::string, std::string>> ListDatabaseFiles(const std::string& directory,
                                                              bool includes_subdirectories,
-                                                             const BulkShard& shard) {
+                                                             const NameShard& shard) {
   try {
     return DirectoryLister(directory, includes_subdirectories, shard).ListFiles();
   } catch (const fs::filesystem_error& error) {

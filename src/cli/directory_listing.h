@@ -16,6 +16,6 @@ namespace coldpage {
 // names, or if nothing but omitted rows is found.
 Result<std::map<std::string, std::string>> ListDatabaseFiles(const std::string& directory,
                                                              bool includes_subdirectories,
-                                                             const BulkShard& shard);
+                                                             const NameShard& shard);
 
 }  // namespace coldpage

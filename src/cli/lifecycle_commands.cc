@@ -20,7 +20,7 @@ Status PrintDatabaseNames(Engine& engine) {
     PrintLine("{}", database_name);
     return Status();
   };
-  return ListDatabases(engine, print_name, "", /*visits_unreadable=*/false);
+  return ListDatabases(engine, print_name, {.visits_unreadable = false});
 }
 
 void AddForkCommand(CommandLine& command_line) {

@@ -10,7 +10,7 @@ namespace {
 struct MaintenanceArguments {
   std::string database_name;
   bool selects_all = false;
-  bool is_dry_run = false;
+  BulkCleanupOptions cleanup;
   EngineOptions engine;
 };
 
@@ -20,7 +20,9 @@ void PrintCleanupReport(std::string_view name, const CleanupReport& report, bool
             report.expired_version_count);
 }
 
-Status CleanUpAllDatabases(Engine& engine, bool is_dry_run) {
+Status CleanUpAllDatabases(Engine& engine, BulkCleanupOptions options) {
+  ASSIGN_OR_RETURN(options.shard, ResolveShard(engine, options.shard));
+  const bool is_dry_run = options.is_dry_run;
   CleanupReport total;
   uint64_t database_count = 0;
   uint64_t failed_count = 0;
@@ -40,17 +42,17 @@ Status CleanUpAllDatabases(Engine& engine, bool is_dry_run) {
     }
     return Status();
   };
-  RETURN_IF_ERROR(CollectAllGarbage(engine, is_dry_run, add_report));
+  RETURN_IF_ERROR(CollectAllGarbage(engine, options, add_report));
   PrintCleanupReport(fmt::format("{} databases", database_count), total, is_dry_run);
   if (failed_count == 0) return {};
   return MakeError(error_code, "the cleanup of {} databases failed", failed_count);
 }
 
 Status RunCleanup(Engine& engine, const MaintenanceArguments& arguments) {
-  if (arguments.selects_all) return CleanUpAllDatabases(engine, arguments.is_dry_run);
+  if (arguments.selects_all) return CleanUpAllDatabases(engine, arguments.cleanup);
   ASSIGN_OR_RETURN(const CleanupReport report,
-                   CollectGarbage(engine, arguments.database_name, arguments.is_dry_run));
-  PrintCleanupReport(arguments.database_name, report, arguments.is_dry_run);
+                   CollectGarbage(engine, arguments.database_name, arguments.cleanup.is_dry_run));
+  PrintCleanupReport(arguments.database_name, report, arguments.cleanup.is_dry_run);
   return {};
 }
 
@@ -79,10 +81,13 @@ void AddMaintenanceCommands(CommandLine& command_line) {
                              [&](Engine& engine) { return RunCleanup(engine, *arguments); });
       });
   cleanup.add_option("NAME", arguments->database_name, "The database");
-  cleanup.add_flag("--all", arguments->selects_all, "Every database, deleted ones included");
-  cleanup.add_flag("--dry-run", arguments->is_dry_run, "Report, and change nothing");
+  CLI::Option* all =
+      cleanup.add_flag("--all", arguments->selects_all, "Every database, deleted ones included");
+  AddJobsOption(cleanup, arguments->cleanup.job_count)->needs(all);
+  AddShardOption(cleanup, arguments->cleanup.shard)->needs(all);
+  cleanup.add_flag("--dry-run", arguments->cleanup.is_dry_run, "Report, and change nothing");
   AddRetentionOptions(cleanup, arguments->engine.retention);
-  command_line.LogAsAdminAction(cleanup, [arguments] { return !arguments->is_dry_run; });
+  command_line.LogAsAdminAction(cleanup, [arguments] { return !arguments->cleanup.is_dry_run; });
 }
 
 }  // namespace coldpage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <cstdio>
 #include <string>
 
@@ -17,6 +18,15 @@ void PrintText(std::string_view text);
 template <typename... Args>
 void PrintLine(fmt::format_string<Args...> format, Args&&... args) {
   PrintText(fmt::format(format, std::forward<Args>(args)...) + '\n');
+}
+
+// A TLS write to a closed connection raises SIGPIPE. A closed standard output must still do so.
+template <typename Function>
+auto CallIgnoringSigpipe(const Function& function) {
+  const auto previous_handler = signal(SIGPIPE, SIG_IGN);
+  auto result = function();
+  signal(SIGPIPE, previous_handler);
+  return result;
 }
 
 // Returns an error if any write to standard output has failed.

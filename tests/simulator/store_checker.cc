@@ -1,5 +1,6 @@
 #include "tests/simulator/store_checker.h"
 
+#include "db/manifest/catalog_markers.h"
 #include "db/manifest/manifest_store.h"
 #include "format/keys.h"
 #include "snapshot/tiered_cache.h"
@@ -85,6 +86,11 @@ void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, con
   std::string content_bytes = next->content().SerializeAsString();
   if (next->state() != Manifest::LIVE) {
     database.state.reset();
+    const std::vector<std::string> marker_keys = bucket_.ListKeys(std::string(kCatalogPrefix));
+    if (std::ranges::count(marker_keys, name, ParseCatalogMarkerKey) == 0) {
+      recorder_.ReportViolation("manifest rules", "version {} of {} has no catalog marker",
+                                next->version(), name);
+    }
   } else if (!database.state || content_bytes != database.content_bytes) {
     database.state = ReadState(database, next->content());
   }

@@ -56,16 +56,23 @@ class MigrationJobRun {
   Result<std::vector<std::string>> SelectDatabases() const {
     std::vector<std::string> names;
     std::set<std::string> unmatched_patterns(job_.name_patterns.begin(), job_.name_patterns.end());
-    RETURN_IF_ERROR(ListDatabases(engine_, [&](const std::string& name) {
-      bool is_match = job_.name_patterns.empty();
-      for (const std::string& pattern : job_.name_patterns) {
-        if (fnmatch(pattern.c_str(), name.c_str(), 0) != 0) continue;
-        is_match = true;
-        unmatched_patterns.erase(pattern);
-      }
-      if (is_match && job_.bulk.shard.ContainsDatabase(name)) names.push_back(name);
+    const auto is_match = [](const std::string& name, const std::string& pattern) {
+      return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+    };
+    ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine_, job_.bulk.shard));
+    const auto add_name = [&](const std::string& name) {
+      std::erase_if(unmatched_patterns, std::bind_front(is_match, std::cref(name)));
+      if (shard.ContainsDatabase(name)) names.push_back(name);
       return Status();
-    }));
+    };
+    const auto matches_any_pattern = [&](const std::string& name) {
+      return std::ranges::any_of(job_.name_patterns, std::bind_front(is_match, std::cref(name)));
+    };
+    // The only match of a pattern can be in another shard.
+    RETURN_IF_ERROR(ListDatabases(engine_, add_name,
+                                  job_.name_patterns.empty()
+                                      ? ListOptions{.shard = shard}
+                                      : ListOptions{.is_selected = matches_any_pattern}));
     if (unmatched_patterns.empty()) return names;
     return MakeError(StatusCode::kNotFound, "no database name matches --match {:?}",
                      *unmatched_patterns.begin());

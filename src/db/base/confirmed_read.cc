@@ -16,6 +16,8 @@ Status MakeDifferingRepliesError(std::string_view method, const std::string& key
                    kMaxConfirmationReadCount, method, key);
 }
 
+}  // namespace
+
 Result<StoreResponse> ReadConfirmedPage(FetchScheduler& scheduler, const StoreRequest& request,
                                         const FetchOptions& options,
                                         const IntegrityCheck& is_intact) {
@@ -43,8 +45,6 @@ Result<StoreResponse> ReadConfirmedPage(FetchScheduler& scheduler, const StoreRe
   }
   return MakeDifferingRepliesError("LIST", request.key);
 }
-
-}  // namespace
 
 Result<StoreResponse> ReadConfirmedObject(FetchScheduler& scheduler, const std::string& key,
                                           const FetchOptions& options,

@@ -16,8 +16,13 @@ Result<StoreResponse> ReadConfirmedObject(FetchScheduler& scheduler, const std::
                                           const FetchOptions& options,
                                           const IntegrityCheck& is_intact);
 
-// As FetchScheduler::ListAll, but requests each page until every key and common prefix of a reply
-// passes `is_intact` or is in another reply. Returns kUnavailable if none qualifies. Blocks.
+// Repeats the LIST `request` until every key and common prefix of a reply passes `is_intact` or is
+// in another reply. Returns kUnavailable if none qualifies. Blocks.
+Result<StoreResponse> ReadConfirmedPage(FetchScheduler& scheduler, const StoreRequest& request,
+                                        const FetchOptions& options,
+                                        const IntegrityCheck& is_intact);
+
+// As FetchScheduler::ListAll, with ReadConfirmedPage for each page. Blocks.
 Status ListConfirmedPages(FetchScheduler& scheduler, StoreRequest request,
                           const FetchOptions& options, const IntegrityCheck& is_intact,
                           const std::function<Status(const StoreResponse&)>& visit_page);

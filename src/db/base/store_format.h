@@ -26,6 +26,13 @@ constexpr StoreFeatures GetStoreFeatures(StoreFormat format) {
   return {.fences_old_releases = format >= 4, .has_boot_parts = format >= 4};
 }
 
+// Bits in the object `format` that depend on a store's history, and not only on its format.
+using StoreFlags = uint32_t;
+// See db/manifest/catalog_markers.h. Set in a new store, and at the end of a finalization.
+inline constexpr StoreFlags kHasCatalogMarkers = 1;
+// See NameShard. Set only in a new store, so that all shards of a job use one definition.
+inline constexpr StoreFlags kHasRangeShards = 2;
+
 // What a process announces about its build. The defaults describe a build that announces nothing.
 struct BuildInfo {
   std::string version = "0.1.0";

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "db/commit/cleanup_markers.h"
+#include "db/manifest/catalog_markers.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/manifest_transition.h"
 #include "format/keys.h"
@@ -111,7 +113,8 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
       return status;
     }
     ASSIGN_OR_RETURN(request, CreateManifestRequest(base, next, engine.store_format.GetFeatures()));
-    return {};
+    return WriteCatalogMarker(engine.scheduler, base.manifest.state(), next,
+                              {.context = {Priority::kControl, trace, "catalog marker"}});
   });
   if (!preparation.ok()) return {std::move(preparation)};
   const Duration first_timeout = engine.options.limits.write_attempt_timeout;
@@ -124,6 +127,9 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
     const Result<StoreResponse> response = engine.scheduler.Execute(*request, options);
     if (response.ok()) {
       if (engine.lease) engine.lease->ReportSavedWrite();
+      if (auto key = FindUnneededCatalogMarker(base.manifest.state(), next)) {
+        StartMarkerDeletion(engine, *std::move(key));
+      }
       return {DescribeSavedManifest(engine, std::move(next), *request, *response)};
     }
     if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed) {

@@ -1,7 +1,6 @@
 #include "db/engine/database_directory.h"
 
 #include "db/manifest/retention.h"
-#include "format/keys.h"
 #include "util/checksummed_payload.h"
 #include "util/compression.h"
 
@@ -14,6 +13,7 @@ constexpr uint64_t kDirectoryFormatVersion = 1;
 constexpr std::string_view kShardDigits = "0123456789abcdef";
 constexpr std::string_view kShardClaimPrefix = "claimed ";
 constexpr Duration kShardClaimTimeout = std::chrono::minutes(1);
+constexpr Duration kScanStepDuration = std::chrono::seconds(1);
 constexpr uint64_t kMaxShardBytes = 256 * kMiB;
 constexpr int kShardCompressionLevel = 3;
 
@@ -24,10 +24,12 @@ FetchOptions MakeDirectoryFetchOptions() {
   return {.context = {.priority = Priority::kBackground, .reason = "database directory"}};
 }
 
-void VisitListedNames(const StoreResponse& page, const DirectoryScan::NameVisitor& visit) {
-  for (const std::string& prefix : page.common_prefixes) {
-    if (const auto name = ParseDatabasePrefix(prefix)) visit(*name);
-  }
+Status VisitListedNames(const NameListing& listing, const NameShard& shard,
+                        const DirectoryScan::NameVisitor& visit) {
+  return listing.VisitBatches(shard, [&](const NameBatch& batch) {
+    for (const std::string& name : batch.names) visit(name);
+    return Status();
+  });
 }
 
 }  // namespace
@@ -38,12 +40,11 @@ DirectoryScan::DirectoryScan(FetchScheduler& scheduler, const NameList& changes)
       end_sequence_(changes.GetEndSequence()) {}
 
 Result<bool> DirectoryScan::VisitNames(const NameVisitor& visit) {
+  const TimePoint end_time = scheduler_.GetRuntime().GetTime() + kScanStepDuration;
   if (remaining_shards_.empty()) {
-    ASSIGN_OR_RETURN(const StoreResponse page,
-                     scheduler_.Execute({.method = StoreMethod::kList, .delimiter = "/"},
-                                        MakeDirectoryFetchOptions()));
-    if (page.continuation_token.empty()) {
-      VisitListedNames(page, visit);
+    ASSIGN_OR_RETURN(listing_, NameListing::Start(scheduler_, MakeDirectoryFetchOptions()));
+    if (listing_->FitsInOnePage()) {
+      RETURN_IF_ERROR(VisitListedNames(*listing_, {}, visit));
       return true;
     }
     for (const char digit : kShardDigits) remaining_shards_[digit];
@@ -55,6 +56,7 @@ Result<bool> DirectoryScan::VisitNames(const NameVisitor& visit) {
     if (!remaining_shards_.contains(digit)) continue;
     ASSIGN_OR_RETURN(const bool is_visited, VisitShard(digit, visit));
     if (is_visited) remaining_shards_.erase(digit);
+    if (is_visited && scheduler_.GetRuntime().GetTime() >= end_time) break;
   }
   return remaining_shards_.empty();
 }
@@ -101,15 +103,11 @@ Result<bool> DirectoryScan::ListShard(char digit, const std::string& etag,
   AppendVarint(payload, end_sequence_);
   AppendVarint(payload, ToWholeMilliseconds(scheduler_.GetClock().GetTime().time_since_epoch()));
   std::string names;
-  RETURN_IF_ERROR(scheduler_.ListAll(
-      {.method = StoreMethod::kList, .key = std::string(1, digit), .delimiter = "/"},
-      MakeDirectoryFetchOptions(), [&](const StoreResponse& page) {
-        VisitListedNames(page, [&](std::string_view name) {
-          AppendLengthPrefixed(names, name);
-          visit(name);
-        });
-        return Status();
-      }));
+  const NameShard shard{kShardDigits.find(digit), kShardDigits.size(), /*is_hash_range=*/true};
+  RETURN_IF_ERROR(VisitListedNames(*listing_, shard, [&](std::string_view name) {
+    AppendLengthPrefixed(names, name);
+    visit(name);
+  }));
   payload += Compress(names, kShardCompressionLevel);
   RETURN_IF_ERROR(
       scheduler_.Execute({.method = StoreMethod::kPut,

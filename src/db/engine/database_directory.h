@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "db/base/name_listing.h"
 #include "db/base/name_log.h"
 
 namespace coldpage {
@@ -24,8 +25,9 @@ class DirectoryScan {
   // also yield deleted ones.
   DirectoryScan(FetchScheduler& scheduler, const NameList& changes);
 
-  // Visits the names of the remaining shards, and returns false if another node is still listing
-  // some. Can be called again after false or an error. Blocks.
+  // Visits the names of the remaining shards, and returns false if some remain: because another
+  // node is listing them, or after about a second, so that the caller can use the names so far. Can
+  // be called again after false or an error. Blocks.
   Result<bool> VisitNames(const NameVisitor& visit);
 
  private:
@@ -40,6 +42,7 @@ class DirectoryScan {
   FetchScheduler& scheduler_;
   const uint64_t first_sequence_;
   const uint64_t end_sequence_;
+  std::optional<NameListing> listing_;
   std::map<char, Shard> remaining_shards_;
 };
 

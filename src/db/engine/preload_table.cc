@@ -27,6 +27,11 @@ bool PlanBytes(uint64_t byte_count, uint64_t limit_bytes, uint64_t& planned_byte
   return fits;
 }
 
+// Ranking this many databases takes a few seconds.
+constexpr size_t kMaxAwaitedRankingCount = 2 * kPreloadJobBatchCount;
+// The databases that are loaded to estimate the size of a file.
+constexpr uint64_t kSizeSampleCount = 16;
+
 }  // namespace
 
 bool IsPreloadRetryable(const Status& status) {
@@ -131,11 +136,44 @@ std::vector<std::string> PreloadTable::ListStaleFiles(const PreloadStore& store)
   return names;
 }
 
+// The order of the ranking jobs is that of hashes, so the ranked databases are a random sample. Its
+// most recently used ones get the sample's share of the space.
+PreloadTable::Ranking PreloadTable::SelectEarlyLoads(const Ranking& ranking) const {
+  Ranking ranked;
+  uint64_t unranked_count = 0;
+  uint64_t sized_count = 0;
+  uint64_t sized_bytes = 0;
+  for (const auto& [database_id, entry] : ranking) {
+    if (!entry->is_placed || entry->has_failed) continue;
+    if (entry->summary.use_time == 0) {
+      ++unranked_count;
+      continue;
+    }
+    ranked.emplace_back(database_id, entry);
+    sized_count += entry->summary.required_bytes > 0;
+    sized_bytes += entry->summary.required_bytes;
+  }
+  if (unranked_count <= kMaxAwaitedRankingCount) return {};
+  if (sized_count == 0) {
+    ranked.resize(std::min<size_t>(ranked.size(), kSizeSampleCount));
+    return ranked;
+  }
+  const uint64_t limit_bytes =
+      GetRequiredLimit() / (ranked.size() + unranked_count) * ranked.size();
+  uint64_t planned_bytes = 0;
+  std::erase_if(ranked, [&](const auto& item) {
+    const uint64_t byte_count = item.second->summary.required_bytes;
+    return !PlanBytes(byte_count > 0 ? byte_count : sized_bytes / sized_count, limit_bytes,
+                      planned_bytes);
+  });
+  return ranked;
+}
+
 PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSet& active_ids,
                                    uint64_t used_section_checksum) const {
   using Kind = PreloadJob::Kind;
   PreloadPlan plan{.evicted_ids = store.ListDatabaseIds()};
-  std::vector<std::pair<uint64_t, const Entry*>> ranking;
+  Ranking ranking;
   for (const auto& [database_id, entry] : entries_) {
     if (entry.is_placed || plan.evicted_ids.contains(database_id))
       ranking.emplace_back(database_id, &entry);
@@ -146,6 +184,7 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
   });
 
   std::vector<PreloadJob> shrinking_jobs;
+  std::vector<PreloadJob> early_jobs;
   std::vector<PreloadJob> ranking_jobs;
   std::vector<PreloadJob> required_jobs;
   std::vector<PreloadJob> completing_jobs;
@@ -155,6 +194,11 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
     if (jobs.size() < kPreloadJobBatchCount)
       jobs.push_back({entry.database_name, kind, entry.summary, entry.interruption_count});
   };
+  for (const auto& [database_id, entry] : SelectEarlyLoads(ranking)) {
+    if (store.GetFileBytes(database_id) == 0)
+      add_job(early_jobs, database_id, *entry, Kind::kLoadRequired);
+  }
+  plan.progress.pending_count = 0;  // The loops below count those databases too.
   uint64_t planned_bytes = 0;
   uint64_t fixed_optional_bytes = 0;
   std::erase_if(ranking, [&](const auto& item) {
@@ -207,7 +251,8 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
       add_job(completing_jobs, database_id, *entry, kind);
     }
   }
-  for (auto* jobs : {&shrinking_jobs, &ranking_jobs, &required_jobs, &completing_jobs}) {
+  for (auto* jobs :
+       {&shrinking_jobs, &early_jobs, &ranking_jobs, &required_jobs, &completing_jobs}) {
     if (plan.jobs.empty()) plan.jobs = std::move(*jobs);
   }
   return plan;

@@ -80,6 +80,10 @@ class PreloadTable {
     bool has_failed = false;
   };
 
+  using Ranking = std::vector<std::pair<uint64_t, const Entry*>>;
+
+  // While many databases are unranked, returns those that will probably fit.
+  Ranking SelectEarlyLoads(const Ranking& ranking) const;
   // Counts the members that rank before this node, up to the ranks that AddName keeps.
   size_t GetRank(uint64_t database_id) const;
   Entry* FindOrAddEntry(std::string_view database_name);

@@ -64,6 +64,42 @@ TEST_F(PreloadTableTest, UnusedSectionsAreEvictedBeforeAnyDatabase) {
   EXPECT_EQ(GetFileBytes(25), kTestRequiredBytes);
 }
 
+TEST_F(PreloadTableTest, LoadsBeforeAllAreRankedAndWastesFewLoads) {
+  constexpr size_t kDatabaseCount = 5000;
+  for (size_t index = 0; index < kDatabaseCount; ++index) table_.AddName(std::to_string(index));
+  size_t ranked_count = 0;
+  size_t load_count = 0;
+  for (;;) {
+    PreloadPlan plan = table_.MakePlan(store_, {}, 0);
+    store_.EraseDatabases(plan.evicted_ids);
+    if (plan.jobs.empty()) break;
+    for (PreloadJob& job : plan.jobs) {
+      job.summary.use_time = std::stoull(job.database_name) + 1;
+      if (job.kind == PreloadJob::Kind::kReadUseTime) {
+        ++ranked_count;
+        table_.FinishJob(job, {});
+        continue;
+      }
+      if (load_count++ == 0) {
+        EXPECT_LE(ranked_count, 256);
+      }
+      job.summary.required_bytes = job.summary.complete_bytes = kTestRequiredBytes;
+      if (store_.GetUsedBytes() + kTestRequiredBytes > table_.GetRequiredLimit()) {
+        table_.FinishJob(job, {StatusCode::kLimitExceeded, "the cache is full"});
+        break;
+      }
+      PreloadStore::Writer writer(store_, ComputeChecksum(job.database_name));
+      const std::string bytes(kTestRequiredBytes - kKiB, 'x');
+      table_.FinishJob(job, writer.Commit({job.database_name, job.summary}, bytes));
+    }
+  }
+  EXPECT_EQ(store_.GetUsedBytes(), 95 * kTestRequiredBytes);
+  for (size_t index = kDatabaseCount - 95; index < kDatabaseCount; ++index) {
+    EXPECT_EQ(GetFileBytes(index), kTestRequiredBytes) << index;
+  }
+  EXPECT_LE(load_count, 135);
+}
+
 TEST_F(PreloadTableTest, WakeUpdatesOnlyItsOwnFile) {
   AddDatabases(0, 40);
   RunJobs();

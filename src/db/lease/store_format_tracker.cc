@@ -22,6 +22,7 @@ struct FormatObject {
   std::string etag;  // Empty if the object does not exist.
   StoreFormat format = kUnrecordedStoreFormat;
   uint64_t restore_window = 0;  // As Manifest::extended_restore_window.
+  StoreFlags flags = 0;
   bool is_damaged = false;
 };
 
@@ -39,7 +40,8 @@ Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
   ByteReader reader = OpenChecksummedPayload(response->body.view(), kFormatChecksumSeed);
   const auto format = reader.ReadFixed<StoreFormat>();
   const uint64_t restore_window = reader.IsAtEnd() ? 0 : reader.ReadFixed<uint64_t>();
-  if (reader.ok()) return FormatObject{response->etag, format, restore_window};
+  const StoreFlags flags = reader.IsAtEnd() ? 0 : reader.ReadFixed<StoreFlags>();
+  if (reader.ok()) return FormatObject{response->etag, format, restore_window, flags};
   GetLogger().warn("the object \"{}\" is damaged; assuming store format {}", kFormatKey,
                    kOldestWritableStoreFormat);
   return FormatObject{
@@ -51,7 +53,8 @@ Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
 Result<FormatObject> WriteFormatObject(FetchScheduler& scheduler, FormatObject object) {
   std::string payload;
   AppendFixed(payload, object.format);
-  if (object.restore_window != 0) AppendFixed(payload, object.restore_window);
+  if (object.restore_window != 0 || object.flags != 0) AppendFixed(payload, object.restore_window);
+  if (object.flags != 0) AppendFixed(payload, object.flags);
   const Result<StoreResponse> response =
       scheduler.Execute({.method = StoreMethod::kPut,
                          .key = kFormatKey,
@@ -70,9 +73,9 @@ bool HasNodeUrl(const EngineOptions& options) {
   return options.lease && !options.lease->url.empty();
 }
 
-// Returns the format of a store without the object. Only an earlier release can have written a
-// lease or a manifest to it.
-Result<StoreFormat> InferStoreFormat(FetchScheduler& scheduler) {
+// Returns the content that a missing object gets. Only an earlier release can have written a lease
+// or a manifest to such a store.
+Result<FormatObject> InferFormatObject(FetchScheduler& scheduler) {
   ASSIGN_OR_RETURN(
       const StoreResponse page,
       scheduler.Execute(
@@ -80,7 +83,7 @@ Result<StoreFormat> InferStoreFormat(FetchScheduler& scheduler) {
           MakeFormatFetchOptions()));
   if (!page.continuation_token.empty() ||
       std::ranges::count(page.common_prefixes, kLeasePrefix) > 0) {
-    return kUnrecordedStoreFormat;
+    return FormatObject();
   }
   // A prefix alone can be this process's first import, which uploads objects during this call.
   for (const std::string& prefix : page.common_prefixes) {
@@ -88,10 +91,25 @@ Result<StoreFormat> InferStoreFormat(FetchScheduler& scheduler) {
     if (!database_name) continue;
     const Result<StoreResponse> manifest =
         scheduler.Execute({.key = GetManifestKey(*database_name)}, MakeFormatFetchOptions());
-    if (manifest.ok()) return kUnrecordedStoreFormat;
+    if (manifest.ok()) return FormatObject();
     if (manifest.status().code() != StatusCode::kNotFound) return manifest.status();
   }
-  return kNewestStoreFormat;
+  return FormatObject{.format = kNewestStoreFormat, .flags = kHasCatalogMarkers | kHasRangeShards};
+}
+
+Result<FormatObject> ReadOrInferFormatObject(FetchScheduler& scheduler) {
+  ASSIGN_OR_RETURN(FormatObject object, ReadFormatObject(scheduler));
+  if (!object.etag.empty()) return object;
+  ASSIGN_OR_RETURN(object, InferFormatObject(scheduler));
+  if (object.format == kNewestStoreFormat) return object;
+  // Another process of this build can have created the object and a manifest since the first read.
+  return ReadFormatObject(scheduler);
+}
+
+Status MakeDamagedFormatError(StatusCode code) {
+  return MakeError(
+      code, "the object {:?} is damaged; if that persists, run `coldpage upgrade --finalize`",
+      kFormatKey);
 }
 
 Status CheckIsKnownFormat(StoreFormat format) {
@@ -120,7 +138,8 @@ Result<StoreFormat> CopyFormatObject(FetchScheduler& source, FetchScheduler& des
                      "and run `coldpage upgrade --finalize` there",
                      lease.node_id, format);
   }
-  RETURN_IF_ERROR(WriteFormatObject(destination, {copy.etag, format, original.restore_window}));
+  RETURN_IF_ERROR(
+      WriteFormatObject(destination, {copy.etag, format, original.restore_window, copy.flags}));
   return format;
 }
 
@@ -153,25 +172,31 @@ Status StoreFormatTracker::RefreshFormat() {
   if (prepared_format_ == 0 || format_ == kNewestStoreFormat) return {};
   ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler_));
   if (!object.is_damaged) return AdoptFormat(object.format);
-  return MakeError(
-      StatusCode::kUnavailable,
-      "the object {:?} is damaged; if that persists, run `coldpage upgrade --finalize`",
-      kFormatKey);
+  return MakeDamagedFormatError(StatusCode::kUnavailable);
 }
 
 Result<StoreFormat> StoreFormatTracker::ReadStoreFormat() {
-  ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler_));
-  if (object.etag.empty()) return InferStoreFormat(scheduler_);
+  ASSIGN_OR_RETURN(const FormatObject object, ReadOrInferFormatObject(scheduler_));
   return object.format;
 }
 
-Status StoreFormatTracker::RaiseFormat(StoreFormat format) {
+Result<StoreFlags> StoreFormatTracker::ReadStoreFlags() {
+  ASSIGN_OR_RETURN(const FormatObject object, ReadOrInferFormatObject(scheduler_));
+  if (object.is_damaged) return MakeDamagedFormatError(StatusCode::kCorrupt);
+  return object.flags;
+}
+
+Status StoreFormatTracker::RaiseFormat(StoreFormat format, StoreFlags flags) {
   ASSIGN_OR_RETURN(FormatObject object, ReadFormatObject(scheduler_));
-  if (object.format < format) {
+  const auto is_raised = [&] {
+    return object.format > format || (object.format == format && (object.flags & flags) == flags);
+  };
+  if (!is_raised()) {
     ASSIGN_OR_RETURN(object,
-                     WriteFormatObject(scheduler_, {object.etag, format, object.restore_window}));
+                     WriteFormatObject(scheduler_, {object.etag, format, object.restore_window,
+                                                    object.flags | flags}));
   }
-  if (object.format >= format) return AdoptFormat(object.format);
+  if (is_raised()) return AdoptFormat(object.format);
   return MakeError(StatusCode::kBusy, "another process wrote the object {:?}", kFormatKey);
 }
 
@@ -187,15 +212,15 @@ Status StoreFormatTracker::RefreshRestoreWindow() {
 }
 
 Result<StoreFormat> StoreFormatTracker::ReadOrCreateObject() {
-  ASSIGN_OR_RETURN(FormatObject object, ReadFormatObject(scheduler_));
+  ASSIGN_OR_RETURN(FormatObject object, ReadOrInferFormatObject(scheduler_));
   if (object.etag.empty()) {
-    ASSIGN_OR_RETURN(object.format, InferStoreFormat(scheduler_));
     ASSIGN_OR_RETURN(object, WriteFormatObject(scheduler_, object));
   }
   const uint64_t window = GetExtendedRestoreWindow(object.restore_window, options_.retention);
   if (HasNodeUrl(options_) && window != object.restore_window && !object.is_damaged &&
       object.format <= kNewestStoreFormat) {
-    ASSIGN_OR_RETURN(object, WriteFormatObject(scheduler_, {object.etag, object.format, window}));
+    ASSIGN_OR_RETURN(
+        object, WriteFormatObject(scheduler_, {object.etag, object.format, window, object.flags}));
   }
   restore_window_ = object.restore_window;
   return object.format;

@@ -1,7 +1,7 @@
 #pragma once
 
 // The object `format`, which names the newest format that processes may write to the store, and
-// the nodes' restore window if that is longer than the default.
+// the nodes' restore window if that is longer than the default. It also has the StoreFlags.
 //
 // Invariants:
 //  1. The stored format never decreases, so a process that has read an older value, or none, writes
@@ -54,8 +54,11 @@ class StoreFormatTracker {
   // Returns the store's format, and writes nothing. Blocks.
   Result<StoreFormat> ReadStoreFormat();
   // Stores `format`, unless the store has a later one. Requires that every lease holder reads it.
+  // Also adds `flags`. Blocks.
+  Status RaiseFormat(StoreFormat format, StoreFlags flags = 0);
+  // Returns the store's flags, and writes nothing. Returns kCorrupt if the object is damaged.
   // Blocks.
-  Status RaiseFormat(StoreFormat format);
+  Result<StoreFlags> ReadStoreFlags();
 
  private:
   Result<StoreFormat> ReadOrCreateObject();

@@ -2,14 +2,63 @@
 
 #include "db/lifecycle/catalog.h"
 
-#include "db/base/confirmed_read.h"
+#include <deque>
+#include <unordered_set>
+
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/lifecycle.h"
+#include "db/manifest/catalog_markers.h"
 #include "format/keys.h"
 #include "snapshot/hydration_copy.h"
 #include "util/log.h"
 
 namespace coldpage {
+namespace {
+
+constexpr size_t kMaxPendingManifestCount = 1000;
+
+FetchOptions MakeListingFetchOptions() {
+  return {.context = {.priority = Priority::kLarge, .reason = "list"}};
+}
+
+// The result is kNoSuchDatabase if the name is to be omitted.
+Future<Status> StartLivenessCheck(FetchScheduler& scheduler, const std::string& name,
+                                  bool visits_unreadable) {
+  const Future<Status> result(scheduler.GetRuntime());
+  FetchManifest(
+      scheduler, name, nullptr, {.context = {.priority = Priority::kLarge}},
+      [=](const Result<ManifestPointer>& stored) {
+        if (!stored.ok()) {
+          result.SetValue(stored.status());
+        } else if ((*stored)->manifest.state() == Manifest::ABSENT) {
+          GetLogger().warn("{}", MakeLostManifestError(name).message());
+          result.SetValue(visits_unreadable ? Status() : CheckIsLive((*stored)->manifest));
+        } else {
+          result.SetValue(CheckIsLive((*stored)->manifest));
+        }
+      });
+  return result;
+}
+
+// Returns the indexes of the names whose manifest may not be live. The markers are listed after the
+// names, so a name without one was live at some time since its own listing.
+Result<std::vector<size_t>> FindUncertainNames(FetchScheduler& scheduler, const NameBatch& batch,
+                                               bool uses_markers) {
+  std::unordered_set<std::string> marked_names;
+  if (uses_markers && !batch.names.empty()) {
+    ASSIGN_OR_RETURN(const auto names,
+                     ListNames(scheduler, MakeListingFetchOptions(), kCatalogPrefix,
+                               batch.hash_prefixes, ParseCatalogMarkerKey));
+    marked_names.insert(names.begin(), names.end());
+  }
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < batch.names.size(); ++index) {
+    if (!uses_markers || marked_names.contains(batch.names[index])) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+}  // namespace
 
 Status CreateDatabase(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
@@ -38,50 +87,56 @@ Status MakeLostManifestError(const std::string& database_name) {
                    database_name);
 }
 
+Result<NameShard> ResolveShard(Engine& engine, NameShard shard) {
+  if (shard.count == 1) return shard;
+  ASSIGN_OR_RETURN(const StoreFlags flags, engine.GetContext().store_format.ReadStoreFlags());
+  shard.is_hash_range = (flags & kHasRangeShards) != 0;
+  return shard;
+}
+
 Status ListDatabasePrefixes(
-    FetchScheduler& scheduler,
+    FetchScheduler& scheduler, const NameShard& shard,
     const std::function<Status(const std::vector<std::string>&)>& visit_names) {
-  return ListConfirmedPages(
-      scheduler, {.delimiter = "/"}, {.context = {.priority = Priority::kLarge, .reason = "list"}},
-      [](std::string_view prefix) { return ParseDatabasePrefix(prefix).has_value(); },
-      [&](const StoreResponse& page) {
-        std::vector<std::string> names;
-        for (const std::string& prefix : page.common_prefixes) {
-          if (auto name = ParseDatabasePrefix(prefix)) names.push_back(*name);
-        }
-        return visit_names(names);
-      });
+  ASSIGN_OR_RETURN(const auto listing, NameListing::Start(scheduler, MakeListingFetchOptions()));
+  return listing.VisitBatches(shard,
+                              [&](const NameBatch& batch) { return visit_names(batch.names); });
 }
 
 Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
-                     std::string_view name_prefix, bool visits_unreadable) {
+                     const ListOptions& options) {
   FetchScheduler& scheduler = engine.GetScheduler();
+  ASSIGN_OR_RETURN(const auto listing, NameListing::Start(scheduler, MakeListingFetchOptions()));
+  // The manifests of one page take one round, as its markers do, and also show the lost ones.
+  bool uses_markers = false;
+  if (!listing.FitsInOnePage()) {
+    const Result<StoreFlags> flags = engine.GetContext().store_format.ReadStoreFlags();
+    if (flags.status().code() != StatusCode::kCorrupt) RETURN_IF_ERROR(flags);
+    uses_markers = flags.ok() && (*flags & kHasCatalogMarkers) != 0;
+  }
   Status read_error;
-  RETURN_IF_ERROR(ListDatabasePrefixes(scheduler, [&](std::vector<std::string> names) -> Status {
-    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(name_prefix); });
-    std::vector<Future<Status>> results;
-    for (const std::string& name : names) {
-      FetchManifest(
-          scheduler, name, nullptr, {.context = {.priority = Priority::kLarge}},
-          [name, visits_unreadable, result = results.emplace_back(engine.GetRuntime())](
-              const Result<ManifestPointer>& stored) {
-            if (!stored.ok()) {
-              result.SetValue(stored.status());
-            } else if ((*stored)->manifest.state() == Manifest::ABSENT) {
-              GetLogger().warn("{}", MakeLostManifestError(name).message());
-              result.SetValue(visits_unreadable ? Status() : CheckIsLive((*stored)->manifest));
-            } else {
-              result.SetValue(CheckIsLive((*stored)->manifest));
-            }
-          });
-    }
-    for (size_t index = 0; index < names.size(); ++index) {
-      const Status& status = results[index].WaitForValue();
+  RETURN_IF_ERROR(listing.VisitBatches(options.shard, [&](NameBatch batch) -> Status {
+    if (options.is_selected)
+      std::erase_if(batch.names, std::not_fn(std::cref(options.is_selected)));
+    ASSIGN_OR_RETURN(const auto uncertain, FindUncertainNames(scheduler, batch, uses_markers));
+    std::deque<std::pair<size_t, Future<Status>>> checks;
+    auto next_uncertain = uncertain.begin();
+    for (size_t index = 0; index < batch.names.size(); ++index) {
+      for (; next_uncertain != uncertain.end() && checks.size() < kMaxPendingManifestCount;
+           ++next_uncertain) {
+        checks.emplace_back(
+            *next_uncertain,
+            StartLivenessCheck(scheduler, batch.names[*next_uncertain], options.visits_unreadable));
+      }
+      Status status;
+      if (!checks.empty() && checks.front().first == index) {
+        status = checks.front().second.WaitForValue();
+        checks.pop_front();
+      }
       if (status.code() == StatusCode::kNoSuchDatabase) continue;
       // A database whose manifest cannot be decoded still exists.
-      if (status.ok() || visits_unreadable || status.code() == StatusCode::kCorrupt ||
+      if (status.ok() || options.visits_unreadable || status.code() == StatusCode::kCorrupt ||
           status.code() == StatusCode::kUnsupported) {
-        RETURN_IF_ERROR(visit(names[index]));
+        RETURN_IF_ERROR(visit(batch.names[index]));
       } else {
         read_error = status;
       }

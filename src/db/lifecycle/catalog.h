@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/fetch_scheduler.h"
+#include "db/base/name_listing.h"
 
 namespace coldpage {
 
@@ -8,10 +8,10 @@ namespace coldpage {
 // uploads, so that one was lost.
 Status MakeLostManifestError(const std::string& database_name);
 
-// Calls `visit_names` with each page of the names that have a prefix in the store, those of deleted
-// databases included, until it returns an error. Blocks.
+// Calls `visit_names` with each batch of the names of `shard` that have a prefix in the store,
+// those of deleted databases included, until it returns an error. Blocks.
 Status ListDatabasePrefixes(
-    FetchScheduler& scheduler,
+    FetchScheduler& scheduler, const NameShard& shard,
     const std::function<Status(const std::vector<std::string>&)>& visit_names);
 
 }  // namespace coldpage

@@ -21,7 +21,8 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kDatabaseConcurrency = 32;
+// CollectAllGarbage closes its databases after this many for each job.
+constexpr size_t kOpenDatabasesPerJob = 32;
 // Past this count, sealed objects are listed a second time instead of being kept in memory.
 constexpr uint64_t kMaxBufferedObjectCount = 2000;
 
@@ -397,23 +398,29 @@ Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database
 }
 
 Status CollectAllGarbage(
-    Engine& engine, bool is_dry_run,
+    Engine& engine, const BulkCleanupOptions& options,
     const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit) {
   // A store without nodes has no other process that does this. The next run repeats a failure.
-  if (!is_dry_run) std::ignore = engine.GetContext().deletion_log.AppendPendingNames();
+  if (!options.is_dry_run) std::ignore = engine.GetContext().deletion_log.AppendPendingNames();
   FifoSemaphore visit_lock(engine.GetRuntime(), 1);
-  return ListDatabasePrefixes(engine.GetScheduler(), [&](const std::vector<std::string>& names) {
-    RETURN_IF_ERROR(
-        RunInParallel(engine.GetRuntime(), names.size(), kDatabaseConcurrency, [&](size_t index) {
-          const Result<CleanupReport> report = CollectGarbage(engine, names[index], is_dry_run);
-          const FifoSemaphore::Permit permit = visit_lock.Acquire(Duration::max());
-          return visit(names[index], report);
-        }));
-    // No database is visited twice, so memory holds one page of the listing. The work that can fail
-    // here is that of a database whose error was reported above.
-    std::ignore = engine.DropCaches(/*keeps_disk_cache=*/true);
-    return Status();
-  });
+  const auto clean_databases = [&](const std::vector<std::string>& names) -> Status {
+    const size_t max_open_count = kOpenDatabasesPerJob * options.job_count;
+    for (size_t start = 0; start < names.size(); start += max_open_count) {
+      const size_t count = std::min(max_open_count, names.size() - start);
+      RETURN_IF_ERROR(
+          RunInParallel(engine.GetRuntime(), count, options.job_count, [&](size_t index) {
+            const std::string& name = names[start + index];
+            const Result<CleanupReport> report = CollectGarbage(engine, name, options.is_dry_run);
+            const FifoSemaphore::Permit permit = visit_lock.Acquire(Duration::max());
+            return visit(name, report);
+          }));
+      // No database is visited twice. The work that can fail here is that of a database whose error
+      // was reported above.
+      std::ignore = engine.DropCaches(/*keeps_disk_cache=*/true);
+    }
+    return {};
+  };
+  return ListDatabasePrefixes(engine.GetScheduler(), options.shard, clean_databases);
 }
 
 }  // namespace coldpage

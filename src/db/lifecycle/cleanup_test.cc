@@ -195,7 +195,7 @@ TEST_F(CleanupTest, DeletedDatabaseKeepsOnlyItsTombstone) {
   store_.PutObject(GetSectionKey(kTenant, "section"), "bytes");
   ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
   runtime_.AdvanceWallTime(options_.retention.restore_window + 1min);
-  ASSERT_OK(CollectAllGarbage(*tool_->engine, false,
+  ASSERT_OK(CollectAllGarbage(*tool_->engine, {},
                               [](const auto&, const auto& report) { return report.status(); }));
   EXPECT_THAT(store_.ListKeys(GetDatabasePrefix(kTenant)),
               testing::ElementsAre(GetManifestKey(kTenant)));
@@ -369,19 +369,19 @@ TEST_F(CleanupTest, SmallListingPagesGiveTheSameResult) {
   ExpectNoGarbage();
 }
 
-TEST_F(CleanupTest, CollectingAllGarbageKeepsOnePageOfDatabasesOpen) {
-  for (int index = 0; index < 9; ++index) {
+TEST_F(CleanupTest, CollectingAllGarbageKeepsFewDatabasesOpenForEachJob) {
+  for (int index = 0; index < 39; ++index) {
     ASSERT_OK(CreateDatabase(*tool_->engine, fmt::format("database-{}", index)));
   }
   options_.store = std::make_shared<SmallPageStore>(store_);
   const auto engine = GetValueOrThrow(Engine::Create(options_));
   int visit_count = 0;
-  ASSERT_OK(CollectAllGarbage(*engine, false, [&](const auto&, const auto& report) {
+  ASSERT_OK(CollectAllGarbage(*engine, {.job_count = 1}, [&](const auto&, const auto& report) {
     ++visit_count;
-    EXPECT_LE(engine->GetStats().open_database_count, 2);
+    EXPECT_LE(engine->GetStats().open_database_count, 32);
     return report.status();
   }));
-  EXPECT_EQ(visit_count, 10);
+  EXPECT_EQ(visit_count, 40);
 }
 
 TEST_F(CleanupTest, MarkerIsRoundedByAtMostTheGracePeriod) {

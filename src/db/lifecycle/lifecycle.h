@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "db/base/name_listing.h"
 #include "db/engine/engine.h"
 #include "sqlite_compat/full_text_import.h"
 #include "util/file_descriptor.h"
@@ -29,12 +30,22 @@ struct DeleteOptions {
 // db/lifecycle/deletion.h has undelete and purge.
 Status DeleteDatabase(Engine& engine, const std::string& database_name,
                       const DeleteOptions& options = {});
-// Streams the names of all databases that exist, in hash order, until `visit` returns an error.
-// A name whose manifest the store does not return is visited, so that a bulk command fails for that
-// database only. Without `visits_unreadable`, it is omitted, and the error of a failed read is
-// returned at the end.
+
+// Returns `shard` with the definition that the store's shards have.
+Result<NameShard> ResolveShard(Engine& engine, NameShard shard);
+
+struct ListOptions {
+  NameShard shard;
+  std::function<bool(const std::string&)> is_selected;  // Null selects every name.
+  // A name whose manifest the store does not return is visited, so that a bulk command fails for
+  // that database only. Otherwise it is omitted, and the error of a failed read is returned at the
+  // end.
+  bool visits_unreadable = true;
+};
+
+// Streams the names of the databases that exist, in hash order, until `visit` returns an error.
 Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
-                     std::string_view name_prefix = {}, bool visits_unreadable = true);
+                     const ListOptions& options = {});
 
 struct TransferOptions {
   bool should_overwrite = false;
@@ -122,10 +133,17 @@ struct CleanupReport {
 
 Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,
                                      bool is_dry_run);
+
+struct BulkCleanupOptions {
+  bool is_dry_run = false;
+  NameShard shard;
+  size_t job_count = 32;
+};
+
 // Streams over every database prefix, deleted databases included. Stops if `visit` returns an
 // error.
 Status CollectAllGarbage(
-    Engine& engine, bool is_dry_run,
+    Engine& engine, const BulkCleanupOptions& options,
     const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit);
 
 struct RoleSummary {

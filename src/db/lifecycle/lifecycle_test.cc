@@ -105,14 +105,15 @@ TEST_F(LifecycleTest, ImportForkAndExportKeepTheBytes) {
   EXPECT_EQ(GetValueOrThrow(InspectDatabase(engine_, "fork")).owner, "none");
 }
 
-TEST_F(LifecycleTest, ForkTakesFourRoundsAndUploadsOnlyManifests) {
+TEST_F(LifecycleTest, ForkTakesFiveRoundsAndUploadsOnlyManifests) {
   ASSERT_OK(ImportDatabase(engine_, file_path_, "source"));
   ASSERT_OK(ForkDatabase(engine_, "source", "first"));
   tool_->store->ResetCounters();
   const TimePoint start_time = runtime_.GetTime();
   ASSERT_OK(ForkDatabase(engine_, "source", "second", {.stores_size_class = false}));
-  EXPECT_LE(runtime_.GetTime() - start_time, 4 * kStoreDelay);
-  EXPECT_EQ(tool_->store->GetCounters().put_count, 3);
+  EXPECT_LE(runtime_.GetTime() - start_time, 5 * kStoreDelay);
+  EXPECT_EQ(tool_->store->GetCounters().put_count, 4);
+  EXPECT_EQ(tool_->CountRequests(StoreMethod::kPut, "catalog/"), 1);
   EXPECT_EQ(tool_->CountRequests(StoreMethod::kPut, "cleanup/"), 1);
   EXPECT_TRUE(store_.GetObject(GetBootHintKey("second")));
 }

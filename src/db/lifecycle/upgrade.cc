@@ -4,6 +4,7 @@
 #include "db/commit/time_barrier.h"
 #include "db/lease/old_holders.h"
 #include "db/lifecycle/catalog.h"
+#include "db/manifest/catalog_markers.h"
 #include "fetch/retry_policy.h"
 
 namespace coldpage {
@@ -51,10 +52,10 @@ Status TryUpgradeManifest(EngineContext& context, const std::string& database_na
   // A damaged manifest reads as absent here. No release can parse it.
   ASSIGN_OR_RETURN(const ManifestPointer stored,
                    ReadReplaceableManifest(context.scheduler, database_name));
-  if (stored->manifest.state() == Manifest::ABSENT ||
-      stored->format_version >= kNewestManifestFormatVersion) {
-    return {};
-  }
+  if (stored->manifest.state() == Manifest::ABSENT) return {};
+  RETURN_IF_ERROR(WriteCatalogMarker(context.scheduler, Manifest::ABSENT, stored->manifest,
+                                     MakeUpgradeFetchOptions()));
+  if (stored->format_version >= kNewestManifestFormatVersion) return {};
   // Unlike a takeover, a barrier fails no running transaction or import.
   if (stored->manifest.owner().id() != kBackupOwnerId)
     return WriteBarrier(context, *stored).status();
@@ -83,7 +84,7 @@ Status UpgradeManifests(Engine& engine) {
   Mutex mutex;
   Status last_error;
   uint64_t failure_count = 0;
-  RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), [&](const auto& names) {
+  RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), {}, [&](const auto& names) {
     return RunInParallel(engine.GetRuntime(), names.size(), kManifestUpgradeConcurrency,
                          [&](size_t index) {
                            const Status status = UpgradeManifest(engine.GetContext(), names[index]);
@@ -125,6 +126,8 @@ Status FinalizeUpgrade(Engine& engine) {
   // After this wait, the listing has each name that a node has created with an earlier version.
   if (!upgrade.leases.empty()) context.runtime.SleepFor(kFormatAdoptionTime);
   Status status = UpgradeManifests(engine);
+  if (status.ok())
+    status = context.store_format.RaiseFormat(kNewestStoreFormat, kHasCatalogMarkers);
   if (status.ok()) status = SendMarkerRequest(context.scheduler, StoreMethod::kDelete);
   if (status.ok()) return {};
   return status.AddContext(

@@ -5,6 +5,7 @@
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/catalog.h"
 #include "db/manifest/backup_exclusion.h"
+#include "db/manifest/catalog_markers.h"
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/version_history.h"
 #include "db/manifest/version_selector.h"
@@ -252,10 +253,14 @@ Status Backup::Prepare() {
       });
 }
 
-Result<std::vector<std::string>> Backup::ListDatabaseNames() const {
+Result<std::vector<std::string>> Backup::ListDatabaseNames(const NameShard& shard) const {
+  ASSIGN_OR_RETURN(const auto listing,
+                   NameListing::Start(stores_.source.scheduler, MakeBackupFetchOptions()));
+  // A scheduled job without COLDPAGE_STORE would otherwise report success.
+  if (listing.IsEmpty()) return Status(StatusCode::kNotFound, "the source store has no database");
   std::vector<std::string> names;
-  RETURN_IF_ERROR(ListDatabasePrefixes(stores_.source.scheduler, [&](const auto& page) {
-    names.insert(names.end(), page.begin(), page.end());
+  RETURN_IF_ERROR(listing.VisitBatches(shard, [&](NameBatch batch) {
+    std::ranges::move(batch.names, std::back_inserter(names));
     return Status();
   }));
   return names;
@@ -398,8 +403,15 @@ Result<ManifestPointer> Backup::WriteManifestCopy(const StoredManifest& previous
   ASSIGN_OR_RETURN(StoreRequest request,
                    CreateManifestRequest(previous, manifest, destination_features_));
   const uint32_t format_version = GetManifestFormatVersion(request.body.view());
+  const Manifest::State previous_state = previous.manifest.state();
+  RETURN_IF_ERROR(
+      WriteCatalogMarker(stores_.destination, previous_state, manifest, MakeBackupFetchOptions()));
   ASSIGN_OR_RETURN(StoreResponse response,
                    stores_.destination.Execute(std::move(request), MakeBackupFetchOptions()));
+  if (const auto key = FindUnneededCatalogMarker(previous_state, manifest)) {
+    std::ignore = stores_.destination.Execute({.method = StoreMethod::kDelete, .key = *key},
+                                              MakeBackupFetchOptions());
+  }
   return std::make_shared<StoredManifest>(StoredManifest{.manifest = std::move(manifest),
                                                          .etag = std::move(response.etag),
                                                          .format_version = format_version});

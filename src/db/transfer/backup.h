@@ -16,6 +16,7 @@
 //  5. A run reads every copied object, unless their listing matches `backup_listing_hash`. That is
 //     zero until a run has found that no DELETE can reach them: see db/manifest/backup_exclusion.h.
 
+#include "db/base/name_listing.h"
 #include "db/engine/engine.h"
 #include "db/transfer/backup_objects.h"
 
@@ -28,8 +29,9 @@ class Backup {
 
   // Checks both stores, and copies the objects that belong to no database.
   Status Prepare();
-  // Returns the names in the source, those of deleted databases included.
-  Result<std::vector<std::string>> ListDatabaseNames() const;
+  // Returns the names of `shard` in the source, those of deleted databases included. Returns
+  // kNotFound if no shard has one.
+  Result<std::vector<std::string>> ListDatabaseNames(const NameShard& shard) const;
   // Returns false if the destination was current.
   Result<bool> CopyDatabase(const std::string& database_name);
   const std::atomic<uint64_t>& GetCopiedBytes() const { return stores_.copied_bytes; }

@@ -51,8 +51,10 @@ Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
     const auto send_name = [&](const std::string& name) {
       return send(nlohmann::json({{"name", name}}).dump() + "\n");
     };
-    return ListDatabases(engine, send_name, exchange.GetQueryParameter("prefix"),
-                         /*visits_unreadable=*/false);
+    const std::string prefix(exchange.GetQueryParameter("prefix"));
+    const auto has_prefix = [&](const std::string& name) { return name.starts_with(prefix); };
+    return ListDatabases(engine, send_name,
+                         {.is_selected = has_prefix, .visits_unreadable = false});
   });
 }
 
