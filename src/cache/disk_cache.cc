@@ -189,6 +189,18 @@ void DiskCache::Clear() {
   EvictUntilFree(capacity_bytes_);
 }
 
+DatabaseIdSet DiskCache::ListDatabaseIds() const {
+  DatabaseIdSet database_ids;
+  const MutexLock lock(mutex_);
+  for (const Pool* pool : {&frames_, &metadata_}) {
+    for (const PoolFile& file : pool->files) {
+      for (const CacheFile::Record& record : file.records)
+        database_ids.insert(record.key.database_id);
+    }
+  }
+  return database_ids;
+}
+
 void DiskCache::WaitForWrites() {
   MutexLock lock(mutex_);
   WaitForWrites(lock);

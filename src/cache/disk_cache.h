@@ -39,6 +39,8 @@ class DiskCache {
   // Also removes the bytes of the databases from the files, replaced values included. Blocks.
   void EraseDatabases(const DatabaseIdSet& database_ids);
   void Clear();
+  // Returns the databases that have bytes in the files, replaced values included.
+  DatabaseIdSet ListDatabaseIds() const;
   void WaitForWrites();
   // Counts `reserved_bytes` of other files as used, and evicts entries to make room for them.
   void SetReservedBytes(uint64_t reserved_bytes);

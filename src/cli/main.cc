@@ -40,6 +40,7 @@ int main(int argc, char** argv) {
   coldpage::AddMaintenanceCommands(command_line);
   coldpage::AddSettingsCommands(command_line);
   coldpage::AddActivityCommands(command_line);
+  coldpage::AddNodesCommand(command_line);
   coldpage::AddBackupCommand(command_line);
   coldpage::AddUpgradeCommand(command_line);
   coldpage::AddServeCommand(command_line);

@@ -7,9 +7,10 @@
 #include "cli/retention_options.h"
 #include "cli/size_option.h"
 #include "cli/terminal.h"
+#include "db/lifecycle/node_records.h"
 #include "format/keys.h"
 #include "server/monitoring/structured_log.h"
-#include "server/node.h"
+#include "server/node_exit.h"
 #include "server/sessions/sqlite_account.h"
 #include "util/log.h"
 #include "util/process_limits.h"
@@ -19,6 +20,8 @@ namespace {
 
 struct ServeArguments {
   NodeOptions node;
+  std::string zone;
+  bool erases_cache_on_exit = false;
   std::string prefetch_mode = "plan";
   std::string log_level = "warning";
 };
@@ -41,7 +44,12 @@ Status RunNode(const ServeArguments& arguments) {
   if (arguments.prefetch_mode == "off") {
     options.query.session.connection.prefetch.mode = PrefetchMode::kOff;
   }
-  ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Start(std::move(options)));
+  ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Start(std::move(options)));
+  if (const Status status = WriteNodeRecord(node->GetEngine().GetScheduler(),
+                                            arguments.node.node_id, {.zone = arguments.zone});
+      !status.ok()) {
+    GetLogger().warn("cannot store the node's zone: {}", status.ToString());
+  }
   PrintLine("listening on {}", node->GetListenUrl());
   std::fflush(stdout);
   int received_signal = 0;
@@ -50,7 +58,7 @@ Status RunNode(const ServeArguments& arguments) {
       GetLogger().error("the previous certificate stays in use: {}", status.ToString());
     }
   }
-  return node->Shutdown();
+  return StopAndRecordNode(std::move(node), arguments.zone, arguments.erases_cache_on_exit);
 }
 
 void AddNetworkOptions(CLI::App& command, NodeOptions& options) {
@@ -139,7 +147,14 @@ void AddServeCommand(CommandLine& command_line) {
     return RunNode(*arguments);
   });
   AddNetworkOptions(command, arguments->node);
+  command.add_option("--zone", arguments->zone, "The node's availability zone")
+      ->type_name("NAME")
+      ->check([](const std::string& zone) {
+        return ValidateDatabaseName(zone).ok() ? "" : "expected [A-Za-z0-9][A-Za-z0-9._-]{0,127}";
+      });
   AddResourceOptions(command, arguments->node);
+  command.add_flag("--erase-cache-on-exit", arguments->erases_cache_on_exit,
+                   "For a node that will not restart on this disk. No purge then waits for it");
   AddPrefetchOptions(command, *arguments);
   AddRetentionOptions(command, arguments->node.engine.retention);
   AddDurationOption(command, "--cleanup-interval",

@@ -1,6 +1,7 @@
 // The parsers of what other processes send: leases, Hrana requests and S3 replies.
 
 #include "db/lease/lease_store.h"
+#include "db/lifecycle/node_records.h"
 #include "fleet/column_references.h"
 #include "prefetch/analysis/statement_keys.h"
 #include "server/api/pipeline_parser.h"
@@ -22,6 +23,14 @@ bool FuzzLease(std::string_view input) {
   const Result<LeaseRecord> record = DecodeLeaseRecord(input);
   COLDPAGE_CHECK(!record.ok() || DecodeLeaseRecord(EncodeLeaseRecord(*record, 0).view()).ok());
   return record.ok();
+}
+
+Inputs CreateNodeRecords() { return {EncodeNodeRecord({"zone", 1, std::vector<uint64_t>{2, 3}})}; }
+
+bool FuzzNodeRecord(std::string_view input) {
+  const NodeRecord record = DecodeNodeRecord(input);
+  COLDPAGE_CHECK(DecodeNodeRecord(EncodeNodeRecord(record)) == record);
+  return record != NodeRecord();
 }
 
 Inputs CreateHranaBodies() {
@@ -157,6 +166,7 @@ bool FuzzS3Reply(std::string_view input) {
 
 std::vector<FuzzTarget> ListProtocolTargets() {
   return {{"lease", CreateLeases, FuzzLease},
+          {"node_record", CreateNodeRecords, FuzzNodeRecord},
           {"hrana", CreateHranaBodies, FuzzHrana},
           {"sql_text", CreateSqlTexts, FuzzSqlText},
           {"s3_reply", CreateS3Replies, FuzzS3Reply}};

@@ -3,6 +3,7 @@
 //  2. Delete the hints, and the objects that the tombstone has sealed (P4).
 //  3. Store the name in the deletion log, which a node applies before it starts to serve.
 //  4. Ask each running node to erase its cached bytes, and repeat step 2 for their late writes.
+//     A stopped node needs no confirmation if its record shows that its disk lacks the database.
 //  5. If all have confirmed, clear the `purge_state` of step 1. Until then, a purge of the name can
 //     be a repetition, and so does not erase a later database.
 
@@ -11,10 +12,12 @@
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/cleanup.h"
 #include "db/lifecycle/deletion.h"
+#include "db/lifecycle/node_records.h"
 #include "db/manifest/backup_exclusion.h"
 #include "db/manifest/references.h"
 #include "db/transfer/recovery.h"
 #include "format/keys.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -22,8 +25,6 @@ namespace {
 constexpr size_t kPurgeConcurrency = 32;
 // The uploads of a takeover that was never published are sealed by the second epoch after it.
 constexpr int kMaxPurgeListingCount = 3;
-// A running node writes its lease at least once in kMaxLeaseDuration.
-constexpr Duration kRetiredLeaseAge = std::chrono::hours(24);
 constexpr Duration kPurgeCheckTimeout = std::chrono::seconds(1);
 constexpr Duration kPurgeCloseTimeout = std::chrono::seconds(5);
 constexpr Duration kPurgeRequestTimeout = 2 * kPurgeCloseTimeout;
@@ -140,33 +141,30 @@ Status DeleteIrreversibly(Engine& engine, const std::string& database_name, bool
   return {};
 }
 
-Status RequestNodeErasure(const EngineContext& engine, const ObservedLease& lease,
+Status RequestNodeErasure(const EngineContext& engine, const NodeStatus& node,
                           const std::string& database_name) {
-  if (!lease.record || lease.record->state != LeaseState::kLive) {
+  if (!node.HasLiveLease()) {
     return {StatusCode::kUnavailable, "the node has stopped, or lost its lease"};
   }
   if (!engine.options.peer_client) return {StatusCode::kUnsupported, "peer_client is not set"};
-  return engine.options.peer_client->RequestErasure(lease.record->url, lease.record->node_id,
+  return engine.options.peer_client->RequestErasure(node.lease.record->url, node.node_id,
                                                     database_name, kPurgeRequestTimeout);
 }
 
 Status EraseNodeCaches(EngineContext& engine, const std::string& database_name,
                        PurgeReport& report) {
-  ASSIGN_OR_RETURN(std::vector<ListedObject> leases,
-                   ListLeases(engine.scheduler, Priority::kLarge));
-  std::erase_if(leases, [&](const ListedObject& lease) {
-    const bool is_retired =
-        lease.last_modified + kRetiredLeaseAge < engine.scheduler.GetClock().GetTime();
-    if (is_retired) report.retired_nodes.push_back(lease.key.substr(kLeasePrefix.size()));
-    return is_retired;
+  ASSIGN_OR_RETURN(NodeList list, ListNodes(engine.scheduler));
+  report.retired_nodes = std::move(list.expired_ids);
+  std::erase_if(list.nodes, [&](const NodeStatus& node) {
+    const std::vector<uint64_t>* database_ids = node.FindCachedDatabaseIds();
+    return database_ids != nullptr &&
+           std::ranges::count(*database_ids, ComputeChecksum(database_name)) == 0;
   });
   Mutex mutex;
-  RETURN_IF_ERROR(
-      RunInParallel(engine.runtime, leases.size(), kPurgeConcurrency, [&](size_t index) -> Status {
-        const std::string node_id = leases[index].key.substr(kLeasePrefix.size());
-        ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(engine.scheduler, node_id));
-        if (lease.record && !lease.record->CanBeNode()) return {};
-        const Status status = RequestNodeErasure(engine, lease, database_name);
+  RETURN_IF_ERROR(RunInParallel(
+      engine.runtime, list.nodes.size(), kPurgeConcurrency, [&](size_t index) -> Status {
+        const std::string& node_id = list.nodes[index].node_id;
+        const Status status = RequestNodeErasure(engine, list.nodes[index], database_name);
         const MutexLock lock(mutex);
         if (status.ok()) {
           report.confirmed_nodes.push_back(node_id);
@@ -245,11 +243,12 @@ Status CheckIsConfirmed(const PurgeReport& report) {
   std::vector<std::string> node_ids;
   std::ranges::transform(report.unconfirmed_nodes, std::back_inserter(node_ids),
                          &UnconfirmedNode::node_id);
-  return MakeError(StatusCode::kPartiallySaved,
-                   "the objects are erased, but these nodes did not confirm the erasure of their "
-                   "caches: {}. Each erases when it starts or reaches the store; repeat the purge "
-                   "to confirm that",
-                   fmt::join(node_ids, ", "));
+  return MakeError(
+      StatusCode::kPartiallySaved,
+      "the objects are erased, but these nodes did not confirm the erasure of their "
+      "caches: {}. Each erases when it starts or reaches the store; repeat the purge "
+      "to confirm that. If a node and its disk are gone, run `coldpage nodes retire ID` first",
+      fmt::join(node_ids, ", "));
 }
 
 Status EraseCachedDatabase(Engine& engine, const std::string& database_name,

@@ -1,5 +1,7 @@
 #include "server/admin/report_json.h"
 
+#include <cmath>
+
 #include "db/manifest/version_selector.h"
 
 namespace coldpage {
@@ -87,6 +89,13 @@ nlohmann::ordered_json ConvertToJson(const PurgeReport& report) {
           {"unconfirmed_nodes", unconfirmed_nodes},
           {"retired_nodes", report.retired_nodes},
           {"retired_node_count", report.retired_nodes.size()}};
+}
+
+nlohmann::ordered_json ConvertToJson(const std::optional<NodeLoad>& load) {
+  if (!load) return nullptr;
+  return {{"cpu_utilization", std::round(load->cpu_utilization * 1000) / 1000},
+          {"delay_ms", load->delay / std::chrono::milliseconds(1)},
+          {"is_slow", load->IsSlow()}};
 }
 
 }  // namespace coldpage

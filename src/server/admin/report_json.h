@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/node_load.h"
 #include "db/engine/settings.h"
 #include "db/lifecycle/deletion.h"
 
@@ -19,5 +20,6 @@ nlohmann::ordered_json ConvertToJson(const DeletionInfo& info);
 nlohmann::ordered_json ConvertToJson(const std::vector<DeletionInfo>& deletions);
 nlohmann::ordered_json ConvertToJson(const UndeleteReport& report);
 nlohmann::ordered_json ConvertToJson(const PurgeReport& report);
+nlohmann::ordered_json ConvertToJson(const std::optional<NodeLoad>& load);
 
 }  // namespace coldpage

@@ -1,0 +1,105 @@
+"""`coldpage nodes`, and purges after a node has left."""
+
+import json
+import os
+from contextlib import suppress
+from typing import Any
+
+import pytest
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.processes import wait_until
+from support.programs import Programs
+from support.rig import STORE_URL
+
+MARKER = os.urandom(16)
+
+
+def list_nodes(deployment: Deployment) -> dict[str, dict[str, Any]]:
+    rows = json.loads(deployment.run_command("nodes", "--json").stdout)
+    return {row["node_id"]: row for row in rows}
+
+
+def has_marker(deployment: Deployment) -> bool:
+    for path in deployment.work_directory.rglob("*.coldpage-cache"):
+        with suppress(FileNotFoundError):
+            if MARKER in path.read_bytes():
+                return True
+    return False
+
+
+def start_caching_node(deployment: Deployment, *options: str) -> Node:
+    """Its preload file has the keys of the interior pages of database `cached`."""
+    rows = (f"(x'{(os.urandom(300) + MARKER + os.urandom(300)).hex()}')" for _ in range(300))
+    deployment.import_database("cached", f"""
+        CREATE TABLE notes(body PRIMARY KEY) WITHOUT ROWID;
+        INSERT INTO notes VALUES {','.join(rows)}""")
+    node = deployment.start_node("--drain-time", "0s", *options)
+    wait_until(lambda: has_marker(deployment), 30)
+    return node
+
+
+def test_lists_zone_state_and_load(deployment: Deployment) -> None:
+    first = deployment.start_node("--zone", "us-east-1a")
+    second = deployment.start_node()
+    deployment.run_python("connect('acme', '&lease=on').execute('PRAGMA user_version = 1')")
+    nodes = list_nodes(deployment)
+    assert {node_id: (row["zone"], row["state"], row["url"]) for node_id, row in nodes.items()} == {
+        first.node_id: ("us-east-1a", "serving", first.url),
+        second.node_id: (None, "serving", second.url)}
+    assert 0 <= nodes[first.node_id]["load"]["cpu_utilization"] <= 1
+    first.kill()
+    line = deployment.run_command("nodes").stdout.splitlines()[1].split()
+    assert line[:2] == [first.node_id, "us-east-1a"] and line[2] in ("unreachable", "stopped")
+
+
+def test_refuses_invalid_zone(deployment: Deployment) -> None:
+    result = deployment.run_command("serve", "--listen", "127.0.0.1:0", "--node-id", "a",
+                                    "--cache-dir", deployment.work_directory / "cache",
+                                    "--zone", "a\nb", exit_code=2)
+    assert "--zone" in result.stderr
+
+
+def test_node_that_left_fails_only_purges_of_databases_on_its_disk(deployment: Deployment) -> None:
+    node = start_caching_node(deployment)
+    node.terminate()
+    deployment.create_database("later")
+    deployment.run_command("delete", "later", "--purge")
+    result = deployment.run_command("delete", "cached", "--purge", exit_code=6)
+    assert has_marker(deployment) and "nodes retire" in result.stderr
+    assert list_nodes(deployment)[node.node_id]["state"] == "stopped"
+
+    deployment.start_node("--drain-time", "0s", node_id=node.node_id).terminate()
+    deployment.run_command("delete", "cached", "--purge")
+    assert not has_marker(deployment)
+
+
+def test_node_that_erases_its_cache_fails_no_purge(deployment: Deployment) -> None:
+    start_caching_node(deployment, "--erase-cache-on-exit").terminate()
+    assert not has_marker(deployment) and list_nodes(deployment) == {}
+    deployment.run_command("delete", "cached", "--purge")
+
+
+@pytest.mark.parametrize("is_previous_release", [False, True])
+def test_retirement_lasts_until_the_node_returns(deployment: Deployment, is_previous_release: bool,
+                                                 request: pytest.FixtureRequest) -> None:
+    programs: Programs = (request.getfixturevalue("previous_release") if is_previous_release
+                          else deployment)
+    for name in ("first", "second"):
+        programs.create_database(name)
+    node = deployment.start_node(executable=programs.executable)
+    result = deployment.run_command("nodes", "retire", node.node_id, exit_code=1)
+    assert "is running" in result.stderr
+    assert list_nodes(deployment)[node.node_id]["state"] == "serving"
+    deployment.run_command("nodes", "retire", "unknown", exit_code=3)
+
+    node.kill()
+    deployment.run_command("delete", "first", "--purge", exit_code=6)
+    for _ in range(2):
+        deployment.run_command("nodes", "retire", node.node_id, "--store", STORE_URL)
+    assert list_nodes(deployment) == {}
+    deployment.run_command("delete", "first", "--purge")
+
+    deployment.start_node(node_id=node.node_id, executable=programs.executable).kill()
+    deployment.run_command("delete", "second", "--purge", exit_code=6)
