@@ -1,6 +1,8 @@
 #include "net/http_client.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/socket.h>
 
 #include <nlohmann/json.hpp>
 
@@ -25,15 +27,21 @@ class HttpClientTest : public testing::Test {
     client_ = GetValueOrThrow(HttpClient::Create(url, options_));
   }
 
-  // The rig serves TLS on `address_count` addresses of the name store.test.
-  void ConnectToRig(size_t address_count = 1) {
+  // Creates a certificate for store.test at `options_.ca_bundle_path`. Returns the path of its key.
+  std::string CreateCertificate() {
     options_.ca_bundle_path = directory_.GetPath("certificate.pem");
-    const std::string key_path = directory_.GetPath("key.pem");
+    std::string key_path = directory_.GetPath("key.pem");
     const std::string command = fmt::format(
         "openssl req -x509 -newkey ed25519 -nodes -subj /CN=rig -addext "
         "subjectAltName=DNS:store.test -keyout '{}' -out '{}' 2>/dev/null",
         key_path, options_.ca_bundle_path);
     COLDPAGE_CHECK(std::system(command.c_str()) == 0);
+    return key_path;
+  }
+
+  // The rig serves TLS on `address_count` addresses of the name store.test.
+  void ConnectToRig(size_t address_count = 1) {
+    const std::string key_path = CreateCertificate();
     rig_ =
         GetValueOrThrow(rig::RigServer::Start({.data_directory = directory_.GetPath("rig"),
                                                .profile = *rig::ParseProfile({{"name", "instant"}}),
@@ -115,6 +123,35 @@ TEST_F(HttpClientTest, NeverReturnsUnsolicitedResponse) {
   server_.AddReply(200, "", "second");
   EXPECT_EQ(FetchBody("/"), "first");
   EXPECT_EQ(FetchBody("/"), "second");
+}
+
+// An idle connection with such a record would return it as the response to the next request.
+TEST_F(HttpClientTest, SocketReportsTlsRecordThatItReadAhead) {
+  const std::string key_path = CreateCertificate();
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()), 0);
+  Socket client(descriptors[0]);
+  Socket server(descriptors[1]);
+  client.SetBlocking(false);
+  server.SetBlocking(false);
+  const auto server_context = CreateServerTlsContext(options_.ca_bundle_path, key_path);
+  const auto client_context = CreateClientTlsContext(options_.ca_bundle_path);
+  ASSERT_TRUE(server.AcceptTls(GetValueOrThrow(server_context)).ok());
+  ASSERT_TRUE(client.StartClientTls(GetValueOrThrow(client_context), {"store.test", 443}).ok());
+  std::array<char, 16> buffer{};
+  for (int flight = 0; flight < 4; ++flight) {
+    std::ignore = client.ContinueTlsHandshake();
+    std::ignore = server.Receive(buffer);
+  }
+  ASSERT_FALSE(client.IsInTlsHandshake() || server.IsInTlsHandshake());
+  client.EnableReadAhead();
+
+  ASSERT_TRUE(server.Send("first").ok() && server.Send("unsolicited").ok());
+  EXPECT_EQ(GetValueOrThrow(client.Receive(buffer)), 5);
+  EXPECT_FALSE(client.HasEvents(POLLIN));
+  EXPECT_TRUE(client.MayHaveInput());
+  EXPECT_EQ(GetValueOrThrow(client.Receive(buffer)), 11);
+  EXPECT_FALSE(client.MayHaveInput());
 }
 
 TEST_F(HttpClientTest, RefusesHeaderWithLineBreak) {

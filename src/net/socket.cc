@@ -238,6 +238,12 @@ void Socket::ShutdownSending() const { shutdown(descriptor_, SHUT_WR); }
 
 bool Socket::HasBufferedInput() const { return tls_ != nullptr && SSL_pending(tls_) > 0; }
 
+// The transport of a TLS connection through a proxy can be another one, with input of its own.
+bool Socket::MayHaveInput() const {
+  return HasEvents(POLLIN) ||
+         (tls_ != nullptr && (SSL_has_pending(tls_) != 0 || BIO_pending(SSL_get_rbio(tls_)) > 0));
+}
+
 bool Socket::HasPartialTlsRecord() const { return tls_ != nullptr && SSL_has_pending(tls_) != 0; }
 
 bool Socket::HasUnsentTlsOutput() const { return tls_ != nullptr && SSL_want_write(tls_); }

@@ -57,6 +57,8 @@ class Socket {
   bool HasEvents(int events) const;
   // Returns whether received bytes wait in the TLS layer, where poll(2) does not see them.
   bool HasBufferedInput() const;
+  // Returns false only if Receive would find no input. That costs less than such a Receive.
+  bool MayHaveInput() const;
   // Returns whether a TLS record has partly arrived. Requires that the last Receive found no input.
   bool HasPartialTlsRecord() const;
   // Returns whether the TLS layer must send before it can receive.

@@ -68,7 +68,11 @@ void TransferLoop::AcquireConnection(Call& call) {
         pool_.AcquireConnection({call.id, traffic_class_, prefers_recent_connection, deliver});
     if (!call.connection) return;
     // An idle connection has input only if the server has closed it. This also reads TLS tickets.
-    if (call.connection->http->WaitForMessage().code() == StatusCode::kUnavailable) break;
+    HttpConnection& http = *call.connection->http;
+    if (!http.GetSocket().MayHaveInput() ||
+        http.WaitForMessage().code() == StatusCode::kUnavailable) {
+      break;
+    }
     ReleaseConnection(call, Disposition::kExpired);
   }
   SendRequest(call);

@@ -50,6 +50,8 @@ std::string ComputeHmac(const HmacKey& key, std::string_view message) {
 }  // namespace
 
 std::string ComputeSha256Hex(std::string_view bytes) {
+  // Every read has an empty body.
+  if (bytes.empty()) return "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
   // OpenSSL's lookup of an algorithm takes longer than the hash of a request.
   static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
@@ -89,7 +91,7 @@ void RequestSigner::SignRequest(HttpClientRequest& request, std::string_view pay
   std::string canonical_headers;
   std::string header_names;
   for (const auto& [name, value] : headers) {
-    fmt::format_to(std::back_inserter(canonical_headers), "{}:{}\n", name, value);
+    canonical_headers.append(name).append(":").append(value).append("\n");
     header_names.append(header_names.empty() ? "" : ";").append(name);
   }
 

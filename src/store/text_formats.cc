@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <ctime>
 
@@ -37,11 +38,11 @@ std::optional<WallTime> ParseUtcTime(const std::string& text) {
 }
 
 std::optional<WallTime> ParseHttpDate(const std::string& text) {
-  // Every reply of one second has the same date.
-  thread_local uint64_t last_checksum = 0;
-  thread_local time_t seconds = -1;
+  // Every reply of one second has the same date. Those of Last-Modified rarely replace its entry.
+  thread_local std::array<std::pair<uint64_t, time_t>, 16> parsed_dates{};
   const uint64_t checksum = ComputeChecksum(text);
-  if (std::exchange(last_checksum, checksum) != checksum)
+  auto& [parsed_checksum, seconds] = parsed_dates[checksum % parsed_dates.size()];
+  if (std::exchange(parsed_checksum, checksum) != checksum)
     seconds = curl_getdate(text.c_str(), nullptr);
   if (seconds < 0 || seconds > kMaxSeconds) return std::nullopt;
   return std::chrono::system_clock::from_time_t(seconds);
