@@ -246,6 +246,10 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   };
 
   const Future<Status> arrival = snapshot_->FetchSections(requested_sections, section_context);
+  // Under saturation, a plan without the sections costs more CPU time than it saves by waiting
+  // less.
+  const bool is_saturated = scheduler_.GetLoadMonitor().GetState() >= LoadState::kSaturated;
+  if (is_saturated && !WaitForArrival(arrival)) return pass;
   const bool has_arrived = arrival.IsReady();
   predict_first_batch();
   // Learned frames can have made the sections unnecessary.
