@@ -76,6 +76,7 @@ describes the present.
 - [request-ids.md](request-ids.md): Request ids and idempotency keys
 - [leases.md](leases.md): Leases and failover
 - [routing.md](routing.md): Routing by the recorded owner
+- [store-outages.md](store-outages.md): A slow or absent store
 - [failure-detection.md](failure-detection.md): Failure detection and the slowest writes
 - [forwarding-and-membership.md](forwarding-and-membership.md): Forwarding and membership
 - [retention.md](retention.md): History, the reader grace period and cleanup markers

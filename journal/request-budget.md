@@ -48,14 +48,32 @@ owners that are cut off refuse forwarded requests, so each entry node woke the d
 | 10% status 503: p99 of a cold point query on 5 MB | 356, 369 ms | 252, 236 ms |
 | 10% status 500: the same | 199 ms | 200 ms |
 
+## Random throttling, and the end of an outage
+
+The first version lowered the rate above a third of throttled replies. If the store throttled 40% at random, each lowering
+led to the next, and wakes took 2.3 s at p90, against 0.68 s in 0.3.0. A node cannot tell that from a limit that 200 nodes share,
+since its own rate then changes nothing either. So the threshold is 60%, which the retries of any lasting overload reach, and a
+third only under a limit that has stopped the throttling. Wakes now take 0.25 s at p90 with 30%, and 0.39 s with 40%.
+With 10% of status 503, status 500 or resets, their p99 is 233, 232 and 201 ms, without an error.
+
+A limit that fell to its minimum took 6 s to end. A doubling time of 0.5 s for it raised the requests of an outage from under 150
+to 265 in 10 s. Instead, each accepted request now ages such a limit, so it ends after at most 30 of them.
+The router's wait and its measurements are in [store-outages.md](store-outages.md).
+
+## Holding the rate of preload
+
+The 0 of 96 above did not repeat. Each rise of the preload's rate empties the store's bucket, about every 25 s. The lowered rate
+now stays for 2 minutes. Three new nodes, 3,000 databases, 82 requests a second, and 273 wakes in 240 s:
+
+| Build | Wakes above 300 ms | p99, ms | Databases that one node had loaded |
+|---|---|---|---|
+| Before | 7 | 400 | 1,042, all of them |
+| After, two runs | 2; 2 | 257; 268 | 1,013; 767 |
+
+Three of those four wakes were in the first 10 s, before the nodes had found the limit.
+
 ## Limits
 
-The budget and the wait cost time if the store has no rate limit after the outage. With 3 nodes and 51 requests a second,
-the last request of a 20 s outage finished 3.4 to 4.1 s after its end (5 runs), against 1.7 to 2.0 s in 0.3.0 (3 runs).
-If requests do not start to wait after the lease has expired, it takes 5.1 and 5.2 s.
-A node cannot serve while the store refuses its writes, so the wait also ends after 5 s of replies. Without that, reads failed after 30 s.
-
-Only throttling lowers a limit or starts the router's wait. An outage without replies still reroutes requests.
-A limit does not help if the store throttles 30% or more of the requests at random, and falls nevertheless. At 40%, wakes
-took 0.45 s at p50 and 2.3 s at p90, against 0.36 s and 0.68 s in 0.3.0.
+A node cannot serve while the store refuses its writes, so the router's wait also ends after 2 s of replies. Without a bound, reads failed after 30 s.
+A limit does not help if the store throttles over 60% of the requests at random, and falls nevertheless.
 Reads and writes of one priority share a queue, so a limited upload can delay a large read behind it.
