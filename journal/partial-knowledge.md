@@ -102,5 +102,17 @@ The figures are from `prefetch-report`, and each row includes those above it.
 | The values of an `IN` subquery had no order, so no row counted toward the `LIMIT` | Up to 1,024 prefixes are sorted, and count if all neighbors have a known order | 3.5 MB, precision 0.45 | 1.5 MB, 1.00, 8 ms |
 | A top-N sorter kept every row after the first key that was a prefix, such as a timestamp in an index | It stays sorted, and drops a row that is certain to follow the N-th | 1,857 pages for 82, in a test | Precision above 0.8 |
 
+Variants of the feed, with binary, time-ordered and random UUIDs and timestamps of 26 bytes, showed four more causes:
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A descending loop seeks only the prefix, and has its bound in its end test | The columns of the end test are completed too | A join after a top-30 subquery: 26 MB | 3.8 MB |
+| A descending sort visits its `IN` list backward | That sorts the prefixes too | 3.8 MB | 0.2 MB |
+| The middle leaf of an index had the end of a group, so groups seemed small and the sort key got no section | Two leaves are sampled | A scalar subquery under `OFFSET`: 27 MB | 1.1 MB |
+| The estimate of the remaining work ignored that a full sorter ends inner loops early | Their rows grow with the logarithm of the runs | The same with random UUIDs: 28 MB | 1.6 MB |
+
+The first sorter put a short prefix before the longer ones that it matched. Its N-th row was then too strict, and one variant took a third round.
+A `LEFT JOIN` on a prefix still has a precision of 0.3, and a feed without a time bound fetches 26 MB for 3,400 scattered pages, by cost.
+
 The sorter was the first guess for the feed, and changed nothing there. Treating equal prefixes as equal columns in every comparison
 was rejected: a binary search is wrong if a prefix has several values, and completion checks the values at both ends.

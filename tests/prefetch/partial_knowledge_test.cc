@@ -53,7 +53,8 @@ TEST(PartialKnowledgeTest, RangeAfterAKeyPrefixStartsAtItsBound) {
       INSERT INTO posts SELECT n, printf('%05x-abcdef-abcdef-abcdef', (n % {} + 1) * 7919), n,
                                printf('%0600d', n) FROM numbers;)",
                                                     team_count));
-    for (const char* suffix : {"AND time > 11400", "AND time > 9 ORDER BY time LIMIT 3"}) {
+    for (const char* suffix : {"AND time > 11400", "AND time > 9 ORDER BY time LIMIT 3",
+                               "AND time > 6000 ORDER BY time DESC LIMIT 3", "AND time = 11400"}) {
       const ReplayResult result =
           database.Replay({{fmt::format("SELECT memo FROM posts WHERE team_id IN "
                                         "(SELECT team_id FROM members WHERE id BETWEEN 2 AND 5) {}",

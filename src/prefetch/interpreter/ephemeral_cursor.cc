@@ -39,9 +39,7 @@ std::unique_ptr<EphemeralCursor> EphemeralCursor::Duplicate() const {
 }
 
 size_t EphemeralCursor::FindBound(Key key, bool is_after_equal) const {
-  const auto first =
-      table_->rows.begin() + static_cast<ptrdiff_t>(table_->unsortable_row_count.value_or(0));
-  const auto bound = std::partition_point(first, table_->rows.end(), [&](const StoredRow& row) {
+  const auto bound = std::ranges::partition_point(table_->rows, [&](const StoredRow& row) {
     state_.budget.AddSteps(1);
     const auto order = state_.values.CompareKeys(row.key, key, table_->key_info);
     return std::is_lt(order) || (is_after_equal && std::is_eq(order));
@@ -49,8 +47,24 @@ size_t EphemeralCursor::FindBound(Key key, bool is_after_equal) const {
   return bound - table_->rows.begin();
 }
 
+// Each row has the last position that its key allows, so a shorter prefix follows a longer one.
 size_t EphemeralCursor::ReserveSortedPosition(Key key) {
-  return IsSortableKey(key) ? FindBound(key, true) : (*table_->unsortable_row_count)++;
+  if (!IsSortableKey(key)) return (*table_->unsortable_row_count)++;
+  const auto is_before_key = [&](const StoredRow& row) {
+    state_.budget.AddSteps(1);
+    for (size_t column = 0; column < std::min(row.key.size(), key.size()); ++column) {
+      const Register& value = row.key[column];
+      const auto order =
+          state_.values.CompareKeyColumn(value, key[column], table_->key_info, column);
+      if (std::is_lt(order) || std::is_gt(order)) return std::is_lt(order);
+      if (std::is_neq(order))
+        return value.IsExact() ||
+               (!key[column].IsExact() && value.bytes.size() >= key[column].bytes.size());
+    }
+    return true;
+  };
+  const auto first = table_->rows.begin() + static_cast<ptrdiff_t>(*table_->unsortable_row_count);
+  return std::partition_point(first, table_->rows.end(), is_before_key) - table_->rows.begin();
 }
 
 // The join index cuts a long key, such as a timestamp, and most prefixes still have a known order.
@@ -131,7 +145,7 @@ void EphemeralCursor::SortByPrefix() {
 
 Truth EphemeralCursor::Seek(const SeekRequest& request) {
   SortAppendedRows();
-  if (request.key.empty() && !request.is_backward) SortByPrefix();
+  if (request.key.empty()) SortByPrefix();
   is_seek_inexact_ = !request.key.empty() && (!table_->is_ordered || !IsExactKey(request.key));
   size_t index = request.is_backward ? table_->rows.size() : 0;
   if (!request.key.empty() && !is_seek_inexact_) {

@@ -164,8 +164,14 @@ void Interpreter::ExecuteSeek(const Instruction& instruction) {
         cursor.has_equality_seeks ||
         (IsRangeTest(next) && next.count == instruction.count && next.p3 == instruction.p3);
     request.is_single_row = request.is_equality && instruction.loop_end == 0;
-    // A range has a known start only if the columns before its bound are exact.
-    for (size_t column = 0; !request.is_equality && column + 1 < request.key.size(); ++column) {
+    // The start and the end of a loop are known only if the columns before their last are exact.
+    const int bound_size =
+        instruction.loop_end == 0
+            ? 0
+            : std::max(instruction.count,
+                       FindLoopEndKey(frame_->routine, instructions[instruction.loop_end]).second);
+    for (size_t column = 0; column < request.key.size() && std::cmp_less(column + 1, bound_size);
+         ++column) {
       if (request.key[column].IsExact()) continue;
       const auto value = request.key[column].is_prefix
                              ? cursor.CompletePrefix(request.key.first(column + 1))

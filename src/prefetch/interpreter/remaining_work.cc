@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <cmath>
 
 #include "prefetch/bytecode/bytecode_patterns.h"
 #include "prefetch/interpreter/tree_cursor.h"
@@ -122,6 +123,22 @@ double GetLimitRatio(InterpreterFrame& frame, int cursor, const Instruction* unf
   return ratio;
 }
 
+// Returns whether a full top-N sorter ends the innermost loop around it at each row that it
+// rejects, and the loop of `cursor` is among those around it.
+bool IsLoopCutBySorter(InterpreterFrame& frame, int cursor) {
+  for (int address = 0; address < std::ssize(frame.routine.instructions); ++address) {
+    const Instruction& instruction = frame.routine.instructions[address];
+    if (instruction.opcode != kIfNotZero) continue;
+    const Register& counter = frame.paths.GetRegisters()[instruction.p1];
+    if (counter.IsInteger() && counter.integer == 0 &&
+        FindSorterExit(frame.routine, address).leaves_inner_loop_only &&
+        std::ranges::count(instruction.loop_cursors, cursor) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Returns the Next and Prev instructions of the running loops, from the innermost one.
 std::vector<const Instruction*> ListRunningLoops(const InterpreterFrame& frame) {
   const std::vector<int> addresses = ListActiveAddresses(frame);
@@ -192,8 +209,10 @@ void WorkEstimator::AddRunningLoop(InterpreterFrame& frame, const Instruction& n
   const Key end_key = frame.paths.GetRegisters().subspan(first_register, register_count);
   const auto visited_count = static_cast<double>(cursor.loop_iteration_count);
   const double max_count = cursor.EstimateRemainingRowCount(is_backward, end_key);
-  const double count =
+  double count =
       std::min(max_count, visited_count * GetLimitRatio(frame, next.p1, unfilled_limit_));
+  // The sorter accepts a row of the k-th run of the inner loop with probability 1 / k.
+  if (IsLoopCutBySorter(frame, next.p1)) count = visited_count * std::log1p(count / visited_count);
   const uint64_t step_count = state_.budget.GetStepCount() - cursor.loop_start_step;
   loop_step_count_ = std::max(loop_step_count_, step_count);
   // The steps that remain in the inner loops complete the current iteration.

@@ -18,13 +18,20 @@ TreePath FindMiddleLeaf(PageReader& reader, PageNumber root_page) {
 }  // namespace
 
 bool HasLargeKeyGroups(PageReader& reader, PageNumber root_page) {
-  const TreePath path = FindMiddleLeaf(reader, root_page);
-  const std::optional<Cell> before = path.GetSeparator(true);
-  const std::optional<Cell> after = path.GetSeparator(false);
-  if (!before || !after) return false;
-  const std::optional<Value> key = ReadRecordColumn(before->local_payload, 0);
-  return key && key->IsExact() && key->type != ValueType::kNull &&
-         key == ReadRecordColumn(after->local_payload, 0);
+  // A group can end in the middle leaf, as with an even number of equal groups.
+  constexpr int kGroupSampleLeafCount = 2;
+  TreePath path = FindMiddleLeaf(reader, root_page);
+  for (int count = 0; count < kGroupSampleLeafCount; ++count, path.Advance(false)) {
+    const std::optional<Cell> before = path.GetSeparator(true);
+    const std::optional<Cell> after = path.GetSeparator(false);
+    if (!before || !after) return false;
+    const std::optional<Value> key = ReadRecordColumn(before->local_payload, 0);
+    if (key && key->IsExact() && key->type != ValueType::kNull &&
+        key == ReadRecordColumn(after->local_payload, 0)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 int FindOverflowColumn(PageReader& reader, PageNumber root_page) {
