@@ -30,6 +30,7 @@ describes the present.
 - [write-prediction.md](write-prediction.md): Two rounds for small writes in aged files
 - [stored-columns.md](stored-columns.md): Keeping the values of `STORED` columns, and the indexes of replaced functions
 - [virtual-tables.md](virtual-tables.md): Full-text search, R-trees and unplanned reads
+- [term-sections.md](term-sections.md): Full-text searches in two rounds
 - [unseen-workloads.md](unseen-workloads.md): Two rounds on schemas that the prefetcher was not written for
 - [planner-schema.md](planner-schema.md): The planner's schema
 - [planner-limits.md](planner-limits.md): Bounding the planner and the join index builder

@@ -52,8 +52,12 @@ compactions of a wide 5 MB database, and left 72 MB in the store, against 20 kB 
 last compaction. Renaming a table that a compaction has packed still causes one, each time.
 
 These still take one round more than on 0.3.0: a renamed table whose root pages were all written since the last compaction, while it has
-older pages, the fleet's first statement on a view, a wake from a disk cache that lacks the part,
+older pages, a wake from a disk cache that lacks the part,
 the first wake of a fork of an old version, and under load or without hydration a later statement on other tables.
+
+The fleet's first statement on a view also took one more round, because its text names no table. The statement table now has the name hashes
+of each view's tables and of each full-text table's content, from the schema of any plan. Round 1 follows them through nested views.
+A view that a migration adds is known from the next plan on any migrated tenant. Copying a table's part under the name of each view was rejected, because it stores the part again.
 
 ## What the format leaves room for
 

@@ -3,7 +3,7 @@
 **Decision.** The planner follows FTS3, FTS4, FTS5, R-tree and Geopoly into their shadow tables, and
 the boot segment embeds their upper nodes. Every other read without a plan escalates by cost: the tree,
 related trees, the database. A search on a large table takes three rounds, because the matches are in
-the doclists and the answer is in the content.
+the doclists and the answer is in the content. [Term sections](term-sections.md) later removed that round.
 
 ## The problem
 
@@ -46,7 +46,8 @@ planned search needs 0.2 to 1.2 MB. That is why the five built-in modules have c
 - **A partial fetch never exceeds the rounds already lost.** A full budget at each miss would make
   the waste quadratic: by calculation, 450 MB for ten unplanned lookups in a large table.
 - **Two rounds at any size** would need a term's rowids and ranks under a fixed key in round 1. That
-  is a second inverted index, which every commit must patch. It was not built.
+  is a second inverted index, which every commit must patch. It was not built then. [term-sections.md](term-sections.md)
+  does without the patches.
 
 ## Wrong guesses
 

@@ -23,9 +23,10 @@ class ReferenceScanner {
   ColumnReferences Scan() {
     const uint16_t verb_id = ComputeNameId(tokenizer_.PeekToken().text);
     while (const SqlToken token = tokenizer_.ReadToken()) VisitToken(token);
-    ColumnReferences references{.has_join = tables_.size() > 1};
+    ColumnReferences references{.search_mask = search_mask_, .has_join = tables_.size() > 1};
     for (const auto& [table_id, alias_id] : tables_) {
       references.table_ids.insert(table_id);
+      if (search_mask_ != 0) references.column_ids.insert(MakeColumnId(table_id, kTermsNameId));
       for (const auto& [name, comparison] : columns_) {
         if (name.first && name.first != table_id && name.first != alias_id) continue;
         const uint32_t column_id = MakeColumnId(table_id, name.second);
@@ -43,6 +44,7 @@ class ReferenceScanner {
 
  private:
   enum class Clause : uint8_t { kResults, kTables, kExpressions };
+  using TableName = std::pair<uint16_t, uint16_t>;  // With its alias.
   using QualifiedName = std::pair<std::optional<uint16_t>, uint16_t>;
 
   struct Comparison {
@@ -53,7 +55,16 @@ class ReferenceScanner {
   void VisitToken(const SqlToken& token) {
     const bool expects_table = std::exchange(expects_table_, false);
     has_limit_ = has_limit_ || token.Matches("LIMIT");
-    if (token.Matches("(")) {
+    if (token.MatchesAny({"AND", "OR", "WHERE", "JOIN", "GROUP", "ORDER", "LIMIT", "UNION"})) {
+      is_in_search_ = false;
+    }
+    if (is_in_search_) {
+      const size_t value_index = FindValueIndex(token);
+      if (value_index < value_tokens_.size()) search_mask_ |= 1U << value_index;
+    }
+    if (token.Matches("MATCH")) {
+      is_in_search_ = true;
+    } else if (token.Matches("(")) {
       clauses_.push_back(expects_table ? Clause::kTables : Clause::kExpressions);
       expects_table_ = expects_table;
     } else if (token.Matches(")")) {
@@ -85,6 +96,10 @@ class ReferenceScanner {
 
   // A keyword that is taken for an alias or a column matches no section, so it does no harm.
   void VisitName(const QualifiedName& name, bool is_table) {
+    const bool names_table = std::ranges::count(tables_, name.second, &TableName::first) != 0;
+    if (is_table || names_table) {
+      is_in_search_ = is_in_search_ || tokenizer_.PeekToken().Matches(is_table ? "(" : "=");
+    }
     if (is_table && tables_.size() < kMaxReferencedTableCount) {
       tokenizer_.SkipToken("AS");
       tables_.emplace_back(name.second, ComputeNameId(tokenizer_.PeekToken().GetUnquotedText()));
@@ -100,10 +115,16 @@ class ReferenceScanner {
     const bool is_equality = operation.MatchesAny({"=", "=="});
     if (!is_equality && !operation.MatchesAny({"<", "<=", ">", ">=", "BETWEEN"}))
       return std::nullopt;
-    const auto value = std::ranges::find(value_tokens_, tokenizer.ReadToken().text.data(),
-                                         [](const SqlToken& token) { return token.text.data(); });
-    if (value == value_tokens_.end()) return std::nullopt;
-    return Comparison{static_cast<size_t>(value - value_tokens_.begin()), is_equality};
+    const size_t value_index = FindValueIndex(tokenizer.ReadToken());
+    if (value_index == value_tokens_.size()) return std::nullopt;
+    return Comparison{value_index, is_equality};
+  }
+
+  // Returns the size of `value_tokens_` if `token` is not among them.
+  size_t FindValueIndex(const SqlToken& token) const {
+    return std::ranges::find(value_tokens_, token.text.data(),
+                             [](const SqlToken& value) { return value.text.data(); }) -
+           value_tokens_.begin();
   }
 
   SqlTokenizer tokenizer_;
@@ -111,7 +132,9 @@ class ReferenceScanner {
   std::vector<SqlToken> value_tokens_;
   bool expects_table_ = false;
   bool has_limit_ = false;
-  std::vector<std::pair<uint16_t, uint16_t>> tables_;  // With their aliases.
+  bool is_in_search_ = false;
+  uint32_t search_mask_ = 0;
+  std::vector<TableName> tables_;
   std::map<QualifiedName, std::optional<Comparison>> columns_;
 };
 

@@ -19,7 +19,10 @@ struct ColumnReferences {
   // in `column < ?` with a LIMIT. See ComputeStatementFingerprint.
   std::map<uint32_t, size_t> value_indexes;
   std::set<uint16_t> table_ids;  // ComputeNameId of each table and view.
-  bool has_join = false;         // It reads several tables, or one several times.
+  // One bit for each value that can be part of a full-text query, as in `MATCH ? || '*'`,
+  // `table(?)` and `table = ?`. The term sections of all tables are then among `column_ids`.
+  uint32_t search_mask = 0;
+  bool has_join = false;  // It reads several tables, or one several times.
 };
 
 // Takes linear time and bounded memory.

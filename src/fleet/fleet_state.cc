@@ -1,14 +1,17 @@
 #include "fleet/fleet_state.h"
 
 #include <array>
+#include <atomic>
 #include <charconv>
 
+#include "btree/virtual_table_definition.h"
 #include "fleet/fleet_objects.h"
 #include "fleet/join_column_table.h"
 #include "fleet/section_table.h"
 #include "fleet/size_table.h"
 #include "fleet/statement_table.h"
 #include "util/checksum.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -18,6 +21,7 @@ constexpr size_t kSizeShardCount = 64;
 constexpr size_t kStatementShardCount = 16;
 constexpr size_t kStoreConcurrency = 32;
 constexpr size_t kMaxPredictedStatementCount = 64;
+constexpr size_t kMaxViewTableCount = 128;  // Of one statement, through all its views.
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
 // Round 1 requests this many stripes of an unlisted database. Fewer would list most databases.
 constexpr size_t kUnlistedCopyStripeCount = 4;
@@ -69,16 +73,6 @@ SizeEntry MakeCopyEntry(const SizeClass& size_class) {
       is_unlisted ? 0 : std::min<size_t>(size_class.copy_stripe_count, UINT8_MAX))};
 }
 
-std::vector<std::string> SelectKeys(std::span<const std::string> keys, uint32_t value_mask) {
-  // Every part has the ends of its tree.
-  if (value_mask == KeyAccess::kTreeEndBit) return {""};
-  std::vector<std::string> selected_keys;
-  for (size_t index = 0; index < std::min(keys.size(), kMaxStatementValueCount); ++index) {
-    if ((value_mask >> index & 1) != 0) selected_keys.push_back(keys[index]);
-  }
-  return selected_keys;
-}
-
 TableBucketSet ListNamedBuckets(const ColumnReferences& references) {
   TableBucketSet buckets;
   for (const uint16_t table_id : references.table_ids) buckets.set(GetTableBucket(table_id));
@@ -99,6 +93,13 @@ void AddUsedBucket(std::string_view use_name, TableBucketSet& buckets) {
   std::from_chars(use_name.data() + kBucketUsePrefix.size(), use_name.data() + use_name.size(),
                   bucket);
   buckets.set(bucket % kTableBucketCount);
+}
+
+// The statement table stores the name ids of a view's tables as the sections of this statement.
+uint64_t GetViewFingerprint(uint16_t view_id) { return ComputeChecksum("view", view_id); }
+
+bool HasIndirectTables(const SchemaEntry& entry) {
+  return entry.type == "view" || IsVirtualTable(entry);
 }
 
 using GuessedSections =
@@ -277,6 +278,30 @@ class StoredFleetState final : public FleetState {
     RecordSectionUses(references.table_set_hash, database_size, implicit_uses, day);
   }
 
+  void RecordIndirectTables(std::span<const SchemaEntry> schema) override {
+    const uint32_t day = GetDay();
+    uint64_t checksum = day;
+    for (const SchemaEntry& entry : schema) {
+      if (HasIndirectTables(entry)) checksum = ComputeChecksum(entry.sql, checksum);
+    }
+    if (recorded_schema_checksum_.exchange(checksum) == checksum) return;
+    for (const SchemaEntry& entry : schema) {
+      if (!HasIndirectTables(entry)) continue;
+      std::set<uint16_t> table_ids;
+      if (entry.type == "view") {
+        table_ids = FindColumnReferences(entry.sql).table_ids;
+      } else if (const auto content = VirtualTableDefinition(entry).FindOption("content")) {
+        if (!content->empty()) table_ids = {ComputeNameId(*content)};
+      }
+      std::vector<SectionUse> uses;
+      for (const uint16_t table_id : table_ids)
+        uses.push_back({{.name = std::to_string(table_id)}});
+      const MutexLock lock(mutex_);
+      if (!uses.empty())
+        RecordSectionUses(GetViewFingerprint(ComputeNameId(entry.name)), 0, uses, day);
+    }
+  }
+
   void RecordStepCount(uint64_t fingerprint, uint32_t step_count) override {
     const MutexLock lock(mutex_);
     auto& shard = statement_shards_[fingerprint % kStatementShardCount];
@@ -334,7 +359,7 @@ class StoredFleetState final : public FleetState {
     for (const auto& [name, access] : *sections) {
       AddUsedBucket(name, buckets);
       sections_.table.PredictObjects(name, database_size, access.key_tree_id,
-                                     SelectKeys(statement.keys, access.value_mask), objects);
+                                     access.SelectKeys(statement.keys), objects);
     }
     return true;
   }
@@ -350,12 +375,27 @@ class StoredFleetState final : public FleetState {
     }
   }
 
+  // Adds the buckets of `table_ids`, and of the tables that those read if they are views.
+  void AddTableBuckets(std::set<uint16_t> table_ids, TableBucketSet& buckets) const
+      REQUIRES(mutex_) {
+    std::vector<uint16_t> pending_ids(table_ids.begin(), table_ids.end());
+    for (size_t index = 0; index < std::min(pending_ids.size(), kMaxViewTableCount); ++index) {
+      buckets.set(GetTableBucket(pending_ids[index]));
+      const auto uses = FindSectionUses(GetViewFingerprint(pending_ids[index]), 0);
+      if (!uses) continue;
+      for (const auto& [name, access] : *uses) {
+        const auto table_id = static_cast<uint16_t>(ParseUnsigned(name).value_or(0));
+        if (table_ids.insert(table_id).second) pending_ids.push_back(table_id);
+      }
+    }
+  }
+
   GuessedSections GuessSections(const StatementKeys& statement, SizeCode database_size,
                                 TableBucketSet& buckets) const {
     const ColumnReferences references = FindColumnReferences(statement.sql_text);
     if (references.table_set_hash == 0) return {};
-    buckets |= ListNamedBuckets(references);
     const MutexLock lock(mutex_);
+    AddTableBuckets(references.table_ids, buckets);
     auto accesses = sections_.table.GuessSections(references, database_size);
     if (auto implicit_uses = FindSectionUses(references.table_set_hash, database_size)) {
       accesses.merge(*implicit_uses);
@@ -365,7 +405,7 @@ class StoredFleetState final : public FleetState {
       AddUsedBucket(name, buckets);
       ObjectSizes parts;
       sections_.table.PredictObjects(name, database_size, access.key_tree_id,
-                                     SelectKeys(statement.keys, access.value_mask), parts);
+                                     access.SelectKeys(statement.keys), parts);
       uint64_t byte_count = 0;
       for (const auto& [part_name, size] : parts) byte_count += size;
       sections.emplace(byte_count, std::move(parts));
@@ -441,6 +481,8 @@ class StoredFleetState final : public FleetState {
     return status;
   }
 
+  // Of the last call of RecordIndirectTables. Most tenants have the same schema.
+  std::atomic<uint64_t> recorded_schema_checksum_ = 0;
   FetchScheduler& scheduler_;
   Runtime& runtime_;
   FleetObjects objects_;
@@ -455,6 +497,16 @@ class StoredFleetState final : public FleetState {
 };
 
 }  // namespace
+
+std::vector<std::string> KeyAccess::SelectKeys(std::span<const std::string> keys) const {
+  // Every part has the ends of its tree.
+  if (value_mask == kTreeEndBit) return {""};
+  std::vector<std::string> selected_keys;
+  for (size_t index = 0; index < std::min(keys.size(), kMaxStatementValueCount); ++index) {
+    if ((value_mask >> index & 1) != 0) selected_keys.push_back(keys[index]);
+  }
+  return selected_keys;
+}
 
 std::shared_ptr<FleetState> FleetState::Create(FetchScheduler& scheduler) {
   return std::make_shared<StoredFleetState>(scheduler);

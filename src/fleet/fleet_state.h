@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "btree/tree.h"
 #include "fleet/statement_fingerprint.h"
 #include "join_index/builder/builder.h"
 #include "snapshot/snapshot_loader.h"
@@ -25,6 +26,8 @@ struct KeyAccess {
     if (key_tree_id != other.key_tree_id) return {};
     return {key_tree_id, value_mask & other.value_mask};
   }
+  // Returns those of a statement's `keys` that `value_mask` selects.
+  std::vector<std::string> SelectKeys(std::span<const std::string> keys) const;
   bool operator==(const KeyAccess&) const = default;
 };
 
@@ -75,6 +78,9 @@ class FleetState {
   virtual void RecordStatement(std::string_view sql_text, uint64_t database_bytes,
                                std::span<const SectionUse> sections,
                                const TableBucketSet& buckets = {}) = 0;
+  // Records the tables that each view and full-text table of `schema` reads, which the text of a
+  // statement on it does not name.
+  virtual void RecordIndirectTables(std::span<const SchemaEntry> schema) = 0;
   // Ignores a statement that RecordStatement has not added.
   virtual void RecordStepCount(uint64_t fingerprint, uint32_t step_count) = 0;
   // Records a seek key column for which the join index had no section.

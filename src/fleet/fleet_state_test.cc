@@ -1,5 +1,6 @@
 #include "fleet/fleet_state.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include "fleet/join_column_table.h"
@@ -326,6 +327,47 @@ TEST(SizeTableTest, RefusesTwoEntriesForOneHash) {
   SizeTable table;
   table.SetEntry(1, {.database_size = 1});
   EXPECT_EQ(SizeTable::Decode(table.Encode() + table.Encode()).Encode(), "");
+}
+
+TEST_F(FleetStateTest, PredictsThePartsOfTheTablesBehindViews) {
+  const auto writer = StartNode();
+  writer->RecordSizeClass("large", {.database_bytes = kGiB, .boot_part_count = kTableBucketCount});
+  const std::vector<SchemaEntry> schema = {
+      {"view", "inner_view", "", 0, "CREATE VIEW inner_view AS SELECT * FROM orders, outer_view"},
+      {"view", "outer_view", "", 0, "CREATE VIEW outer_view AS SELECT * FROM inner_view, search"},
+      {"table", "search", "", 0, "CREATE VIRTUAL TABLE search USING fts5(a, content = notes)"},
+      {"view", "other_view", "", 0, "CREATE VIEW other_view AS SELECT * FROM invoices"}};
+  writer->RecordIndirectTables(schema);
+  ASSERT_OK(writer->StoreChanges());
+  const std::string names = PredictNames(*StartNode(), {"SELECT * FROM Outer_View"}) + " ";
+  const auto has_part = [&](std::string_view table_name) {
+    return testing::HasSubstr(
+        GetBootPartName(kTableBucketCount, GetTableBucket(ComputeNameId(table_name))) + " ");
+  };
+  EXPECT_THAT(names, testing::AllOf(has_part("orders"), has_part("search"), has_part("notes"),
+                                    testing::Not(has_part("invoices"))));
+}
+
+TEST_F(FleetStateTest, PredictsTheTermPartsOfTheWordsOfASearch) {
+  const PartLayout layout{kMaxTermPartCount, PartLayout::kTermKeyBitCount, ComputeNameId("search")};
+  const SectionInfo section{.name = "terms",
+                            .size = kMiB,
+                            .is_of_table = true,
+                            .column_id = MakeColumnId(layout.key_tree_id, kTermsNameId),
+                            .layout = layout};
+  const auto state = StartNode();
+  state->RecordSizeClass("large", {.database_bytes = kGiB, .external_sections = {section}});
+  const std::set<std::string> parts = {"terms-p0",
+                                       GetPartName("terms", layout.GetTermPartIndex("red")),
+                                       GetPartName("terms", layout.GetTermPartIndex("wine"))};
+  const std::string expected_names = fmt::format("{}", fmt::join(parts, " "));
+  for (const char* sql : {"SELECT ? FROM search WHERE search MATCH ? AND kind = ?",
+                          "SELECT ? FROM search s WHERE s.body MATCH (? || c) ORDER BY ?",
+                          "SELECT ? FROM notes JOIN search(?) WHERE kind = ?",
+                          "SELECT ? FROM search WHERE search = ? LIMIT ?"}) {
+    EXPECT_EQ(PredictNames(*state, {sql, {"mark", "\"red\" wi*", "other"}}), expected_names) << sql;
+  }
+  EXPECT_EQ(PredictNames(*state, {"SELECT * FROM search WHERE rowid = ?", {"red"}}), "");
 }
 
 }  // namespace

@@ -82,9 +82,11 @@ void SectionTable::PredictObjects(const std::string& section_name, SizeCode data
       objects[section_name] = size;
     } else if (layout.key_tree_id == key_tree_id && !keys.empty()) {
       for (const std::string& key : keys) {
-        objects[GetPartName(section_name, layout.GetPartIndex(key))] = size / layout.part_count;
+        for (const size_t index : layout.ListPartIndexes(key)) {
+          objects[GetPartName(section_name, index)] = size / layout.part_count;
+        }
       }
-    } else {
+    } else if (!layout.HasTermKeys()) {
       for (size_t index = 0; index < layout.part_count; ++index) {
         objects[GetPartName(section_name, index)] = size / layout.part_count;
       }
@@ -104,6 +106,7 @@ std::map<std::string, KeyAccess> SectionTable::GuessSections(const ColumnReferen
           !references.column_ids.contains(entry.column_id)) {
         continue;
       }
+      if (key.second.HasTermKeys()) value_masks[key.second.key_tree_id] = references.search_mask;
       if (!is_of_table) indexed_column_ids.insert(entry.column_id);
       const auto value = references.value_indexes.find(entry.column_id);
       if (!is_of_table && key.first.ends_with(kKeySectionSuffix) &&

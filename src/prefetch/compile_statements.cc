@@ -92,6 +92,9 @@ CompiledStatements CompileStatements(PlannerConnection& connection, PageReader& 
     explained.buckets = ListTableBuckets(explained.programs, connection);
     all_buckets |= explained.buckets;
   }
+  if (fleet_state != nullptr && connection.GetSnapshot().GetView().GetBootParts() != nullptr) {
+    fleet_state->RecordIndirectTables(connection.GetSchema());
+  }
   // SQLite's own read reports an error.
   if (!connection.GetSnapshot().LoadTableParts(all_buckets, context).ok()) return {};
 
@@ -117,13 +120,16 @@ CompiledStatements CompileStatements(PlannerConnection& connection, PageReader& 
     }
     for (const SectionUse& use : section_uses) {
       if (!use.is_needed || use.section.is_embedded) continue;
-      if (section_names.insert(use.section.name).second) {
+      // A search never needs all parts of a term section.
+      const bool is_term_section = use.section.layout.HasTermKeys();
+      if (!is_term_section && section_names.insert(use.section.name).second) {
         std::ranges::move(ListSectionObjects(use.section), std::back_inserter(compiled.sections));
       }
       if (fleet_state == nullptr) continue;
       for (SectionInfo& object : compiled.recorders.back().ListPredictedObjects(use.section)) {
-        if (predicted_names.insert(object.name).second)
-          compiled.predicted_sections.push_back(std::move(object));
+        if (!predicted_names.insert(object.name).second) continue;
+        if (is_term_section) compiled.sections.push_back(object);
+        compiled.predicted_sections.push_back(std::move(object));
       }
     }
   }

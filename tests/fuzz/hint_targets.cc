@@ -8,7 +8,9 @@
 #include "fleet/size_table.h"
 #include "fleet/statement_table.h"
 #include "format/keys.h"
+#include "join_index/builder/full_text_segments.h"
 #include "join_index/format/directory.h"
+#include "join_index/format/term_section.h"
 #include "join_index/patches/patch.h"
 #include "snapshot/boot_hint.h"
 #include "tests/fuzz/sample_database.h"
@@ -142,6 +144,64 @@ bool FuzzPatch(std::string_view input) {
   return ReadJoinIndex(GetSampleJoinIndex().directory, patches);
 }
 
+Inputs CreateTermParts() {
+  TermPartEncoder encoder;
+  encoder.AddTerm("apple", std::vector<Posting>{{0, 0, 1}, {2, 0, 5}, {1, 1, 1}});
+  encoder.AddTerm("apply", std::vector<Posting>{{2, 1, 2}});
+  return {std::move(encoder).Finish(), EncodeDocumentPart({{-4, 7, 900}, {1, 1, 7}})};
+}
+
+bool FuzzTermPart(std::string_view input) {
+  constexpr size_t kDocumentCount = 10'000;
+  const auto postings = FindPostings(input, "ap", true, kDocumentCount, kDocumentCount);
+  for (const Posting& posting : postings.value_or(std::vector<Posting>())) {
+    COLDPAGE_CHECK(posting.document_index < kDocumentCount);
+  }
+  const std::optional<DocumentList> documents = DecodeDocumentPart(input);
+  COLDPAGE_CHECK(!documents || documents->rowids.size() == documents->token_counts.size());
+  return postings || documents;
+}
+
+Inputs CreateFullTextFiles() {
+  Inputs files;
+  for (const char* module : {"fts4(a, b)", "fts5(a, b)", "fts5(a, b, detail = none)"}) {
+    const TemporaryDirectory directory;
+    RunSqlOnFile(directory.GetPath("search.db"),
+                 fmt::format("PRAGMA page_size = 512; CREATE VIRTUAL TABLE t USING {};"
+                             "INSERT INTO t VALUES ('one two', 'two'), (hex(zeroblob(300)), 'x');"
+                             "INSERT INTO t SELECT b, replace(a, '00', 'y ') FROM t;"
+                             "DELETE FROM t WHERE rowid = 1;",
+                             module));
+    files.push_back(ReadTestFile(directory.GetPath("search.db")));
+  }
+  return files;
+}
+
+bool FuzzFullTextSegments(std::string_view input) {
+  struct RowCounter final : DoclistConsumer {
+    void StartTerm(std::string_view, uint32_t) override {}
+    void AddRow(int64_t, std::span<const uint32_t>) override { ++row_count; }
+    size_t row_count = 0;
+  } counter;
+  MemoryPageChanges pages = MemoryPageChanges::CompareFiles(
+      "", input.substr(0, input.size() / kSamplePageSize * kSamplePageSize), kSamplePageSize);
+  if (pages.page_count == 0 || pages.pages.size() != pages.page_count) return false;
+  const Result<DatabaseHeader> header = ReadDatabaseHeader(pages);
+  if (!header.ok()) return false;
+  const Result<std::vector<SchemaEntry>> schema = ReadSchema(pages, *header);
+  if (!schema.ok() || schema->empty()) return false;
+  std::map<std::string, SourceTree> trees;
+  for (const SchemaEntry& entry : *schema) {
+    const Result<TreePages> tree = ListTreePages(pages, header->usable_size, entry.root_page);
+    if (tree.ok()) trees[entry.name].leaves = tree->leaves;
+  }
+  const VirtualTableDefinition definition(schema->front());
+  const FullTextSource source{definition, &trees[definition.IsFts5() ? "t_data" : "t_segments"],
+                              definition.IsFts5() ? nullptr : &trees["t_segdir"]};
+  return ReadFullTextSegments(pages, header->usable_size, source, counter).ok() &&
+         counter.row_count > 0;
+}
+
 Inputs CreateFleetTables() {
   SizeTable sizes;
   StatementTable statements;
@@ -210,6 +270,8 @@ std::vector<FuzzTarget> ListHintTargets() {
        [] { return Inputs{std::string(GetSampleJoinIndex().directory.view())}; }, FuzzDirectory},
       {"join_index_section", CreateSections, FuzzSection},
       {"join_index_patch", CreatePatches, FuzzPatch},
+      {"term_part", CreateTermParts, FuzzTermPart},
+      {"full_text_segments", CreateFullTextFiles, FuzzFullTextSegments},
       {"fleet_tables", CreateFleetTables, FuzzFleetTables},
       {"cache_file", CreateCacheFiles, FuzzCacheFile}};
 }

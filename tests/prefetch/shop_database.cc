@@ -4,7 +4,9 @@
 
 namespace coldpage {
 
-TestDatabase::TestDatabase(const std::string& sql, std::vector<JoinColumn> observed_columns) {
+TestDatabase::TestDatabase(const std::string& sql, std::vector<JoinColumn> observed_columns,
+                           const LayoutOptions& layout)
+    : packed_(layout) {
   RunSqlOnFile(path_, "PRAGMA synchronous=OFF;" + sql);
   packed_.SetObservedJoinColumns(std::move(observed_columns));
   packed_.ImportFile(path_);

@@ -10,7 +10,8 @@ namespace coldpage {
 // A packed file that `sql` creates.
 class TestDatabase {
  public:
-  explicit TestDatabase(const std::string& sql, std::vector<JoinColumn> observed_columns = {});
+  explicit TestDatabase(const std::string& sql, std::vector<JoinColumn> observed_columns = {},
+                        const LayoutOptions& layout = {});
 
   // By default nothing is speculated, so a missed prediction costs a round.
   ReplayResult Replay(const std::vector<BoundStatement>& statements,

@@ -8,6 +8,7 @@
 #include "join_index/builder/section_budget.h"
 #include "join_index/builder/section_plan.h"
 #include "join_index/builder/section_writer.h"
+#include "join_index/builder/term_section_builder.h"
 #include "join_index/reader/section_catalog.h"
 #include "util/checksum.h"
 #include "util/coding.h"
@@ -106,8 +107,13 @@ class JoinIndexBuilder {
       RETURN_IF_ERROR(writer.WriteSections(std::span(sources_).subspan(begin, end - begin),
                                            std::span(trees_).subspan(begin, end - begin)));
     }
+    if (options_.AllowsTermSections()) {
+      RETURN_IF_ERROR(
+          BuildTermSections(runtime_, pages_, header_, options_, writer, sources_, trees_));
+    }
     RETURN_IF_ERROR(pages_.GetReadStatus());
-    std::erase_if(trees_, [](const TreeEntry& tree) { return tree.sections.empty(); });
+    std::erase_if(
+        trees_, [](const TreeEntry& tree) { return tree.sections.empty() && !tree.term_section; });
     std::ranges::sort(trees_, {}, &TreeEntry::root_page);
     return Bytes(EncodeDirectory(trees_));
   }

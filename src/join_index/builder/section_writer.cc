@@ -145,10 +145,15 @@ Status SectionWriter::StoreSection(const TreeEntry& tree, const ExternalSection&
       bodies.emplace_back(parsed->EncodePart(section.partition->part_masks, index));
     }
   }
+  return StoreObjects(tree, entry, std::move(bodies));
+}
+
+Status SectionWriter::StoreObjects(const TreeEntry& tree, SectionEntry& section,
+                                   std::vector<Bytes> bodies) const {
   for (const Bytes& body : bodies) {
-    entry.objects.push_back({body.size(), ComputeChecksum(body.view())});
+    section.objects.push_back({body.size(), ComputeChecksum(body.view())});
   }
-  const std::vector<SectionInfo> objects = ListSectionObjects(DescribeSection(tree, entry));
+  const std::vector<SectionInfo> objects = ListSectionObjects(DescribeSection(tree, section));
   return RunInParallel(runtime_, objects.size(), kMinPartCount, [&](size_t index) {
     const auto stored = stored_checksums_.find(objects[index].name);
     if (stored != stored_checksums_.end() && stored->second == objects[index].checksum) {

@@ -17,6 +17,9 @@ class SectionWriter {
   // Stores the sections of `trees` that are not embedded, and releases their bytes. `sources`
   // corresponds to `trees`. Blocks.
   Status WriteSections(std::span<const SourceTree> sources, std::span<TreeEntry> trees);
+  // Lists `bodies` as the objects of `section`, and stores those that have changed. Blocks.
+  Status StoreObjects(const TreeEntry& tree, SectionEntry& section,
+                      std::vector<Bytes> bodies) const;
 
  private:
   struct ExternalSection {

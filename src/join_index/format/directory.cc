@@ -30,6 +30,7 @@ void AppendSection(std::string& output, const SectionEntry& section) {
     if (section.layout.part_count != 0) AppendVarint(output, object.size);
     AppendFixed(output, object.checksum);
   }
+  if (section.priority == SectionPriority::kTerms) AppendVarint(output, section.changed_leaf_count);
 }
 
 uint64_t ReadBounded(ByteReader& reader, uint64_t max_value) {
@@ -42,7 +43,7 @@ uint64_t ReadBounded(ByteReader& reader, uint64_t max_value) {
 SectionEntry ReadSection(ByteReader& reader, const Bytes& directory, uint64_t version) {
   SectionEntry section;
   section.priority = static_cast<SectionPriority>(
-      ReadBounded(reader, static_cast<uint64_t>(SectionPriority::kSort)));
+      ReadBounded(reader, static_cast<uint64_t>(SectionPriority::kTerms)));
   section.columns.resize(ReadBounded(reader, kMaxSectionColumnCount));
   for (SectionColumn& column : section.columns) {
     const uint64_t position = ReadBounded(reader, kJsonColumnFlag + kMaxColumnPosition);
@@ -65,6 +66,9 @@ SectionEntry ReadSection(ByteReader& reader, const Bytes& directory, uint64_t ve
     object.size = section.layout.part_count != 0 ? ReadBounded(reader, UINT32_MAX) : section.size;
     object.checksum = reader.ReadFixed<uint64_t>();
   }
+  if (section.priority == SectionPriority::kTerms) {
+    section.changed_leaf_count = ReadBounded(reader, UINT32_MAX);
+  }
   return section;
 }
 
@@ -81,8 +85,9 @@ std::string EncodeDirectory(const std::vector<TreeEntry>& trees) {
     AppendFixed(output, tree.schema_checksum);
     AppendVarint(output, tree.planned_leaf_count);
     AppendFixed(output, tree.leaf_checksum);
-    AppendVarint(output, tree.sections.size());
+    AppendVarint(output, tree.sections.size() + tree.term_section.has_value());
     for (const SectionEntry& section : tree.sections) AppendSection(output, section);
+    if (tree.term_section) AppendSection(output, *tree.term_section);
   }
   return output;
 }
@@ -102,7 +107,10 @@ std::vector<TreeEntry> DecodeDirectory(const Bytes& directory) {
     tree.planned_leaf_count = ReadBounded(reader, UINT32_MAX);
     tree.leaf_checksum = reader.ReadFixed<uint64_t>();
     for (uint64_t count = reader.ReadVarint(); count > 0 && reader.ok(); --count) {
-      tree.sections.push_back(ReadSection(reader, directory, version));
+      SectionEntry section = ReadSection(reader, directory, version);
+      if (section.layout.HasTermKeys() != (section.priority == SectionPriority::kTerms)) return {};
+      (section.layout.HasTermKeys() ? tree.term_section.emplace() : tree.sections.emplace_back()) =
+          std::move(section);
     }
     if (!reader.ok() || tree.root_page <= previous_root) return {};
   }
@@ -117,12 +125,14 @@ std::string GetSectionName(std::string_view tree_name, int column) {
   }
   if (name != tree_name) name += fmt::format("-{:016x}", ComputeChecksum(tree_name));
   if (column >= 0) return fmt::format("{}-{}", name, column);
+  if (column == kTermsColumn) return name + "-terms";
   return name + (column == kOverflowColumn ? "-overflow" : "-rowid");
 }
 
 SectionInfo DescribeSection(const TreeEntry& tree, const SectionEntry& section) {
   int column = section.IsOverflow() ? kOverflowColumn : kRowidColumn;
   if (!section.columns.empty()) column = section.columns[0].position;
+  if (section.priority == SectionPriority::kTerms) column = kTermsColumn;
   SectionInfo info{.name = GetSectionName(tree.name, column),
                    .size = section.size,
                    .is_embedded = !section.bytes.empty(),

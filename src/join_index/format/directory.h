@@ -2,6 +2,7 @@
 
 // The directory lists the sections of each tree, and holds the embedded ones.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ enum class SectionPriority : uint8_t {
   kFilter,    // Rowids, flags, states, columns that are often NULL, and observed filters.
   kInferred,  // Indexed columns, values that resemble keys, and other further key columns.
   kSort,      // Timestamps.
+  kTerms,     // A term section. It is outside the budget of the others.
 };
 
 inline bool IsEssential(SectionPriority priority) { return priority <= SectionPriority::kJoin; }
@@ -41,6 +43,8 @@ struct SectionEntry {
   uint32_t column_id = 0;
   PartLayout layout;
   std::vector<ObjectDigest> objects;  // Of an external section: the whole section, or its parts.
+  // Of a term section: the leaves that compactions found changed since it was built.
+  uint64_t changed_leaf_count = 0;
 
   bool IsOverflow() const { return priority == SectionPriority::kOverflow; }
 };
@@ -56,6 +60,7 @@ struct TreeEntry {
   uint64_t leaf_checksum = 0;  // Of the leaves' page numbers and rowid bounds.
   // All but the overflow section have the same rows.
   std::vector<SectionEntry> sections;
+  std::optional<SectionEntry> term_section;  // See term_section.h.
 };
 
 // `trees` are ordered by root page.

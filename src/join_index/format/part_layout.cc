@@ -12,7 +12,18 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kMaxPartKeyBytes = 32;  // Enough for any `key_bit_count`.
+// Enough for any `key_bit_count`, and for the words of a search.
+constexpr size_t kMaxPartKeyBytes = 96;
+// Stemming rarely changes this many characters, and an application rarely searches for a shorter
+// prefix.
+constexpr size_t kTermKeyCharacterCount = 2;
+
+bool IsContinuationByte(char byte) { return (byte & 0xc0) == 0x80; }
+
+// The built-in tokenizers split ASCII text at the other characters.
+bool IsWordByte(char byte) {
+  return (byte & 0x80) != 0 || IsDigit(byte) || (byte >= 'a' && byte <= 'z');
+}
 
 // A key is padded with zeros.
 int GetKeyBit(std::string_view key, size_t index) {
@@ -31,11 +42,13 @@ std::string EncodeIntegerKey(int64_t integer) {
 PartLayout PartLayout::Decode(ByteReader& reader) {
   const auto part_count = reader.ReadFixed<uint8_t>();
   if (part_count == 0) return {};
-  if (part_count > kMaxPartCount) {
-    reader.SetFailed();
-    return {};
+  const PartLayout layout{part_count, reader.ReadFixed<uint8_t>(), reader.ReadFixed<uint16_t>()};
+  if (layout.HasTermKeys() ? part_count > 1 && part_count <= kMaxTermPartCount
+                           : part_count <= kMaxPartCount) {
+    return layout;
   }
-  return {part_count, reader.ReadFixed<uint8_t>(), reader.ReadFixed<uint16_t>()};
+  reader.SetFailed();
+  return {};
 }
 
 void PartLayout::Encode(std::string& output) const {
@@ -43,6 +56,24 @@ void PartLayout::Encode(std::string& output) const {
   if (part_count == 0) return;
   AppendFixed(output, key_bit_count);
   AppendFixed(output, key_tree_id);
+}
+
+size_t PartLayout::GetTermPartIndex(std::string_view term) const {
+  size_t size = 0;
+  for (size_t count = 0; size < term.size(); ++size) {
+    if (!IsContinuationByte(term[size]) && ++count > kTermKeyCharacterCount) break;
+  }
+  return 1 + ComputeChecksum(ConvertToLowerCase(term.substr(0, size))) % (part_count - 1);
+}
+
+std::vector<size_t> PartLayout::ListPartIndexes(std::string_view key) const {
+  if (!HasTermKeys()) return {GetPartIndex(key)};
+  std::vector<size_t> part_indexes = {0};
+  for (auto word = key.begin(); (word = std::find_if(word, key.end(), IsWordByte)) != key.end();) {
+    const auto end = std::find_if_not(word, key.end(), IsWordByte);
+    part_indexes.push_back(GetTermPartIndex({std::exchange(word, end), end}));
+  }
+  return part_indexes;
 }
 
 size_t PartLayout::GetPartIndex(std::string_view key) const {
@@ -67,6 +98,11 @@ uint32_t PartLayout::GetPartMask(std::string_view first_key, std::string_view la
     mask |= 1U << (first_part_index + offset) % part_count;
   }
   return mask;
+}
+
+bool IsPrefixInOnePart(std::string_view prefix) {
+  return prefix.size() - std::ranges::count_if(prefix, IsContinuationByte) >=
+         kTermKeyCharacterCount;
 }
 
 std::string EncodePartKey(const Value& value) {

@@ -12,6 +12,7 @@ namespace coldpage {
 // Column numbers are positions in the stored record, as in the operand P2 of the Column opcode.
 inline constexpr int kRowidColumn = -1;     // Of a table b-tree cell or of an index entry.
 inline constexpr int kOverflowColumn = -2;  // The overflow pages of each cell.
+inline constexpr int kTermsColumn = -3;     // The terms of a full-text index, by its blocks' tree.
 
 // A directory embeds its overflow sections, and the smallest other sections up to this total.
 inline constexpr uint64_t kMaxEmbeddedJoinIndexBytes = 384 * kKiB;

@@ -223,22 +223,33 @@ class PiecewiseSummary : public LeafSummary {
 class CatalogReader : public JoinIndexReader {
  public:
   CatalogReader(DecodedDirectory directory, std::vector<Bytes> patches, SectionSource& sections)
-      : catalog_(std::move(directory), std::move(patches), sections) {}
+      : catalog_(std::move(directory), std::move(patches), sections), source_(sections) {}
 
   std::vector<SectionInfo> DescribeSections() const override {
     std::vector<SectionInfo> sections;
     for (const TreeEntry& tree : catalog_.GetTrees()) {
       for (const SectionEntry& section : tree.sections)
         sections.push_back(DescribeSection(tree, section));
+      if (tree.term_section) sections.push_back(DescribeSection(tree, *tree.term_section));
     }
     return sections;
   }
 
   std::optional<SectionInfo> FindSectionInfo(PageNumber root_page, int column) const override {
     const TreeEntry* tree = catalog_.FindTree(root_page);
+    if (column == kTermsColumn && tree != nullptr && tree->term_section) {
+      return DescribeSection(*tree, *tree->term_section);
+    }
     const auto location = tree != nullptr ? LocateColumn(*tree, column) : std::nullopt;
     if (!location) return std::nullopt;
     return DescribeSection(*tree, tree->sections[location->section_index]);
+  }
+
+  Bytes FindTermPart(PageNumber root_page, std::optional<std::string_view> term) override {
+    const std::optional<SectionInfo> section = FindSectionInfo(root_page, kTermsColumn);
+    if (!section) return {};
+    const size_t part_index = term ? section->layout.GetTermPartIndex(*term) : 0;
+    return source_.FindSection(ListSectionObjects(*section)[part_index]);
   }
 
   LeafSummary* FindLeafSummary(const LeafAddress& leaf) override {
@@ -331,6 +342,7 @@ class CatalogReader : public JoinIndexReader {
   }
 
   SectionCatalog catalog_;
+  SectionSource& source_;
   size_t memory_bytes_ = 0;
   std::unordered_map<PageNumber, TreeReader> trees_;
   std::unordered_map<PageNumber, std::optional<ResolvedLeaf>> patched_leaves_;

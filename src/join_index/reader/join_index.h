@@ -70,6 +70,9 @@ class JoinIndexReader {
   std::vector<SectionInfo> ListSections() const;
   // Returns the section that holds `column` of the tree. One section can hold several columns.
   virtual std::optional<SectionInfo> FindSectionInfo(PageNumber root_page, int column) const = 0;
+  // Returns the part of the tree's term section that has `term`, or without one the documents.
+  // Returns an empty range if that part is not available.
+  virtual Bytes FindTermPart(PageNumber root_page, std::optional<std::string_view> term) = 0;
   // Returns null if no available section describes the leaf. The reader owns the result.
   virtual LeafSummary* FindLeafSummary(const LeafAddress& leaf) = 0;
   // Returns the overflow chains of a leaf, resident or not: all of them, or only that of the

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fleet/column_references.h"
 #include "prefetch/analysis/statement_keys.h"
 
 namespace coldpage {
@@ -44,6 +45,12 @@ SectionRecorder::SectionRecorder(const PlannerConnection& connection, JoinIndexR
     if (use == uses_.end())
       use = uses_.insert(use, {.section = {.name = name},
                                .is_needed = !section && role != ColumnRole::kEmbeddedSeek});
+    if (const SchemaEntry* table =
+            column == kTermsColumn ? connection.FindOwningVirtualTable(*tree) : nullptr) {
+      use->access = {ComputeNameId(table->name), FindColumnReferences(sql_text_).search_mask};
+      search_keys_ = use->access.SelectKeys(keys);
+      continue;
+    }
     const auto access = accesses.find(root_page);
     if (access == accesses.end()) continue;
     if (const SchemaEntry* key_tree = connection.FindSchemaEntry(access->second.key_root_page)) {
@@ -60,6 +67,14 @@ void SectionRecorder::RecordSections(FleetState& fleet_state, const TableBucketS
 
 std::vector<SectionInfo> SectionRecorder::ListPredictedObjects(const SectionInfo& section) const {
   std::vector<SectionInfo> objects = ListSectionObjects(section);
+  if (section.layout.HasTermKeys()) {
+    std::vector<SectionInfo> parts;
+    for (const std::string& key : search_keys_) {
+      for (const size_t index : section.layout.ListPartIndexes(key))
+        parts.push_back(objects[index]);
+    }
+    return parts;
+  }
   for (const KeyedSection& keyed : keyed_sections_) {
     if (!section.parts.empty() && uses_[keyed.use_index].section.name == section.name &&
         uses_[keyed.use_index].access.key_tree_id == section.layout.key_tree_id) {

@@ -17,6 +17,7 @@ class SectionRecorder {
                   std::vector<SectionUse> sections);
 
   // Returns the part of `section` that the statement's key selects, or else all its objects.
+  // Of a term section, it returns the parts for the words of the statement's search.
   std::vector<SectionInfo> ListPredictedObjects(const SectionInfo& section) const;
 
   void RecordSections(FleetState& fleet_state, const TableBucketSet& buckets) const;
@@ -35,6 +36,7 @@ class SectionRecorder {
   std::string_view sql_text_;
   uint64_t database_bytes_;
   std::vector<SectionUse> uses_;
+  std::vector<std::string> search_keys_;
   std::vector<KeyedSection> keyed_sections_;
 };
 

@@ -53,7 +53,7 @@ class Fts3Index final : public FullTextIndex {
       : state_(state),
         connection_(connection),
         schema_(schema),
-        blocks_(state, FindTableRoot(connection, schema.name + "_segments")) {
+        blocks_(state, schema.blocks_root) {
     ShadowTable(state, FindTableRoot(connection, schema.name + "_stat")).PredictRows(0, INT64_MAX);
     ReadSegmentDirectory();
   }
@@ -70,7 +70,8 @@ class Fts3Index final : public FullTextIndex {
     if (strategy >= kFirstMatchStrategy) {
       query.AddCondition(schema_.GetColumnName(strategy - kFirstMatchStrategy), "MATCH",
                          take_argument());
-      query.expressions.push_back(query.arguments.back());
+      query.expressions.push_back(
+          {query.arguments.back(), static_cast<size_t>(strategy - kFirstMatchStrategy)});
     }
     if ((plan_flags & kLanguageFlag) != 0) {
       query.AddCondition(schema_.language_column, "=", take_argument());

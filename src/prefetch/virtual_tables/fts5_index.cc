@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "prefetch/virtual_tables/fts5_structure.h"
+#include "btree/fts5_structure.h"
 #include "prefetch/virtual_tables/full_text_index.h"
 #include "prefetch/virtual_tables/shadow_table.h"
 
@@ -37,7 +37,7 @@ class Fts5Index final : public FullTextIndex {
       : state_(state),
         connection_(connection),
         schema_(schema),
-        data_(state, FindTableRoot(connection, schema.name + "_data")),
+        data_(state, schema.blocks_root),
         terms_(state, FindTableRoot(connection, schema.name + "_idx"), KeyInfo(2), true) {
     const Register record = data_.ReadColumn(Value::CreateInteger(Fts5Structure::kRowid), 1);
     has_structure_ = record.IsExact();
@@ -92,7 +92,7 @@ FullTextQuery Fts5Index::DecodePlan(int plan_flags, std::string_view plan, Key a
     if (kind == '=') query.rowid = argument;
     if (kind == '>') query.min_rowid = argument;
     if (kind == '<') query.max_rowid = argument;
-    if (kind == 'r') query.AddCondition("rank", "MATCH", argument);
+    if (kind == 'r') query.AddCondition("rank", "MATCH", query.rank_function.emplace(argument));
     if (kind != 'M' && kind != 'L' && kind != 'G') continue;
     Register expression = argument;
     // SQLite would also test a pattern against the content of each row that the index returns.
@@ -104,7 +104,7 @@ FullTextQuery Fts5Index::DecodePlan(int plan_flags, std::string_view plan, Key a
       if (expression.IsExact() && expression.bytes.empty()) continue;
     }
     query.AddCondition(schema_.GetColumnName(column), "MATCH", expression);
-    query.expressions.push_back(expression);
+    query.expressions.push_back({expression, column});
   }
   return query;
 }

@@ -8,6 +8,9 @@ namespace {
 
 // Most searches under a LIMIT end within this many matches, which take about 0.1 ms to list.
 constexpr size_t kFirstMatchCount = 1024;
+// Writes since the build of a term section can have removed some of its best rows, so one in this
+// many does not count toward a LIMIT.
+constexpr size_t kUncountedRankInterval = 8;
 
 }  // namespace
 
@@ -31,7 +34,7 @@ Truth FullTextCursor::Filter(int plan_flags, std::string_view plan, Key argument
   ranked_rows_ = nullptr;
   next_position_ = 0;
   match_index_.reset();
-  is_scan_ = is_content_predicted_ = false;
+  is_scan_ = is_content_predicted_ = has_next_match_ = false;
   row_count = 1;
   if (query_.expressions.empty()) return query_.rowid ? FindMatch(*query_.rowid) : StartScan();
   FullTextQuery query = query_;
@@ -41,6 +44,8 @@ Truth FullTextCursor::Filter(int plan_flags, std::string_view plan, Key argument
   const bool is_ranked = reads_rank_ || query.orders_by_rank;
   search_ = table_.StartSearch(query, has_limit_ && !is_ranked && !query.rowid);
   if (search_->matches) matches_ = &*search_->matches;
+  if (search_->estimate) matches_ = search_->estimate.get();
+  added_rowid_ = search_->added_rowid;
   if (search_->lists_candidates) row_count = 0;
   if (query.rowid) return FindMatch(*query.rowid);
   if (is_ranked) RankMatches();
@@ -86,19 +91,26 @@ Truth FullTextCursor::FindMatch(const Register& rowid) {
   }
   const std::vector<int64_t>& rowids = matches_->GetRowids();
   const auto match = std::ranges::lower_bound(rowids, rowid_.integer);
-  if (match == rowids.end() || *match != rowid_.integer) return Truth::kFalse;
+  if (match == rowids.end() || *match != rowid_.integer) {
+    const bool is_added = search_->estimate && rowid_.integer > search_->estimate->GetLastRowid();
+    return is_added ? Truth::kUnknown : Truth::kFalse;
+  }
   match_index_ = match - rowids.begin();
   return Truth::kTrue;
 }
 
 // A rank needs the size of its row. The order of the rows matters only under a LIMIT.
 void FullTextCursor::RankMatches() {
+  if (search_->estimate) table_.PredictDocumentSizes(matches_->GetRowids());
+  if (added_rowid_) table_.PredictDocumentSize(*added_rowid_);
   if (matches_ != nullptr && has_limit_ && query_.orders_by_rank) {
     ranked_rows_ = matches_->RankRows(query_.is_backward);
     if (ranked_rows_ != nullptr) return;
+  } else if (search_->estimate) {
+    return;
   }
   const bool is_listed = matches_ != nullptr && matches_->ListRows(FullTextMatches::kMaxRowCount);
-  if (!is_listed || matches_->GetRowids().size() == FullTextMatches::kMaxRowCount) {
+  if (!is_listed || matches_->GetRowids().size() >= FullTextMatches::kMaxRowCount) {
     table_.PredictDocumentSize(Register::CreateUnknown(search_->round_count));
   }
   if (!is_listed) {
@@ -108,41 +120,58 @@ void FullTextCursor::RankMatches() {
   const std::vector<int64_t>& rowids = matches_->GetRowids();
   if (table_.PredictDocumentSizes(rowids) || !has_limit_) return;
   // The sizes take a round. Fetching the content of every match with them saves another.
-  const FetchSize content_size{rowids.size(), rowids.size() * state_.reader.GetHeader().page_size};
-  if (query_.orders_by_rank) row_count = 0;
-  if (!state_.policy.TrySelect({.load = {content_size}})) matches_ = nullptr;
+  if (!table_.TrySelectContent(rowids.size())) matches_ = nullptr;
 }
 
 Truth FullTextCursor::EnterMatch() {
   is_content_predicted_ = false;
   match_index_.reset();
+  has_next_match_ = false;
+  // A LIMIT must not end the loop before those rows. Otherwise they come last, because their
+  // unknown values would make a sorter keep every later row.
+  if (added_rowid_ && (ranked_rows_ != nullptr || query_.is_backward)) return EnterAddedRows();
   const size_t position = next_position_++;
   if (ranked_rows_ != nullptr) {
     if (position >= ranked_rows_->size()) return Truth::kFalse;
-    match_index_ = position;
-    rowid_ = Value::CreateInteger((*ranked_rows_)[position].rowid);
-    return Truth::kTrue;
+    return EnterListedMatch(position, (*ranked_rows_)[position].rowid);
   }
   const bool is_complete =
       matches_ != nullptr &&
       matches_->ListRows(has_limit_ && position < kFirstMatchCount ? kFirstMatchCount
                                                                    : FullTextMatches::kMaxRowCount);
   if (matches_ != nullptr && position < matches_->GetRowids().size()) {
-    match_index_ = position;
-    rowid_ = Value::CreateInteger(matches_->GetRowids()[*match_index_]);
-    if (search_->lists_candidates) PredictContent();
-    return Truth::kTrue;
+    return EnterListedMatch(position, matches_->GetRowids()[position]);
   }
-  if (is_complete) return Truth::kFalse;
+  if (is_complete) return added_rowid_ ? EnterAddedRows() : Truth::kFalse;
   // Under a LIMIT, the rows of a ranked search are known one round after their sizes can be named.
   const bool awaits_ranks = has_limit_ && (reads_rank_ || query_.orders_by_rank);
   rowid_ = Register::CreateUnknown(search_->round_count + (awaits_ranks ? 1 : 0));
   return Truth::kUnknown;
 }
 
+Truth FullTextCursor::EnterListedMatch(size_t position, int64_t rowid) {
+  match_index_ = position;
+  rowid_ = Value::CreateInteger(rowid);
+  has_next_match_ = true;
+  const MatchEstimate* estimate = search_->estimate.get();
+  const bool is_in_order = ranked_rows_ != nullptr || !query_.orders_by_rank;
+  const bool is_spare = estimate && ranked_rows_ && position % kUncountedRankInterval == 0;
+  row_count = estimate && estimate->IsSuperset() ? kUncertainRowCount : 1;
+  if (search_->lists_candidates || (has_limit_ && !is_in_order) || is_spare) row_count = 0;
+  if (search_->lists_candidates) PredictContent();
+  return Truth::kTrue;
+}
+
+Truth FullTextCursor::EnterAddedRows() {
+  rowid_ = *std::exchange(added_rowid_, std::nullopt);
+  has_next_match_ = true;
+  row_count = 0;
+  return Truth::kTrue;
+}
+
 Truth FullTextCursor::Advance(bool /*is_backward*/) {
   if (is_scan_) return EnterScannedRow(content_.Advance(query_.is_backward));
-  return match_index_ && !query_.rowid ? EnterMatch() : Truth::kFalse;
+  return has_next_match_ ? EnterMatch() : Truth::kFalse;
 }
 
 // The declared columns are followed by a hidden one with the table's name, and then by the rank in

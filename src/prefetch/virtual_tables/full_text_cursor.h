@@ -22,9 +22,12 @@ class FullTextCursor final : public Cursor {
   Truth EnterScannedRow(Truth has_row);
   Truth FindMatch(const Register& rowid);
   Truth EnterMatch();
+  Truth EnterListedMatch(size_t position, int64_t rowid);
+  // Moves to one row that stands for those that an estimate lacks.
+  Truth EnterAddedRows();
   void RankMatches();
   bool IsRankColumn(int column) const {
-    return table_.IsFts5() && std::cmp_greater(column, schema_.columns.size());
+    return schema_.is_fts5 && std::cmp_greater(column, schema_.columns.size());
   }
   Register ReadScore(const std::string& expression, Key parameters);
   void PredictContent();
@@ -36,11 +39,13 @@ class FullTextCursor final : public Cursor {
   bool reads_rank_ = false;
   FullTextQuery query_;
   std::shared_ptr<FullTextSearch> search_;
-  FullTextMatches* matches_ = nullptr;  // Of `search_`. Null if they are not followed.
+  MatchList* matches_ = nullptr;  // Of `search_`. Null if they are not followed.
   const std::vector<RankedRow>* ranked_rows_ = nullptr;  // Of `matches_`. Null for rowid order.
   size_t next_position_ = 0;
   std::optional<size_t> match_index_;  // Of the current row, in `ranked_rows_` or `matches_`.
   Register rowid_;
+  std::optional<Register> added_rowid_;  // Of `search_`, until the cursor has been on that row.
+  bool has_next_match_ = false;
   bool is_scan_ = false;
   TreeCursor content_;
   bool is_content_predicted_ = false;  // For the current row.

@@ -5,6 +5,11 @@
 
 namespace coldpage {
 
+struct MatchExpression {
+  Register text;
+  size_t column = 0;  // Beyond the declared columns for a search in all of them.
+};
+
 // One call of xFilter.
 struct FullTextQuery {
   // Adds a condition with one parameter, such as `rowid >= ?`.
@@ -17,7 +22,8 @@ struct FullTextQuery {
   // SQL that selects the same rows, except that it lacks `rowid` and its bounds.
   std::string conditions;
   Row arguments;
-  Row expressions;  // The operands of MATCH. Empty for a scan or a lookup.
+  std::vector<MatchExpression> expressions;  // Empty for a scan or a lookup.
+  std::optional<Register> rank_function;     // The operand of `rank MATCH`.
   int64_t language_id = 0;
   std::optional<Register> rowid;
   std::optional<Register> min_rowid;

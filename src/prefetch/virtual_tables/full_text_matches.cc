@@ -86,9 +86,7 @@ const std::vector<RankedRow>* FullTextMatches::RankRows(bool is_descending) {
   const auto [entry, is_new] = ranked_rows_.try_emplace(is_descending);
   std::optional<std::vector<RankedRow>>& result = entry->second;
   if (!is_new) return result ? &*result : nullptr;
-  const auto get_sort_key = [&](const RankedRow& row) {
-    return std::pair(is_descending ? -row.rank : row.rank, row.rowid);
-  };
+  const auto get_sort_key = [&](const RankedRow& row) { return row.GetSortKey(is_descending); };
   std::vector<RankedRow> rows;  // A heap whose top is the last row in rank order.
   const auto add_row = [&](Key row) {
     rows.push_back({row[0].real, row[1].integer});

@@ -95,7 +95,9 @@ void ResolveExternalContent(const std::string& table_name, const std::string& ro
 
 FullTextSchema ReadFullTextSchema(const VirtualTableDefinition& definition,
                                   PlannerConnection& connection, PageReader& reader) {
-  FullTextSchema schema{.name = definition.name};
+  FullTextSchema schema{.name = definition.name, .is_fts5 = definition.IsFts5()};
+  schema.blocks_root =
+      FindTableRoot(connection, schema.name + (schema.is_fts5 ? "_data" : "_segments"));
   FullTextOptions options = ReadColumnsAndOptions(definition, schema.columns);
   schema.tokenizer = definition.IsFts5() ? SplitLists(options["tokenize"]) : options["tokenize"];
   if (schema.tokenizer.empty()) schema.tokenizer = {definition.IsFts5() ? "unicode61" : "simple"};

@@ -25,6 +25,8 @@ struct FullTextSchema {
   }
 
   std::string name;
+  bool is_fts5 = false;
+  PageNumber blocks_root = 0;  // Of %_data or %_segments.
   std::vector<FullTextColumn> columns;
   std::vector<std::string> tokenizer;  // Its name and arguments.
   std::vector<size_t> prefix_lengths;  // Of the prefix indexes.

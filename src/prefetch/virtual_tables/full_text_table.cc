@@ -15,9 +15,9 @@ constexpr uint64_t kMaxContentLookupStepCount = 10'000;
 
 FullTextTable::FullTextTable(const VirtualTableDefinition& definition, PassContext& pass)
     : pass_(pass),
-      is_fts5_(definition.IsFts5()),
       schema_(ReadFullTextSchema(definition, pass.connection, pass.state.reader)),
-      index_((is_fts5_ ? CreateFts5Index : CreateFts3Index)(pass.state, pass.connection, schema_)),
+      index_((schema_.is_fts5 ? CreateFts5Index : CreateFts3Index)(pass.state, pass.connection,
+                                                                   schema_)),
       document_sizes_(pass.state, definition.HasShadowTable("docsize")
                                       ? FindTableRoot(pass.connection, schema_.name + "_docsize")
                                       : 0),
@@ -30,7 +30,7 @@ std::unique_ptr<Cursor> FullTextTable::OpenCursor(const Program& program) {
 std::vector<FullTextTerm> FullTextTable::PredictDoclists(const FullTextQuery& query,
                                                          uint64_t max_bytes, int& round_count) {
   std::vector<FullTextTerm> all_terms;
-  for (const Register& expression : query.expressions) {
+  for (const auto& [expression, column] : query.expressions) {
     if (pass_.state.budget.IsFull()) break;
     pass_.state.budget.AddSteps(expression.bytes.size());
     const auto terms = expression.IsExact()
@@ -66,11 +66,39 @@ std::shared_ptr<FullTextSearch> FullTextTable::StartSearch(const FullTextQuery& 
   const std::vector<FullTextTerm> terms = PredictDoclists(query, max_bytes, search.round_count);
   if (!IsExactKey(query.arguments)) return last_search_;
   search.matches.emplace(pass_.state, pass_.connection, schema_.name, query);
-  if (!is_fts5_ && schema_.has_own_content && terms.size() > 1 &&
+  EstimateMatches(query, search);
+  if (!search.estimate && !schema_.is_fts5 && schema_.has_own_content && terms.size() > 1 &&
       !search.matches->ListRows(kMaxCandidateCount)) {
     ListCandidates(query, terms, search);
   }
   return last_search_;
+}
+
+bool FullTextTable::TrySelectContent(size_t row_count) {
+  return pass_.state.policy.TrySelect(
+      {.load = {{row_count, row_count * pass_.state.reader.GetHeader().page_size}}});
+}
+
+void FullTextTable::EstimateMatches(const FullTextQuery& query, FullTextSearch& search) {
+  // A later pass has the doclists, or has found the estimate wrong.
+  if (pass_.state.policy.GetHistory().pass_count > 0 ||
+      !pass_.state.reader.GetJoinIndex().FindSectionInfo(schema_.blocks_root, kTermsColumn)) {
+    return;
+  }
+  auto estimate = MatchEstimate::Create(pass_.state, pass_.connection, schema_, query);
+  if (!estimate) return;
+  // Resident doclists give fewer rows. Of a list in rank order, only the first ones are read.
+  if (estimate->IsSuperset() &&
+      (search.matches->ListRows(1) ||
+       (!query.orders_by_rank && !TrySelectContent(estimate->GetRowids().size())))) {
+    return;
+  }
+  const int64_t last_rowid = estimate->GetLastRowid();
+  if ((document_sizes_.Exists() ? document_sizes_ : content_).HasRowsAfter(last_rowid)) {
+    search.added_rowid = Register::CreateBounded(last_rowid + 1, INT64_MAX, search.round_count);
+  }
+  search.lists_candidates = !schema_.is_fts5 && schema_.has_own_content && estimate->IsSuperset();
+  search.estimate = std::move(estimate);
 }
 
 // FTS4 skips the doclist of a frequent term, and searches the content of the other terms' rows for
@@ -146,7 +174,7 @@ void FullTextTable::PredictUpdate(Key arguments) {
     content_.PredictRow(arguments[0]);
     PredictContentLookup(arguments[0]);
     // FTS3 tests whether any other row remains.
-    if (!is_fts5_) content_.PredictRow(Value::CreateInteger(INT64_MIN));
+    if (!schema_.is_fts5) content_.PredictRow(Value::CreateInteger(INT64_MIN));
     predict_write(arguments[0]);
     // An update deletes the row and inserts it again, so its leaf can be rebalanced twice.
     if (schema_.has_own_content && arguments.size() > 1 && arguments[0].IsInteger()) {
@@ -157,7 +185,7 @@ void FullTextTable::PredictUpdate(Key arguments) {
   }
   if (arguments.size() > 1) {
     const Register docid = get_argument(command_index + 1);
-    predict_write(is_fts5_ || docid.IsNull() ? arguments[1] : docid);
+    predict_write(schema_.is_fts5 || docid.IsNull() ? arguments[1] : docid);
   }
   for (size_t column = 0; column < schema_.columns.size(); ++column) {
     const Register value = get_argument(2 + column);

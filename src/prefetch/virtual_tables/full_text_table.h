@@ -2,7 +2,7 @@
 
 #include "prefetch/interpreter/interpreter.h"
 #include "prefetch/interpreter/virtual_table.h"
-#include "prefetch/virtual_tables/full_text_matches.h"
+#include "prefetch/virtual_tables/match_estimate.h"
 #include "prefetch/virtual_tables/shadow_table.h"
 
 namespace coldpage {
@@ -10,7 +10,11 @@ namespace coldpage {
 // What is known about the result of one full-text query.
 struct FullTextSearch {
   std::optional<FullTextMatches> matches;  // Absent if the query is not known.
-  // `matches` has the rows that the module reads, of which it returns only some.
+  // Replaces `matches` while the doclists are absent. Null without a term section.
+  std::unique_ptr<MatchEstimate> estimate;
+  // Bounds the rows that were added after `estimate`, if there are any.
+  std::optional<Register> added_rowid;
+  // The list has the rows that the module reads, of which it returns only some.
   bool lists_candidates = false;
   int round_count = 1;  // After which the rows that cannot be listed yet are known.
 };
@@ -26,7 +30,6 @@ class FullTextTable final : public VirtualTable {
 
   const FullTextSchema& GetSchema() const { return schema_; }
   const FullTextIndex& GetIndex() const { return *index_; }
-  bool IsFts5() const { return is_fts5_; }
 
   // Predicts the doclists of `query`. With `can_end_early`, only its first rows may be read.
   std::shared_ptr<FullTextSearch> StartSearch(const FullTextQuery& query, bool can_end_early);
@@ -35,6 +38,8 @@ class FullTextTable final : public VirtualTable {
   bool PredictDocumentSizes(std::span<const int64_t> rowids) {
     return document_sizes_.PredictLeaves(rowids);
   }
+  // Returns whether the content of `row_count` rows is worth a round, and then charges the policy.
+  bool TrySelectContent(size_t row_count);
   // Predicts the pages of FullTextSchema::content_lookup, if there is one.
   void PredictContentLookup(const Register& rowid);
 
@@ -42,11 +47,11 @@ class FullTextTable final : public VirtualTable {
   // Returns the terms, and raises `round_count` to the rounds after which their doclists are there.
   std::vector<FullTextTerm> PredictDoclists(const FullTextQuery& query, uint64_t max_bytes,
                                             int& round_count);
+  void EstimateMatches(const FullTextQuery& query, FullTextSearch& search);
   void ListCandidates(const FullTextQuery& query, std::span<const FullTextTerm> terms,
                       FullTextSearch& search);
 
   PassContext& pass_;
-  bool is_fts5_;
   FullTextSchema schema_;
   std::unique_ptr<FullTextIndex> index_;
   ShadowTable document_sizes_;

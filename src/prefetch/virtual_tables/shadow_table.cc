@@ -54,6 +54,13 @@ bool ShadowTable::PredictLeaves(std::span<const int64_t> rowids) {
   return is_resident;
 }
 
+bool ShadowTable::HasRowsAfter(int64_t rowid) {
+  if (!Exists() || rowid == INT64_MAX) return false;
+  const Register key = Value::CreateInteger(rowid);
+  const Truth has_row = cursor_.Seek({.key = Key(&key, 1), .is_inclusive = false});
+  return (has_row == Truth::kUnknown ? cursor_.Advance(false) : has_row) == Truth::kTrue;
+}
+
 void ShadowTable::PredictWrite(const Register& rowid) {
   const Register key = rowid.IsNull() ? Register(Value::CreateInteger(INT64_MAX)) : rowid;
   if (Exists()) cursor_.Insert(&key, {}, true);

@@ -26,6 +26,9 @@ class ShadowTable {
   void PredictRows(int64_t first_rowid, int64_t last_rowid);
   // Predicts the leaves of sorted `rowids`, and returns whether all of them are resident.
   bool PredictLeaves(std::span<const int64_t> rowids);
+  // Predicts the leaf of `rowid`. Returns false if only that leaf can have later rows, and it is
+  // not known to.
+  bool HasRowsAfter(int64_t rowid);
   // Predicts the insertion, replacement or deletion of a row. A NULL `rowid` appends one.
   void PredictWrite(const Register& rowid);
   void PredictDeletion(int64_t first_rowid, int64_t last_rowid);

@@ -90,6 +90,15 @@ std::set<size_t> ListRelevantColumns(const Program& program, const std::string& 
   return columns;
 }
 
+// Returns false if `program` has no search, or only counts or lists its rowids.
+bool CanReadMatchedRows(const Program& program) {
+  const auto has_opcode = [&](Opcode opcode) {
+    return std::ranges::count(program.routines[0].instructions, opcode, &Instruction::opcode) != 0;
+  };
+  return has_opcode(Opcode::kVFilter) &&
+         (has_opcode(Opcode::kVColumn) || has_opcode(Opcode::kOpenTree));
+}
+
 }  // namespace
 
 VirtualTable& VirtualTables::GetTable(PassContext& pass, const Program& program,
@@ -113,6 +122,8 @@ void AddVirtualTableUses(const Program& program, PlannerConnection& connection, 
     }
     FullTextSchema schema = ReadFullTextSchema(definition, connection, reader);
     uses.merge(schema.content_lookup_uses);
+    if (CanReadMatchedRows(program))
+      uses[{schema.blocks_root, kTermsColumn}] = ColumnRole::kSeekKey;
     // An application stores the key of another table in a column that is not indexed.
     for (const size_t index : ListRelevantColumns(program, address)) {
       if (index >= schema.columns.size() || schema.columns[index].is_indexed) continue;

@@ -2,8 +2,8 @@
 
 // Reads an FTS5 index from the pages of its %_data table, whose root is `root_page`.
 
+#include "btree/fts5_structure.h"
 #include "btree/tree.h"
-#include "prefetch/virtual_tables/fts5_structure.h"
 
 namespace coldpage {
 

@@ -1,4 +1,4 @@
-#include "prefetch/virtual_tables/fts5_structure.h"
+#include "btree/fts5_structure.h"
 
 #include <algorithm>
 
