@@ -106,7 +106,9 @@ bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
   if (hint.boot_segment_bytes > kMaxHintedBootSegmentBytes && !cached_content) {
     sections.push_back({std::string(kBootSectionName), hint.boot_segment_bytes});
   }
-  if (!cached_content) sections.insert(sections.end(), hint.sections.begin(), hint.sections.end());
+  // Those beside the bundle are guesses, which must not cost the boot hint its duplicates.
+  if (!cached_content && !hint.reads_section_bundle)
+    sections.insert(sections.end(), hint.sections.begin(), hint.sections.end());
   const FetchOptions round_options = MakeFirstRoundOptions(access, sections, context);
   FetchOptions options = round_options;
   options.context.reason = "boot hint";
@@ -128,6 +130,7 @@ bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
         if (on_content) on_content(std::move(content));
       });
   if (!sections.empty()) stores_.sections->FetchSections(sections, round_options);
+  if (!cached_content && hint.reads_section_bundle) ExtendColdLoad(hint, context);
   if (!cached_content) return false;
   on_content(std::move(cached_content));
   return true;

@@ -10,7 +10,7 @@ namespace {
 
 // Each range needs new connections, also for a database that has no bundle, and a larger bundle
 // would add too much to the stored size. See journal/extension-cold-path.md.
-constexpr std::array<uint64_t, 4> kBundleRangeBounds = {0, kMiB, 2 * kMiB, 4 * kMiB};
+constexpr std::array<uint64_t, 4> kBundleRangeBounds = {0, kMiB, 2 * kMiB, kMaxBundleBytes};
 constexpr size_t kBundleRangeCount = kBundleRangeBounds.size() - 1;
 
 std::string GetBundleKey(const DatabaseAccess& access) {

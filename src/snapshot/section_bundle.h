@@ -13,6 +13,7 @@ namespace coldpage {
 
 // The name under sections/. The name of a join index section always has a hyphen.
 inline constexpr std::string_view kBundleSectionName = "bundle";
+inline constexpr uint64_t kMaxBundleBytes = 4 * kMiB;
 
 // Returns a boot segment that is outside the boot hint or the parts of one that is in it, and then
 // the essential external sections if they all fit. Requires that every part is installed.

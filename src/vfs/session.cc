@@ -101,10 +101,13 @@ ReadOptions Session::MakeReadOptions() {
     if (options_.prefetch.mode == PrefetchMode::kOff) return ColdStartHint();
     std::vector<StatementKeys> statements;
     // Most of the bundle is speculation, so a process under load takes a third round instead.
+    const CostModel model = engine_.GetScheduler().GetCostModel();
     if (options_.reads_section_bundle &&
-        engine_.GetScheduler().GetCostModel().GetInputs().spare_fraction >
-            kMinBundleSpareFraction) {
-      return ColdStartHint{.reads_section_bundle = true};
+        model.GetInputs().spare_fraction > kMinBundleSpareFraction) {
+      has_woken_database_ = true;
+      return ColdStartHint{.sections = engine_.GetFirstStatements().PredictSections(
+                               engine_.GetFleetState(), database_->GetName(), model),
+                           .reads_section_bundle = true};
     }
     if (options_.prefetch.uses_join_index) {
       for (const BoundStatement& statement : GetRemainingStatements()) {
@@ -119,6 +122,10 @@ ReadOptions Session::MakeReadOptions() {
     is_prefetcher_used_ = true;
     prefetcher_->PrefetchStatements(snapshot, statements, context_);
     snapshot->Hydrate(false);
+    if (has_woken_database_) {
+      has_woken_database_ = !engine_.RecordFirstStatement(
+          statements.front().sql, uint64_t{snapshot->GetPageSize()} * snapshot->GetPageCount());
+    }
   };
   return options;
 }

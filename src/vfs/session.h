@@ -118,6 +118,7 @@ class Session {
   const StatementFinder find_statement_;
   const std::unique_ptr<Prefetcher> prefetcher_;
   bool is_prefetcher_used_ = false;
+  bool has_woken_database_ = false;  // With the section bundle, until a statement is recorded.
   bool may_create_database_;
   WriterSession writer_session_;
   FetchContext context_{.scope = std::make_shared<FetchScope>()};

@@ -3,7 +3,9 @@
 
 The queries are the read-only first requests of a workload directory. The VFSs take turns on each
 query, and every answer is compared with stock SQLite. Each template must already be stored where
-each VFS finds it. The exit code is 1 after a wrong answer or an error.
+each VFS finds it. With --running, one process for each VFS runs all queries, and each tenant needs
+a database of its own, which the URI names as {tenant}. The exit code is 1 after a wrong answer or
+an error.
 """
 
 import argparse
@@ -13,16 +15,18 @@ import os
 import sqlite3
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
 
 CHILD_ARGUMENT = "--child"
+RESULT_PREFIX = "result "  # A VFS can write other lines.
 
 
 def run_statements(uri: str, statements: list[Json]) -> tuple[float, str]:
@@ -36,30 +40,63 @@ def run_statements(uri: str, statements: list[Json]) -> tuple[float, str]:
 
 
 def run_child() -> None:
-    job = json.load(sys.stdin)
     loader = sqlite3.connect(":memory:")
     loader.enable_load_extension(True)
-    loader.load_extension(job["library"])
-    print(json.dumps(run_statements(job["uri"], job["statements"])))
+    loader.load_extension(sys.argv[2])
+    for job in map(json.loads, sys.stdin):
+        print(RESULT_PREFIX + json.dumps(run_statements(job["uri"], job["statements"])), flush=True)
 
 
-def measure_query(vfs: list[str], query: Json, timeout_seconds: float) -> float:
-    """Returns milliseconds, or infinity after a wrong answer, an error or a timeout."""
-    label, library, uri, *variables = (part.replace("{}", query["template"]) for part in vfs)
-    environment = os.environ | dict(variable.split("=", 1) for variable in variables)
-    job = {"library": library, "uri": uri, "statements": query["statements"]}
-    try:
-        output = subprocess.check_output([sys.executable, __file__, CHILD_ARGUMENT], text=True,
-                                         input=json.dumps(job), env=environment,
-                                         timeout=timeout_seconds)
-    except subprocess.SubprocessError as error:
-        print(f"{label}: {query['tenant']}: {error}", file=sys.stderr)
+class ChildProcess:
+    """A process that has loaded one VFS, and runs queries until it is closed."""
+
+    def __init__(self, vfs: list[str], template: str) -> None:
+        self.label, library, self.uri, *variables = (part.replace("{}", template) for part in vfs)
+        self.process = subprocess.Popen(
+            [sys.executable, __file__, CHILD_ARGUMENT, library], text=True, stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=os.environ | dict(variable.split("=", 1) for variable in variables))
+
+    def close(self) -> None:
+        self.process.communicate()
+
+    def measure_query(self, query: Json, timeout_seconds: float) -> float:
+        """Returns milliseconds, or infinity after a wrong answer, an error or a timeout."""
+        assert self.process.stdin is not None and self.process.stdout is not None
+        job = {"uri": self.uri.replace("{tenant}", query["tenant"]),
+               "statements": query["statements"]}
+        timer = threading.Timer(timeout_seconds, self.process.kill)
+        timer.start()
+        with suppress(BrokenPipeError):
+            print(json.dumps(job), file=self.process.stdin, flush=True)
+        line = next((line for line in self.process.stdout if line.startswith(RESULT_PREFIX)), None)
+        timer.cancel()
+        if line is None:
+            print(f"{self.label}: {query['tenant']}: error or timeout", file=sys.stderr)
+            return math.inf
+        milliseconds, rows = json.loads(line.removeprefix(RESULT_PREFIX))
+        if rows == query["expected_rows"]:
+            return float(milliseconds)
+        print(f"{self.label}: {query['tenant']}: wrong answer", file=sys.stderr)
         return math.inf
-    milliseconds, rows = json.loads(output.splitlines()[-1])
-    if rows == query["expected_rows"]:
-        return float(milliseconds)
-    print(f"{label}: {query['tenant']}: wrong answer", file=sys.stderr)
-    return math.inf
+
+
+def measure_in_new_process(vfs: list[str], query: Json, timeout_seconds: float) -> float:
+    with closing(ChildProcess(vfs, query["template"])) as child:
+        return child.measure_query(query, timeout_seconds)
+
+
+def measure_in_running_processes(arguments: argparse.Namespace,
+                                 queries: list[Json]) -> list[list[float]]:
+    results: list[list[float]] = []
+    with ExitStack() as stack:
+        children = [stack.enter_context(closing(ChildProcess(vfs, ""))) for vfs in arguments.vfs]
+        for query in queries:
+            results.append([])
+            for child in children:
+                results[-1].append(child.measure_query(query, arguments.timeout_s))
+                time.sleep(arguments.pause_s)
+    return results
 
 
 def load_queries(directory: Path, templates: list[str], max_count: int) -> list[Json]:
@@ -107,6 +144,9 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=100, help="queries for each template, at most")
     parser.add_argument("--jobs", type=int, default=4, help="concurrent processes")
     parser.add_argument("--timeout-s", type=float, default=120)
+    parser.add_argument("--running", type=int, metavar="N",
+                        help="use one process for each VFS, and do not count its first N queries")
+    parser.add_argument("--pause-s", type=float, default=0.5, help="after each query of --running")
     arguments = parser.parse_args()
     if any(len(vfs) < 3 for vfs in arguments.vfs):
         parser.error("--vfs needs LABEL, LIBRARY and URI")
@@ -114,16 +154,21 @@ def main() -> int:
     templates = arguments.templates or [
         path.stem for path in (arguments.workload / "templates").glob("*.db")]
     queries = load_queries(arguments.workload, templates, arguments.count)
-    with ThreadPoolExecutor(arguments.jobs) as executor:
-        results = list(executor.map(
-            lambda query: [measure_query(vfs, query, arguments.timeout_s) for vfs in arguments.vfs],
-            queries))
-    print_report([vfs[0] for vfs in arguments.vfs], queries, results)
+    if arguments.running is None:
+        with ThreadPoolExecutor(arguments.jobs) as executor:
+            results = list(executor.map(
+                lambda query: [measure_in_new_process(vfs, query, arguments.timeout_s)
+                               for vfs in arguments.vfs],
+                queries))
+    else:
+        results = measure_in_running_processes(arguments, queries)
+    print_report([vfs[0] for vfs in arguments.vfs], queries[arguments.running:],
+                 results[arguments.running:])
     return int(any(math.inf in times for times in results))
 
 
 if __name__ == "__main__":
-    if sys.argv[1:] == [CHILD_ARGUMENT]:
+    if sys.argv[1:2] == [CHILD_ARGUMENT]:
         run_child()
     else:
         sys.exit(main())

@@ -13,6 +13,8 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
+// As many as a node keeps open by default.
+constexpr size_t kPooledConnectionCount = 256;
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
 // A change costs every node a listing, so a large fleet waits several intervals between refreshes.
 constexpr size_t kMembersPerFleetStateInterval = 10;
@@ -88,6 +90,20 @@ void Engine::OpenPreloadStore() {
   context_.cache->ReserveDiskBytes(store->GetUsedBytes());
   context_.preload_store = std::move(store);
   preloader_ = std::make_unique<IndexPreloader>(context_, registry_);
+}
+
+bool Engine::RecordFirstStatement(std::string_view sql_text, uint64_t database_bytes) {
+  const std::optional<FirstStatements::Preparation> preparation =
+      first_statements_.RecordStatement(sql_text, database_bytes, context_.runtime.GetTime());
+  if (!preparation) return false;
+  if (preparation->opens_connections) context_.scheduler.OpenConnections(kPooledConnectionCount);
+  if (preparation->refreshes_fleet_state && !has_shutdown_started_) {
+    context_.tasks.Spawn([this] {
+      const Status status = context_.fleet_state->Refresh();
+      if (!status.ok()) GetLogger().info("cannot load fleet state: {}", status.ToString());
+    });
+  }
+  return true;
 }
 
 Status Engine::Start() {

@@ -3,6 +3,7 @@
 #include "db/commit/cleanup_markers.h"
 #include "db/engine/deletion_purger.h"
 #include "db/engine/index_preloader.h"
+#include "fleet/first_statements.h"
 
 namespace coldpage {
 
@@ -56,6 +57,10 @@ class Engine {
   FetchScheduler& GetScheduler() { return context_.scheduler; }
   TieredCache& GetCache() { return *context_.cache; }
   FleetState& GetFleetState() { return *context_.fleet_state; }
+  const FirstStatements& GetFirstStatements() const { return first_statements_; }
+  // See FirstStatements::RecordStatement. Prepares the next wakes in the background.
+  // Returns false if it has skipped the statement.
+  bool RecordFirstStatement(std::string_view sql_text, uint64_t database_bytes);
   // Stores the size classes and the names of the databases that this process has changed. Blocks.
   Status StoreFleetChanges() { return context_.StoreFleetChanges(); }
   IndexPreloader* GetPreloader() { return preloader_.get(); }  // Null without index preload.
@@ -86,6 +91,7 @@ class Engine {
   DatabaseRegistry registry_{context_};
   DeletionPurger purger_{context_, registry_};
   std::unique_ptr<IndexPreloader> preloader_;
+  FirstStatements first_statements_;
   FifoSemaphore idle_work_lock_{context_.runtime, 1};
   TimePoint next_change_store_time_ = TimePoint::min();  // Guarded by `idle_work_lock_`.
   FifoSemaphore cleanup_lock_{context_.runtime, 1};
