@@ -53,6 +53,27 @@ Over TLS, alternating on each query, with 2 concurrent processes on 8 virtual CP
 "After" includes the planner's cost model. The bundle was not measured alone. 600 MB has none, and its
 median is 88 ms above that of 200 MB, against 28 ms before.
 
+## Sections in a running process
+
+At 2 GB, a process with open connections still took three rounds: the bundle, the statement's sections, and the leaves. A node names the sections from
+the statement, which the extension sees only after round 1. But an application starts most of its sessions with the same few statements.
+
+So the process records the first statement of each large wake, and gives those to the prediction that nodes use. Their values are unknown, so it requests every
+part of their sections, in a round of its own that takes no duplicates from the boot hint. The fleet-wide state supplies the database's size, without which
+small databases would pay for 150 missing keys.
+
+`cold_open.py --running`, with the seven statements of the reference workload, alternating with bbfabad7 on each query, on 4 CPUs that the rig shares.
+Each cell is one run of 36 to 46 queries, so its maximum is also its p99.
+
+| p50 / maximum, ms | 2 GB, before | After | 200 MB, before | After |
+|---|---|---|---|---|
+| With the connections that earlier wakes left | 315 / 451 | 257 / 315 | 194 / 295 | 190 / 438 |
+| **With 256 connections** | 306 / 432 | 265 / 300 | 186 / 280 | 190 / 258 |
+
+The change sends no request at 200 MB. Three queries of the first run there took 314 to 438 ms on a busy machine, and their cause was not found.
+
+Not built: a schema from another tenant for `prepare`, so that round 1 could wait for the statement. Column names and errors would then come from a guess.
+
 ## Start-up
 
 | Step | Time | Change |

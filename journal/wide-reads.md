@@ -60,6 +60,52 @@ On a node with 4 CPUs, 16 heavy statements of two real applications read up to 2
 of three runs were 259 to 360 ms for 13 of them. The others took 480, 571 and 1,215 ms, of which warm
 SQLite needs 14, 106 and 738 ms. Why the first two stay so far from their bounds was not found.
 
+## Extents
+
+A cold scan of 49 MB in a notes application took 420 to 450 ms of a node's CPU time, hydration included. Each of its 6,000 frames had
+two cache entries and about seven allocations, and a page's location was computed up to six times.
+
+An extent is up to 64 KiB of frames from one reply, in read order. It is one cache entry, which the key of each frame names as an alias.
+Its pages are decoded into one buffer, which is a second entry. A scan that no worker is ahead of decodes the rest of an extent itself, and a
+lookup decodes only its frame. Single frames and hydrated ones are extents too, so three kinds of entry became one.
+
+Units of 1 MB were not built. One hot frame would keep a megabyte, and a frame is readable only once its unit is cached. At 64 KiB, 95% of
+the entries are already gone.
+
+The table has 40 wakes of such scans for each run, on one node that shares 4 CPUs with the rig, on a machine with a load average of 50 to 70.
+Times are medians in ms. The runs did not alternate, and differences under 15 ms are noise.
+
+| Version | From round 1 to the last request | Round 2 | After the last reply | Total | Node CPU |
+|---|---|---|---|---|---|
+| Before, under a profiler; two runs | 29 | 155 | 44 | 296, 320 | 417, 454 |
+| Extents, likewise | 21 | 155 | 29 | 285 | 366 |
+| **And one lookup of a page's location**, without the profiler | 18 | 156 | 27 | 280 | 295 |
+| A decoding window of 1/12 of a full cache; not kept | 22 | 156 | 24 | 291 | 340 |
+| The same, and duplicates at a third of their price; not kept | 27 | 147 | 42 | 309 | 388 |
+
+Round 1 takes 78 ms at the median and 120 at p90. Round 2 is the slowest of about 30 single requests, and the transfer of a megabyte. So
+the floor of such a scan is about 250 ms at the median and 290 at p90. Duplicates shorten round 2, but on 4 CPUs their bytes cost more than that.
+
+Wrong guess: that hydration delays these scans. In 200 first statements of two applications, 8 took over 300 ms with it and 8 without, and
+the p99 was 340 against 336 ms. It already starts after a wide first statement, so it was not changed. Putting the scanned table into the
+hydration copy was not built: a writer cannot tell it from another table of the same size.
+
+## The bytes of the largest scan
+
+`SELECT count(*) FROM notes WHERE body LIKE ?` on 2 GB downloads 582.5 MB. SQLite reads 356,432 pages, or 1,460 MB, which are stored in 581.6 MB.
+So nothing is fetched in vain, and 100 MB/s cannot deliver it in 5 s. On an idle link, extents took it from 4.4 to 4.6 s to 4.0 to 4.2 s, in three alternating runs.
+
+Only another stored format would have fewer bytes. These figures are for 8 MB of that table's leaves:
+
+| Frames | Ratio | The scan, MB | Decoding, MB/s |
+|---|---|---|---|
+| **8 KiB, level 4** | 2.51 | 582 | 525 |
+| 8 KiB, level 19 | 2.62 | 557 | 588 |
+| 1 MiB, level 4 | 3.08 | 474 | 1,222 |
+| 1 MiB, level 19 | 3.52 | 415 | 1,257 |
+
+Large frames would make each lookup read 340 kB. A [dictionary](frame-size.md#not-built) for each table is the remaining option, and was not built.
+
 ## Concurrent scans on a small node
 
 The first version let each scan request a fifth of the cache, and at least 8 MiB, with duplicates. Before,
