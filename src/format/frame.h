@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -30,7 +29,7 @@ struct FrameLocation {
 
 // The decompressed pages of one frame.
 struct Frame {
-  boost::container::small_vector<PageNumber, 2> page_numbers;
+  std::vector<PageNumber> page_numbers;
   Bytes pages;  // Concatenated in the order of `page_numbers`.
 
   // Returns an empty range if the frame does not hold `page_number`.

@@ -21,7 +21,7 @@ class FrameTest : public testing::Test {
 
 TEST_F(FrameTest, RoundTrips) {
   const Frame frame = GetValueOrThrow(DecodeFrame(body_, location_));
-  EXPECT_TRUE(std::ranges::equal(frame.page_numbers, page_numbers_));
+  EXPECT_EQ(frame.page_numbers, page_numbers_);
   EXPECT_EQ(frame.FindPage(3).view(), std::string(512, 'b'));
   EXPECT_TRUE(frame.FindPage(4).empty());
 }

@@ -118,7 +118,7 @@ HydratedBatch FrameCache::ReadHydratedBatch(const ObjectRange& range) {
 }
 
 std::shared_ptr<FrameExtent> FrameCache::DecodeHydratedBatch(const HydratedBatch& batch) {
-  const std::shared_ptr<FrameExtent> extent = CreateEmptyExtent(batch.locations);
+  std::shared_ptr<FrameExtent> extent = CreateEmptyExtent(batch.locations);
   SlotIndexes indexes;
   for (FrameExtent::Slot& slot : extent->slots) {
     slot.stored_offset = slot.offset - batch.offset;
@@ -182,7 +182,7 @@ std::shared_ptr<FrameExtent> FrameCache::CreateEmptyExtent(
 std::shared_ptr<FrameExtent> FrameCache::CreateExtent(std::span<const FrameLocation> locations,
                                                       std::string_view bytes,
                                                       uint64_t offset) const {
-  const std::shared_ptr<FrameExtent> extent = CreateEmptyExtent(locations);
+  std::shared_ptr<FrameExtent> extent = CreateEmptyExtent(locations);
   std::string copy;
   copy.reserve(std::transform_reduce(locations.begin(), locations.end(), size_t{0}, std::plus(),
                                      std::mem_fn(&FrameLocation::length)));
@@ -209,7 +209,7 @@ void FrameCache::InsertExtent(const std::shared_ptr<FrameExtent>& extent) {
 
 std::shared_ptr<FrameExtent> FrameCache::InsertFrame(const FrameLocation& location,
                                                      Bytes stored_bytes, RetentionClass retention) {
-  const std::shared_ptr<FrameExtent> extent = CreateEmptyExtent({&location, 1});
+  std::shared_ptr<FrameExtent> extent = CreateEmptyExtent({&location, 1});
   extent->stored_bytes = std::move(stored_bytes);
   extent->retention = retention;
   extent->is_read_ahead = retention == RetentionClass::kReadAhead;
@@ -241,7 +241,7 @@ std::shared_ptr<DecodedFrames> FrameCache::DecodeSlots(FrameExtent& extent,
   const auto get_stored_bytes = [&](uint32_t index) {
     return stored_bytes.substr(extent.slots[index].stored_offset, extent.slots[index].length);
   };
-  const auto decoded = std::make_shared<DecodedFrames>();
+  auto decoded = std::make_shared<DecodedFrames>();
   SlotIndexes sizes;
   for (size_t count = 0; count < indexes.size() && decoded->byte_count < kMaxDecodedExtentBytes;
        ++count) {

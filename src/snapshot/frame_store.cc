@@ -151,8 +151,8 @@ std::shared_ptr<FrameExtent> FrameStore::CacheExtent(
     byte_count += std::max<uint64_t>(location.length, kKiB);
   }
   // A slice would keep the whole reply in memory, gaps included, without being charged for it.
-  const std::shared_ptr<FrameExtent> extent = cache_.CreateExtent(
-      {locations.data(), locations.size()}, body.view(), range.range.range.offset);
+  std::shared_ptr<FrameExtent> extent = cache_.CreateExtent({locations.data(), locations.size()},
+                                                            body.view(), range.range.range.offset);
   extent->position = frames.front().position;
   extent->is_fetched = true;
   extent->is_read_ahead = round.retention == RetentionClass::kReadAhead;
