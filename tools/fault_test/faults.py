@@ -7,6 +7,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -19,6 +20,8 @@ from support.hrana import Json
 
 DAMAGE_INTERVAL_BYTES = 64 * 1024
 FULL_DISK_FILE_BYTES = 1000
+SLOW_NODE_PAUSE_SECONDS = 0.12
+SLOW_NODE_RUN_SECONDS = 0.04
 
 
 def damage_files(directory: Path) -> None:
@@ -72,6 +75,25 @@ def pause_process(process: "subprocess.Popen[str]") -> Iterator[None]:
         yield
     finally:
         process.send_signal(signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def slow_down_node(testbed: Testbed, node: Node) -> Iterator[None]:
+    """Repeats pauses that are too short for a revocation."""
+    stop_event = threading.Event()
+
+    def repeat_pauses() -> None:
+        while not stop_event.wait(SLOW_NODE_RUN_SECONDS):
+            with pause_process(node.server.process):
+                time.sleep(SLOW_NODE_PAUSE_SECONDS)
+
+    thread = threading.Thread(target=repeat_pauses)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
 
 
 @contextlib.contextmanager
@@ -151,6 +173,7 @@ NODE_FAULTS = {
     "terminate": NodeFault(terminate_node, 0, 1),
     "pause": NodeFault(lambda testbed, node: pause_process(node.server.process), 3.6, 9),
     "short_pause": NodeFault(lambda testbed, node: pause_process(node.server.process), 0.3, 3.6),
+    "slow_node": NodeFault(slow_down_node, 6, 10),
     "peer_partition": NodeFault(partition_node, 1, 6),
     "peer_partition_sent": NodeFault(partial(partition_node, holds_received=False), 1, 6),
     "peer_partition_received": NodeFault(partial(partition_node, holds_sent=False), 1, 6),

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_test import audit
+from fault_test.handovers import run_handovers
 from fault_test.idle_phase import IdlePhase
 from fault_test.injector import Injector, LoadProcess
 from fault_test.local_clients import CliClient
@@ -84,12 +85,15 @@ class LocalRun:
         self.start_load("--role", "scripts", "--clients", str(arguments.script_clients))
         injector = Injector(self.testbed, self.recorder, self.tenants, arguments.seed)
         self.start_roles("autocommit", "queued")
+        handover_violations = []
         if arguments.isolated_rounds:
             time.sleep(WARM_UP_SECONDS)
             self.print_phase("isolated faults and rolling restarts")
             injector.run_isolated_faults(arguments.isolated_rounds)
             self.print_phase("lasting store faults")
             injector.run_lasting_store_faults()
+            self.print_phase("a slow node, and handovers")
+            handover_violations = run_handovers(injector)
         self.print_phase("overlapping faults")
         injector.restart_behind_proxies()
         self.start_load("--role", "lifecycle", f"--retention={' '.join(RETENTION_ARGUMENTS)}")
@@ -109,7 +113,7 @@ class LocalRun:
                 injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
-        return violations
+        return handover_violations + violations
 
     def prepare_idle_phase(self) -> IdlePhase:
         phase = IdlePhase(self.testbed, self.cli, self.recorder, self.tenants.get_idle(),
