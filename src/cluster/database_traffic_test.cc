@@ -16,7 +16,7 @@ class DatabaseTrafficTest : public testing::Test {
   // Runs a query that takes `duration`, and uses the CPU throughout.
   Future<Status> StartQuery(const DatabaseTraffic::QueryDescription& query, Duration duration = {},
                             const std::string& database_name = "tenant") {
-    const Future<Status> result(runtime_);
+    Future<Status> result(runtime_);
     runtime_.Spawn([=, this] {
       DatabaseTraffic::Registration registration(traffic_, query);
       const Status status = registration.BeginQuery(database_name);

@@ -7,6 +7,8 @@ namespace {
 
 // An outlier's delay is above this multiple of the median of the other members.
 constexpr int kOutlierFactor = 4;
+// A process that uses more of its CPUs causes its own delay, which would move with its databases.
+constexpr double kMaxSlowCpuFraction = 0.8;
 // At most one in this many members is slow, so that the others can take the load.
 constexpr size_t kMembersPerSlowNode = 4;
 
@@ -47,7 +49,7 @@ NodeLoad LoadMeter::FinishInterval(const PeerObservations& peers) {
   const Duration timer_delay = elapsed_time / sample_count_ - kSampleInterval;
   const Duration delay = std::max(timer_delay, EstimateNetworkDelay(peers.probe_delays));
   const size_t slow_count = std::ranges::count_if(peers.loads, &NodeLoad::IsSlow);
-  UpdateSlowState(IsOutlier(delay, peers.loads),
+  UpdateSlowState(cpu_fraction < kMaxSlowCpuFraction && IsOutlier(delay, peers.loads),
                   slow_count < std::max<size_t>(1, (peers.loads.size() + 1) / kMembersPerSlowNode));
   interval_start_ = last_sample_;
   sample_count_ = 0;

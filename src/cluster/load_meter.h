@@ -25,7 +25,7 @@ struct PeerObservations {
 // delay that all nodes share makes none slow, since no other node would do better.
 class LoadMeter {
  public:
-  static constexpr Duration kSampleInterval = std::chrono::milliseconds(50);
+  static constexpr Duration kSampleInterval = std::chrono::milliseconds(25);
   static constexpr Duration kReportInterval = std::chrono::seconds(1);
   static constexpr double kUtilizationWeight = 0.3;  // Of the newest interval.
   static constexpr Duration kMinSlowDelay = std::chrono::milliseconds(30);

@@ -53,6 +53,10 @@ TEST_F(LoadMeterTest, RepeatedPausesMakeTheNodeSlowForAnIncreasingTime) {
   EXPECT_EQ(RunFor(8s, 170ms).slow_duration, LoadMeter::kMinSlowDuration);
 }
 
+TEST_F(LoadMeterTest, DelayOfASaturatedProcessIsOverload) {
+  EXPECT_FALSE(RunFor(60s, 170ms, 4).IsSlow());
+}
+
 TEST_F(LoadMeterTest, SharedDelayMakesNoNodeSlow) {
   peers_.loads.assign(4, {.delay = 100ms});
   EXPECT_FALSE(RunFor(60s, 170ms).IsSlow());

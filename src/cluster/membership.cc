@@ -162,11 +162,20 @@ std::optional<Member> Membership::FindActiveMember(std::string_view node_id) con
 bool Membership::HasManySuspects(std::string_view ignored_node_id) const {
   const TimePoint min_end_time = GetSystemRuntime().GetTime() - kRecentSuspicionTime;
   const MutexLock lock(mutex_);
-  const size_t suspect_count = std::ranges::count_if(entries_, [&](const Entry& entry) {
-    return (entry.is_suspected || entry.suspicion_end_time > min_end_time) &&
-           entry.member.node_id != ignored_node_id;
-  });
-  return suspect_count > std::max<size_t>(1, entries_.size() / 4);
+  size_t silent_count = 0;
+  size_t recovered_count = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.member.node_id == ignored_node_id) continue;
+    if (entry.suspicion_end_time > min_end_time) {
+      ++recovered_count;
+    } else if (entry.is_suspected) {
+      ++silent_count;
+    }
+  }
+  // The limit is a quarter of the members if all have replied again, as in a congestion. It is two
+  // fifths if none has, which exceeds one of three zones.
+  return silent_count + recovered_count > 1 &&
+         8 * recovered_count + 5 * silent_count > 2 * entries_.size();
 }
 
 std::vector<Member> Membership::SelectMembers(

@@ -57,6 +57,14 @@ TEST_F(MembershipTest, DatabasesMoveOnlyToANewMember) {
   }
 }
 
+TEST_F(MembershipTest, LostZoneIsNoCongestion) {
+  for (int index = 1; index <= 8; ++index)
+    membership_.SetSuspected(MakeMember(index).node_id, true);
+  EXPECT_FALSE(membership_.HasManySuspects());
+  membership_.SetSuspected("node-9", true);
+  EXPECT_TRUE(membership_.HasManySuspects());
+}
+
 TEST_F(MembershipTest, SlowMemberIsSkippedLikeASuspectedOne) {
   membership_.SetSuspected("node-3", true);
   const std::vector<std::string> expected_node_ids = PlaceDatabases(membership_);

@@ -116,12 +116,19 @@ std::shared_ptr<ProbeRound> OwnerLocator::JoinProbeRound(EngineContext& engine,
   if (entry != rounds_.end() && entry->second->CanBeShared(owner)) return entry->second;
   // Suspected members count, or else the smaller side of a partition would revoke the larger one.
   std::vector<Member> sources = membership_.GetActiveMembers();
-  std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(sources));
-  std::erase_if(sources, [&](const Member& member) {
-    return member.node_id == owner.node_id || member == membership_.GetLocalMember();
-  });
-  std::ranges::shuffle(sources, std::mt19937_64(engine.runtime.GenerateRandom()));
-  sources.resize(std::min(sources.size(), kMaxProberCount));
+  std::vector<Member> suspects = membership_.GetSuspectedMembers();
+  for (std::vector<Member>* members : {&sources, &suspects}) {
+    std::erase_if(*members, [&](const Member& member) {
+      return member.node_id == owner.node_id || member == membership_.GetLocalMember();
+    });
+    std::ranges::shuffle(*members, std::mt19937_64(engine.runtime.GenerateRandom()));
+  }
+  // They get exactly their share of the sample, so that it cannot lack a majority by chance.
+  if (const size_t count = sources.size() + suspects.size(); count > kMaxProberCount) {
+    suspects.resize((kMaxProberCount * suspects.size() + count / 2) / count);
+    sources.resize(kMaxProberCount - suspects.size());
+  }
+  std::ranges::move(suspects, std::back_inserter(sources));
   const auto round = std::make_shared<ProbeRound>(engine.runtime, owner, sources.size(),
                                                   engine.lease->IsStoreStable());
   sources.insert(sources.begin(), owner);

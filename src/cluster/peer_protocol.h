@@ -57,6 +57,8 @@ inline constexpr std::string_view kProbePath = "/internal/probe";
 inline constexpr std::string_view kIndirectProbePath = "/internal/indirect-probe";
 inline constexpr std::string_view kCrashesPath = "/internal/crashes";
 inline constexpr std::string_view kDatabaseCrashesPath = "/internal/database-crashes";
+// The body has the ids of members that do not reply, separated by spaces.
+inline constexpr std::string_view kSilentNodesPath = "/internal/silent-nodes";
 // The reply's body is Router::GetProcessName, also while the node does not serve.
 inline constexpr std::string_view kProcessNamePath = "/internal/process-name";
 // Followed by a database's name.

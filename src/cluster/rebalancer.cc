@@ -53,9 +53,8 @@ std::vector<ActiveDatabase> Rebalancer::ListActiveDatabases(Duration elapsed_tim
   return databases;
 }
 
-void Rebalancer::RunDueHandovers() {
-  Runtime& runtime = GetSystemRuntime();
-  const TimePoint now = runtime.GetTime();
+void Rebalancer::StartDueHandovers() {
+  const TimePoint now = GetSystemRuntime().GetTime();
   const std::vector<ActiveDatabase> databases = ListActiveDatabases(
       std::max(now - std::exchange(interval_start_time_, now), HandoverPlanner::kPlanInterval));
   const NodeLoad load = membership_.GetLocalLoad();
@@ -63,18 +62,19 @@ void Rebalancer::RunDueHandovers() {
   const bool allows_handovers = AllowsRebalancing();
   MutexLock lock(mutex_);
   planner_.RecordInterval(now, databases);
-  if (!allows_handovers) return;
+  if (!allows_handovers || running_handover_count_ != 0) return;
   const std::vector<Handover> handovers =
       planner_.PlanHandovers(now, load, std::bind_front(&Rebalancer::RankPeerLoads, this));
   lock.unlock();
-  std::ignore = RunInParallel(runtime, handovers.size(), HandoverPlanner::kMaxHandoverCount,
-                              [&](size_t index) {
-                                std::ignore = HandOverDatabase(handovers[index]);
-                                return Status();
-                              });
+  for (const Handover& handover : handovers) {
+    ++running_handover_count_;
+    const std::shared_ptr<void> registration(
+        this, [](Rebalancer* self) { --self->running_handover_count_; });
+    handover_tasks_.Spawn([this, handover, registration] { HandOverDatabase(handover); });
+  }
 }
 
-Status Rebalancer::HandOverDatabase(const Handover& handover) {
+void Rebalancer::HandOverDatabase(const Handover& handover) {
   const std::string& name = handover.database_name;
   const Status status = [&]() -> Status {
     const std::optional<Member> successor = membership_.FindActiveMember(handover.successor_id);
@@ -104,7 +104,6 @@ Status Rebalancer::HandOverDatabase(const Handover& handover) {
     planner_.RecordFailure(GetSystemRuntime().GetTime(), name);
     ++abandoned_count_;
   }
-  return status;
 }
 
 Status Rebalancer::WaitForCondition(Duration timeout, const std::function<bool()>& is_met) const {
@@ -128,7 +127,7 @@ Status Rebalancer::TransferOwnership(const Member& successor, const Handover& ha
   }));
   ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(name));
   ASSIGN_OR_RETURN(const uint64_t epoch, database->ReleaseForSuccessor());
-  const Status status = SendRequest(successor, handover, epoch);
+  Status status = SendRequest(successor, handover, epoch);
   // Without an owner, the reservation would delay the paused writes.
   if (!status.ok() && database->TakeOverReleased(epoch).ok()) return status;
   has_moved = true;

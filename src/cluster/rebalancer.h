@@ -41,10 +41,11 @@ class Rebalancer {
         options_(options),
         planner_(options) {}
 
-  // Call it every HandoverPlanner::kPlanInterval, from one thread. Blocks during the handovers.
-  void RunDueHandovers();
-  // Requires that no other handover of the database runs on this node. Blocks.
-  Status HandOverDatabase(const Handover& handover);
+  // Call it every HandoverPlanner::kPlanInterval, from one thread. Does not block, and plans
+  // nothing while earlier handovers run.
+  void StartDueHandovers();
+  // Call it before the destructor.
+  void WaitForHandovers() { handover_tasks_.WaitForTasks(); }
   // Handles a request below kHandoverPathPrefix. Blocks.
   HttpResponse HandleRequest(std::string_view path, const HttpHead& head);
 
@@ -65,6 +66,7 @@ class Rebalancer {
   bool AllowsRebalancing() const;
   std::vector<PeerLoad> RankPeerLoads(const std::string& database_name) const;
   std::vector<ActiveDatabase> ListActiveDatabases(Duration elapsed_time);
+  void HandOverDatabase(const Handover& handover);
   Status WaitForCondition(Duration timeout, const std::function<bool()>& is_met) const;
   // Requires that the database is paused.
   Status TransferOwnership(const Member& successor, const Handover& handover, bool& has_moved);
@@ -82,7 +84,9 @@ class Rebalancer {
   DatabaseTraffic traffic_{GetSystemRuntime()};
   Mutex mutex_;
   HandoverPlanner planner_ GUARDED_BY(mutex_);
-  TimePoint interval_start_time_ = GetSystemRuntime().GetTime();  // Only RunDueHandovers uses it.
+  TimePoint interval_start_time_ = GetSystemRuntime().GetTime();  // Of StartDueHandovers.
+  TaskGroup handover_tasks_{GetSystemRuntime()};
+  std::atomic<size_t> running_handover_count_ = 0;
   std::atomic<bool> may_offload_reads_ = false;
   std::atomic<uint64_t> sent_count_ = 0;
   std::atomic<uint64_t> received_count_ = 0;

@@ -37,10 +37,12 @@ QueryOptions AddTemporaryBudgets(QueryOptions options, const TemporaryBudgets& b
   return options;
 }
 
-std::vector<std::string> ListActiveMemberIds(const Membership& membership) {
+std::vector<std::string> ListPlacementNodeIds(const Membership& membership) {
   std::vector<std::string> member_ids;
-  std::ranges::transform(membership.GetActiveMembers(), std::back_inserter(member_ids),
-                         &Member::node_id);
+  for (Member& member : membership.GetActiveMembers()) {
+    if (membership.FindLoad(member.node_id).value_or(NodeLoad()).IsSlow()) continue;
+    member_ids.push_back(std::move(member.node_id));
+  }
   return member_ids;
 }
 
@@ -103,7 +105,7 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
       .url = membership->GetLocalMember().url,
       .is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership),
       .locate_owner = std::bind_front(&OwnerLocator::LocateOwner, resources.locator.get()),
-      .list_member_ids = [membership] { return ListActiveMemberIds(*membership); }};
+      .list_member_ids = [membership] { return ListPlacementNodeIds(*membership); }};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
   resources.membership->SetStoreFormat(resources.engine->GetWritableFormat());
   ASSIGN_OR_RETURN(resources.store_identity,
@@ -156,9 +158,12 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     if (self->PurgeIfDue()) self->runner_.GetUsageMeter().StoreDueCounts();
   });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
-  self->periodic_tasks_.emplace_back(LoadMeter::kSampleInterval, [self] { self->SampleLoad(); });
-  self->periodic_tasks_.emplace_back(HandoverPlanner::kPlanInterval,
-                                     [self] { self->rebalancer_.RunDueHandovers(); });
+  static_assert(FailureGossip::kRoundInterval == LoadMeter::kSampleInterval &&
+                LoadMeter::kReportInterval == HandoverPlanner::kPlanInterval);
+  self->periodic_tasks_.emplace_back(FailureGossip::kRoundInterval, [self] {
+    self->gossip_.RunRound();
+    self->SampleLoad();
+  });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] {
     self->memory_monitor_.CheckMemory();
     self->ReclaimMemory();
@@ -201,6 +206,8 @@ Node::~Node() {
   memory_budget_.SetReclaimFunction(nullptr);
   server_->Stop();
   websockets_.Stop();
+  periodic_tasks_.clear();
+  rebalancer_.WaitForHandovers();
 }
 
 bool Node::IsNodeIdInUse() {
@@ -338,10 +345,13 @@ void Node::SampleLoad() {
         ToMilliseconds(load.delay), ToSeconds(load.slow_duration));
   }
   membership_->SetLoad(options_.node_id, load);
+  rebalancer_.StartDueHandovers();
 }
 
 bool Node::IsDatabaseHeld(const std::string& database_name) {
-  return admin_request_count_ != 0 || runner_.GetStreams().HasNonPortableStream(database_name);
+  // A takeover can start the compaction that has crashed other nodes.
+  return admin_request_count_ != 0 || runner_.GetStreams().HasNonPortableStream(database_name) ||
+         !quarantine_.GetDatabaseQuarantine().CheckDatabase(database_name).ok();
 }
 
 void Node::UpdateServingState() {

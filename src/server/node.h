@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/failure_gossip.h"
 #include "cluster/member_discovery.h"
 #include "server/admin/activity_endpoint.h"
 #include "server/admin/admin_endpoint.h"
@@ -96,6 +97,7 @@ class Node {
   const TlsContext client_tls_context_;
   PeerTransport transport_;
   MemberDiscovery discovery_;
+  FailureGossip gossip_{*engine_, transport_, *membership_, *locator_};
   RequestQuarantine quarantine_;
   CrashReporter crash_reporter_{quarantine_};
   MemoryGrowthMonitor memory_monitor_{quarantine_, options_.memory_limit_bytes};

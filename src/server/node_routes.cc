@@ -276,12 +276,16 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
 
 Status Node::HandlePeerRequest(HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
-  if (path == kCrashesPath || path == kDatabaseCrashesPath) {
+  if (path == kCrashesPath || path == kDatabaseCrashesPath || path == kSilentNodesPath) {
     std::string body;
     RETURN_IF_ERROR(exchange.ReadBody(kMiB, [&body](std::string_view bytes) {
       body.append(bytes);
       return Status();
     }));
+    if (path == kSilentNodesPath) {
+      gossip_.HandleReport(body);
+      return {};
+    }
     return path == kCrashesPath ? quarantine_.HandleReport(body)
                                 : quarantine_.GetDatabaseQuarantine().HandleReport(body);
   }
@@ -348,6 +352,7 @@ HttpResponse Node::MakeMetricsResponse() {
   const NodeGauges gauges{
       .member_count = membership_->GetActiveMembers().size(),
       .suspected_member_count = membership_->GetSuspectedMembers().size(),
+      .reported_suspicion_count = gossip_.GetConfirmedCount(),
       .connection_count = server_->GetConnectionCount() + websockets_.GetConnectionCount(),
       .http_worker_count = server_->GetWorkerCount(),
       .running_request_count = admission.request_count,

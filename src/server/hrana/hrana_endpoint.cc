@@ -321,7 +321,7 @@ class RoutedQuery {
     if (request_.can_commit || request_.may_take_lock || MayConfigureStream(query_.pipeline)) {
       return {OwnershipUse::kNewStream};
     }
-    if (!node_.rebalancer.MayOffloadReads() || IsOffloaded()) return {};
+    if (!node_.rebalancer.MayOffloadReads() || IsOffloaded() || query_.identity) return {};
     return {.read_hash = ComputeReadHash(query_)};
   }
 

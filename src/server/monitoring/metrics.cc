@@ -37,6 +37,8 @@ std::vector<Sample> CollectSamples(Engine& engine, const NodeGauges& node) {
       {"store_format", "The store format that the node writes", engine.GetWritableFormat()},
       {"members", "Nodes that placement uses", node.member_count},
       {"suspected_members", "Nodes that placement skips", node.suspected_member_count},
+      {"reported_suspicions_total", "Suspicions that followed another member's report",
+       node.reported_suspicion_count},
       {"cpu_utilization_percent", "The CPU utilization that the node reports to its peers",
        static_cast<uint64_t>(node.load.cpu_utilization * 100)},
       {"delay_milliseconds", "What pauses of the process or its network add to a request",

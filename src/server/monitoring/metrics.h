@@ -17,6 +17,7 @@ enum class QueryPath { kWarm, kStore, kForwarded };
 struct NodeGauges {
   size_t member_count = 0;
   size_t suspected_member_count = 0;
+  uint64_t reported_suspicion_count = 0;
   size_t connection_count = 0;
   size_t http_worker_count = 0;
   size_t running_request_count = 0;

@@ -1,5 +1,6 @@
 #include "tests/simulator/sql/node_server.h"
 
+#include "cluster/failure_gossip.h"
 #include "cluster/member_discovery.h"
 #include "cluster/peer_protocol.h"
 #include "server/hrana/hrana_endpoint.h"
@@ -62,6 +63,7 @@ class NodeServer {
       if (!is_serving_) return;
       ReleaseMisplacedDatabases(engine_, std::bind_front(&QueryRunner::IsDatabaseInUse, &runner_));
     });
+    StartPeriodicTask(FailureGossip::kRoundInterval, [this] { gossip_.RunRound(); });
     StartPeriodicTask(kRebalanceInterval, [this] { Rebalance(); });
     while (!process_.IsStopping() || (request_count_ > 0 && !process_.IsCrashed())) {
       RunMaintenance();
@@ -103,7 +105,8 @@ class NodeServer {
                                          .slow_duration = random.DrawOneOf<Duration>({0s, 0s, 2s})}
                               : NodeLoad());
     }
-    rebalancer_.RunDueHandovers();
+    rebalancer_.StartDueHandovers();
+    rebalancer_.WaitForHandovers();
     const RebalancerStats stats = rebalancer_.GetStats();
     const auto count_events = [&](std::string_view name, uint64_t RebalancerStats::*count) {
       for (; counted_stats_.*count < stats.*count; ++(counted_stats_.*count))
@@ -147,6 +150,9 @@ class NodeServer {
     if (exchange.GetPath().starts_with(kHandoverPathPrefix)) {
       return rebalancer_.HandleRequest(exchange.GetPath(), exchange.GetHead());
     }
+    if (exchange.GetPath() == kSilentNodesPath && exchange.BufferBody(budget_, "(cluster)").ok()) {
+      gossip_.HandleReport(exchange.GetBody());
+    }
     if (exchange.GetPath() == kIndirectProbePath) {
       return {.status_code =
                   locator_.ProbeForPeer(engine_, exchange.GetHead().FindField(kNodeIdField))};
@@ -166,6 +172,7 @@ class NodeServer {
   MemoryBudget budget_{kGiB};
   PeerTransport transport_{"", nullptr};
   MemberDiscovery discovery_{engine_.GetScheduler(), transport_, membership_};
+  FailureGossip gossip_{engine_, transport_, membership_, locator_};
   RequestQuarantine quarantine_{engine_.GetScheduler(), transport_, membership_};
   Router router_{engine_, transport_, membership_, locator_, [this] { return is_serving_; }};
   HeartbeatSender heartbeats_{[this] { return router_.IsStalled(); }};
