@@ -79,6 +79,8 @@ describes the present.
 - [routing.md](routing.md): Routing by the recorded owner
 - [store-outages.md](store-outages.md): A slow or absent store
 - [failure-detection.md](failure-detection.md): Failure detection and the slowest writes
+- [node-loss.md](node-loss.md): The loss of many nodes
+- [placement-by-load.md](placement-by-load.md): Placement by load
 - [forwarding-and-membership.md](forwarding-and-membership.md): Forwarding and membership
 - [retention.md](retention.md): History, the reader grace period and cleanup markers
 - [deleted-databases.md](deleted-databases.md): Tokens and cached rows of a deleted database

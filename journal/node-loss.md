@@ -1,0 +1,36 @@
+# The loss of many nodes
+
+## Problem
+
+On 200 nodes, the first queries of 20 failed nodes' tenants took 301 to 544 ms at p99 for 15 s ([scale.md](../docs/scale.md#20-nodes-fail)).
+The targets are 300 ms for a tenth of the nodes, and 400 ms for a third, whose tenants' writes should take 2 s.
+
+A cold wake takes about 220 ms at p99, so the rest is the timeout of a request to a silent node. That is 50 to 120 ms, or 240 ms from a node under
+load, and it can happen twice. Each node found each failure by itself. A node of that fleet sends a given peer a request every 20 s, and a probe
+every 100 s, so nearly every request of those 15 s was the one that found out.
+
+A local cluster of six nodes hides this, since every pair talks several times a second. `coldpage-bench node-loss` therefore runs 45 nodes
+with the wakes and requests that each has in the large fleet. Discovery then takes about 3 s, which is still a fourth of the real time.
+
+## Decision
+
+| Option | Verdict |
+|---|---|
+| The member directory | It takes a revocation, a listing and a poll: several seconds. |
+| More probes | Discovery within 0.5 s needs 400 probes a second from each of 200 nodes, all the time. |
+| Send each cold read to two nodes | Doubles the bytes of every wake, for a rare event. |
+| A broadcast by the first node that notices | When a zone fails, nearly every node is the first for some member, and each sends 200 requests at once. |
+| Suspicions in the replies that nodes already send | At 9 requests a second for each node, they spread in about a second, and not at all on a quiet fleet. |
+| Gossip, with a probe by each receiver | Chosen. It costs nothing without a failure, and at most 160 small requests a second for each node with one. |
+
+Only the last was built. A report causes only a probe, so a node with a broken network cannot make others suspect healthy members.
+
+## Two rules that a lost zone broke
+
+Both follow from reading the code. Slow discovery had hidden them.
+
+- With over a quarter of the members suspected, a node assumed a congestion. It then revoked no owner by probes, and lengthened the timeouts of writes by a
+  second. A congestion differs from a lost zone in that its suspects reply again. So a recovered member still counts as before, and the limit for
+  silent ones is two fifths.
+- A revocation needs four of seven random probers, and suspected members are among them, so that a minority cannot revoke a majority. With a third gone,
+  17% of the samples have fewer than four live members, and such a round waits 2 s for the others. The sample now has exactly their share.
