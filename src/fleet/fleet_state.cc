@@ -294,6 +294,7 @@ class StoredFleetState final : public FleetState {
         if (!content->empty()) table_ids = {ComputeNameId(*content)};
       }
       std::vector<SectionUse> uses;
+      uses.reserve(table_ids.size());
       for (const uint16_t table_id : table_ids)
         uses.push_back({{.name = std::to_string(table_id)}});
       const MutexLock lock(mutex_);

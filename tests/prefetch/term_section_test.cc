@@ -198,6 +198,17 @@ TEST(TermSectionTest, SearchTakesTwoRoundsAndFewPages) {
   }
 }
 
+TEST(TermSectionTest, SearchTakesThreeRoundsIfRoundOneLacksTheParts) {
+  std::mt19937 random(3);
+  TestDatabase database(FormatNotesSql(random), {}, kTermSectionLayout);
+  for (const char* format : kSearchFormats) {
+    const std::string sql = fmt::format(fmt::runtime(format), FormatWord(9), FormatWord(200));
+    const ReplayResult result =
+        database.Replay({{sql}}, {.has_sections = false, .costs = kSaturatedNodeCosts});
+    EXPECT_LE(result.round_count, 3) << sql << ": " << result;
+  }
+}
+
 TEST(TermSectionTest, CoversAddedRowsUntilManyLeavesHaveChanged) {
   std::mt19937 random(2);
   TestDatabase database(FormatNotesSql(random), {}, kTermSectionLayout);

@@ -1,6 +1,7 @@
 #include "join_index/builder/full_text_segments.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "btree/fts5_structure.h"
 #include "btree/record.h"
@@ -131,9 +132,10 @@ class Fts5SegmentDecoder {
     std::string_view continuation = read_until_term(kLeafHeaderBytes);
     DecodePositions(continuation);
     DecodeRows(continuation);
-    for (bool is_first = true; end < body_size; is_first = false) {
+    bool is_first = true;
+    while (end < body_size) {
       std::string_view entry = read_until_term(end);
-      const uint64_t shared_size = is_first ? 0 : ConsumeSqliteVarint(entry);
+      const uint64_t shared_size = std::exchange(is_first, false) ? 0 : ConsumeSqliteVarint(entry);
       ReplaceTermSuffix(term_, shared_size, ConsumeBytes(entry, ConsumeSqliteVarint(entry)));
       // The first byte is the number of the index.
       is_main_term_ = term_.starts_with('0');

@@ -1,6 +1,7 @@
 #include "join_index/format/term_section.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "join_index/format/integer_stream.h"
 #include "util/bytes.h"

@@ -138,7 +138,8 @@ void EphemeralCursor::SortByPrefix() {
     return table.is_unique && !left.is_uncertain &&
            std::ranges::equal(left.fields, right.fields, HaveSameValue);
   };
-  table.rows.erase(std::ranges::unique(table.rows, is_duplicate).begin(), table.rows.end());
+  table.rows.erase(std::unique(table.rows.begin(), table.rows.end(), is_duplicate),
+                   table.rows.end());
   table.is_sorted_by_prefix =
       std::ranges::adjacent_find(table.rows, std::not_fn(is_before)) == table.rows.end();
 }

@@ -12,7 +12,8 @@ namespace {
 constexpr size_t kMaxEstimatedQueryBytes = 512;  // Also bounds the recursion of the parser.
 constexpr size_t kMaxQueryPostingCount = 1'000'000;
 constexpr size_t kMaxEstimatedRankedRowCount = 4096;
-constexpr size_t kPhraseStepCount = 2000;  // For its tokenizer and the dictionary of its part.
+constexpr size_t kMaxScoreExpressionCount = 4;  // Each has a score for every match.
+constexpr size_t kPhraseStepCount = 2000;       // For its tokenizer and the dictionary of its part.
 constexpr size_t kDecodedDocumentsPerStep = 4;
 // The parameters of FTS5's bm25.
 constexpr double kTermSaturation = 1.2;
@@ -286,7 +287,7 @@ const std::vector<double>* MatchEstimate::ComputeScores(const std::string& expre
   if (!is_new) return scores.empty() ? nullptr : &scores;
   std::optional<std::vector<double>> weights =
       expression == "rank" ? FindRankWeights() : std::vector<double>();
-  if (!weights || scores_.size() > 4) return nullptr;
+  if (!weights || scores_.size() > kMaxScoreExpressionCount) return nullptr;
   for (const Register& parameter : parameters) {
     weights->push_back(state_.values.Cast(parameter, 'E').real);
   }
@@ -303,9 +304,11 @@ const std::vector<double>* MatchEstimate::ComputeScores(const std::string& expre
     for (size_t index = 0; index < scores.size(); ++index) {
       const uint32_t document_index = document_indexes_[index];
       double frequency = 0;
-      for (const Posting& posting : std::ranges::equal_range(phrase.postings, document_index, {},
-                                                             &Posting::document_index)) {
-        frequency += (*weights)[posting.column] * posting.token_count;
+      for (auto posting = std::ranges::lower_bound(phrase.postings, document_index, {},
+                                                   &Posting::document_index);
+           posting != phrase.postings.end() && posting->document_index == document_index;
+           ++posting) {
+        frequency += (*weights)[posting->column] * posting->token_count;
       }
       const double relative_length = static_cast<double>(lengths[document_index]) / mean_length;
       const double score = inverse_frequency * frequency * (kTermSaturation + 1) /
