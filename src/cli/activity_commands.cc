@@ -59,12 +59,10 @@ Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArgum
   }
 
   ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, arguments.bulk.shard));
-  RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), shard,
-                                       [&](const std::vector<std::string>& names) {
-                                         for (const std::string& name : names)
-                                           totals.try_emplace(name);
-                                         return Status();
-                                       }));
+  RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), shard, [&](const NameBatch& batch) {
+    for (const std::string& name : batch.names) totals.try_emplace(name);
+    return Status();
+  }));
   std::vector<std::string> names;
   for (const auto& [name, counts] : totals) {
     if (shard.ContainsDatabase(name)) names.push_back(name);

@@ -3,6 +3,7 @@
 #include "db/lifecycle/catalog.h"
 
 #include <deque>
+#include <numeric>
 #include <unordered_set>
 
 #include "db/engine/exclusive_write.h"
@@ -24,7 +25,7 @@ FetchOptions MakeListingFetchOptions() {
 // The result is kNoSuchDatabase if the name is to be omitted.
 Future<Status> StartLivenessCheck(FetchScheduler& scheduler, const std::string& name,
                                   bool visits_unreadable) {
-  const Future<Status> result(scheduler.GetRuntime());
+  Future<Status> result(scheduler.GetRuntime());
   FetchManifest(
       scheduler, name, nullptr, {.context = {.priority = Priority::kLarge}},
       [=](const Result<ManifestPointer>& stored) {
@@ -40,20 +41,16 @@ Future<Status> StartLivenessCheck(FetchScheduler& scheduler, const std::string& 
   return result;
 }
 
-// Returns the indexes of the names whose manifest may not be live. The markers are listed after the
-// names, so a name without one was live at some time since its own listing.
-Result<std::vector<size_t>> FindUncertainNames(FetchScheduler& scheduler, const NameBatch& batch,
-                                               bool uses_markers) {
-  std::unordered_set<std::string> marked_names;
-  if (uses_markers && !batch.names.empty()) {
-    ASSIGN_OR_RETURN(const auto names,
-                     ListNames(scheduler, MakeListingFetchOptions(), kCatalogPrefix,
-                               batch.hash_prefixes, ParseCatalogMarkerKey));
-    marked_names.insert(names.begin(), names.end());
-  }
+// Returns indexes of `batch.names`. The markers are listed after the names, so a name without any
+// marker was live at some time since its own listing.
+Result<std::vector<size_t>> FindMarkedNames(FetchScheduler& scheduler, const NameBatch& batch,
+                                            NameParser parse_marker_key) {
+  ASSIGN_OR_RETURN(const auto names, ListNames(scheduler, MakeListingFetchOptions(), kCatalogPrefix,
+                                               batch.hash_prefixes, parse_marker_key));
+  const std::unordered_set<std::string_view> marked_names(names.begin(), names.end());
   std::vector<size_t> indexes;
   for (size_t index = 0; index < batch.names.size(); ++index) {
-    if (!uses_markers || marked_names.contains(batch.names[index])) indexes.push_back(index);
+    if (marked_names.contains(batch.names[index])) indexes.push_back(index);
   }
   return indexes;
 }
@@ -94,12 +91,24 @@ Result<NameShard> ResolveShard(Engine& engine, NameShard shard) {
   return shard;
 }
 
-Status ListDatabasePrefixes(
-    FetchScheduler& scheduler, const NameShard& shard,
-    const std::function<Status(const std::vector<std::string>&)>& visit_names) {
+Status ListDatabasePrefixes(FetchScheduler& scheduler, const NameShard& shard,
+                            const std::function<Status(const NameBatch&)>& visit) {
   ASSIGN_OR_RETURN(const auto listing, NameListing::Start(scheduler, MakeListingFetchOptions()));
-  return listing.VisitBatches(shard,
-                              [&](const NameBatch& batch) { return visit_names(batch.names); });
+  return listing.VisitBatches(shard, visit);
+}
+
+Status DeleteUnneededCatalogMarkers(FetchScheduler& scheduler, const NameBatch& batch,
+                                    size_t concurrency) {
+  ASSIGN_OR_RETURN(const auto indexes, FindMarkedNames(scheduler, batch, ParseCreatingMarkerKey));
+  return RunInParallel(scheduler.GetRuntime(), indexes.size(), concurrency, [&](size_t index) {
+    const auto stored = ReadManifest(scheduler, batch.names[indexes[index]], Priority::kLarge);
+    if (!stored.ok()) return Status();
+    const auto key = FindUnneededCatalogMarker(Manifest::CREATING, (*stored)->manifest);
+    if (!key) return Status();
+    return scheduler
+        .Execute({.method = StoreMethod::kDelete, .key = *key}, MakeListingFetchOptions())
+        .status();
+  });
 }
 
 Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
@@ -117,7 +126,13 @@ Status ListDatabases(Engine& engine, const std::function<Status(const std::strin
   RETURN_IF_ERROR(listing.VisitBatches(options.shard, [&](NameBatch batch) -> Status {
     if (options.is_selected)
       std::erase_if(batch.names, std::not_fn(std::cref(options.is_selected)));
-    ASSIGN_OR_RETURN(const auto uncertain, FindUncertainNames(scheduler, batch, uses_markers));
+    std::vector<size_t> uncertain;  // The indexes of the names whose manifests are read.
+    if (uses_markers && !batch.names.empty()) {
+      ASSIGN_OR_RETURN(uncertain, FindMarkedNames(scheduler, batch, ParseCatalogMarkerKey));
+    } else {
+      uncertain.resize(batch.names.size());
+      std::iota(uncertain.begin(), uncertain.end(), 0);
+    }
     std::deque<std::pair<size_t, Future<Status>>> checks;
     auto next_uncertain = uncertain.begin();
     for (size_t index = 0; index < batch.names.size(); ++index) {

@@ -8,10 +8,14 @@ namespace coldpage {
 // uploads, so that one was lost.
 Status MakeLostManifestError(const std::string& database_name);
 
-// Calls `visit_names` with each batch of the names of `shard` that have a prefix in the store,
-// those of deleted databases included, until it returns an error. Blocks.
-Status ListDatabasePrefixes(
-    FetchScheduler& scheduler, const NameShard& shard,
-    const std::function<Status(const std::vector<std::string>&)>& visit_names);
+// Calls `visit` with each batch of the names of `shard` that have a prefix in the store, those of
+// deleted databases included, until it returns an error. Blocks.
+Status ListDatabasePrefixes(FetchScheduler& scheduler, const NameShard& shard,
+                            const std::function<Status(const NameBatch&)>& visit);
+
+// Deletes the markers that the creators of the live databases in `batch` have failed to delete.
+// Blocks.
+Status DeleteUnneededCatalogMarkers(FetchScheduler& scheduler, const NameBatch& batch,
+                                    size_t concurrency);
 
 }  // namespace coldpage

@@ -59,6 +59,27 @@ TEST_F(CatalogTest, ReadsOnlyTheManifestsOfMarkedNames) {
   EXPECT_EQ(CountManifestReads(), 2);
 }
 
+TEST_F(CatalogTest, CleanupDeletesOnlyTheMarkersOfFinishedCreations) {
+  ASSERT_OK(tool_->Increment(/*random_page_count=*/400));
+  tool_->store->SetFaultHook([](const StoreRequest& request) {
+    const bool fails = request.method == StoreMethod::kDelete ||
+                       request.key.find("-unfinished/objects/") != std::string::npos;
+    return fails ? StoreFault::Fail(StatusCode::kPermissionDenied) : StoreFault();
+  });
+  ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "finished"));
+  EXPECT_STATUS(ForkDatabase(*tool_->engine, kTenant, "unfinished"), kPermissionDenied);
+  ASSERT_OK(DeleteDatabase(*StartProcess().engine, "copy-1"));
+  names_.insert("finished");
+  names_.erase("copy-1");
+  ExpectExactListing();
+  EXPECT_EQ(CountManifestReads(), 3);
+
+  ASSERT_OK(CollectAllGarbage(*StartProcess().engine, {},
+                              [](const auto&, const auto& report) { return report.status(); }));
+  ExpectExactListing();
+  EXPECT_EQ(CountManifestReads(), 2);
+}
+
 TEST_F(CatalogTest, ListingAgreesWithManifestsAfterAFailureAtAnyWrite) {
   const std::vector<std::function<Status(Engine&, const std::string&)>> operations = {
       [](Engine& engine, const auto& name) { return ForkDatabase(engine, kTenant, name); },

@@ -403,7 +403,12 @@ Status CollectAllGarbage(
   // A store without nodes has no other process that does this. The next run repeats a failure.
   if (!options.is_dry_run) std::ignore = engine.GetContext().deletion_log.AppendPendingNames();
   FifoSemaphore visit_lock(engine.GetRuntime(), 1);
-  const auto clean_databases = [&](const std::vector<std::string>& names) -> Status {
+  const auto clean_databases = [&](const NameBatch& batch) -> Status {
+    const std::vector<std::string>& names = batch.names;
+    if (!options.is_dry_run) {
+      // A marker that remains only costs each listing a request.
+      std::ignore = DeleteUnneededCatalogMarkers(engine.GetScheduler(), batch, options.job_count);
+    }
     const size_t max_open_count = kOpenDatabasesPerJob * options.job_count;
     for (size_t start = 0; start < names.size(); start += max_open_count) {
       const size_t count = std::min(max_open_count, names.size() - start);

@@ -84,7 +84,8 @@ Status UpgradeManifests(Engine& engine) {
   Mutex mutex;
   Status last_error;
   uint64_t failure_count = 0;
-  RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), {}, [&](const auto& names) {
+  RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), {}, [&](const NameBatch& batch) {
+    const std::vector<std::string>& names = batch.names;
     return RunInParallel(engine.GetRuntime(), names.size(), kManifestUpgradeConcurrency,
                          [&](size_t index) {
                            const Status status = UpgradeManifest(engine.GetContext(), names[index]);

@@ -20,6 +20,11 @@ std::optional<std::string> ParseCatalogMarkerKey(std::string_view key) {
   return ParseDatabasePrefix(std::string(key.substr(0, key.rfind('.'))) + '/');
 }
 
+std::optional<std::string> ParseCreatingMarkerKey(std::string_view key) {
+  std::optional<std::string> name = ParseCatalogMarkerKey(key);
+  return name && key == GetCatalogMarkerKey(*name, Manifest::CREATING) ? name : std::nullopt;
+}
+
 Status WriteCatalogMarker(FetchScheduler& scheduler, Manifest::State previous_state,
                           const Manifest& next, const FetchOptions& options) {
   if (next.state() == Manifest::LIVE || next.state() == previous_state ||

@@ -19,6 +19,9 @@ inline constexpr std::string_view kCatalogPrefix = "catalog/";
 // Returns the database of a marker, or nullopt for any other key.
 std::optional<std::string> ParseCatalogMarkerKey(std::string_view key);
 
+// As ParseCatalogMarkerKey, for the markers `.creating` only.
+std::optional<std::string> ParseCreatingMarkerKey(std::string_view key);
+
 // Stores the marker that `next` needs before it replaces a manifest in `previous_state`. Blocks.
 Status WriteCatalogMarker(FetchScheduler& scheduler, Manifest::State previous_state,
                           const Manifest& next, const FetchOptions& options);
