@@ -6,14 +6,14 @@
 #include <span>
 #include <string>
 
-#include "db/base/name_listing.h"
+#include "db/lifecycle/lifecycle.h"
 
 namespace coldpage {
 
 struct BulkOptions {
   size_t job_count = 8;
   double max_items_per_second = 100;
-  NameShard shard;  // The caller of RunBulkJob resolves and applies it.
+  NameShard shard;  // The caller of RunBulkJob applies it, after ResolveShard.
 };
 
 // Adds --jobs.
