@@ -1,6 +1,5 @@
 // The top level of a node's HTTP API: authentication, and the endpoints about the node itself.
 
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "cluster/peer_protocol.h"
@@ -8,6 +7,7 @@
 #include "db/engine/settings.h"
 #include "db/lifecycle/deletion.h"
 #include "format/keys.h"
+#include "server/admin/report_json.h"
 #include "server/hrana/single_request.h"
 #include "server/hrana/websocket_session.h"
 #include "server/http/origin_policy.h"
@@ -30,13 +30,6 @@ nlohmann::json ConvertBuildToJson(const std::optional<BuildInfo>& build) {
   return {{"version", build->version}, {"max_format", build->max_format}};
 }
 
-nlohmann::json ConvertLoadToJson(const std::optional<NodeLoad>& load) {
-  if (!load) return nullptr;
-  return {{"cpu_utilization", std::round(load->cpu_utilization * 1000) / 1000},
-          {"delay_ms", load->delay / std::chrono::milliseconds(1)},
-          {"is_slow", load->IsSlow()}};
-}
-
 HttpResponse MakeHealthResponse(const Membership& membership, const Engine& engine,
                                 bool is_healthy) {
   nlohmann::json body = ConvertBuildToJson(membership.GetLocalBuild());
@@ -56,7 +49,7 @@ HttpResponse MakeMembersResponse(const Membership& membership) {
   for (const Member& member : membership.GetActiveMembers()) {
     members.push_back({{"node_id", member.node_id}, {"url", member.url}});
     members.back().update(ConvertBuildToJson(membership.FindBuild(member.node_id)));
-    members.back()["load"] = ConvertLoadToJson(membership.FindLoad(member.node_id));
+    members.back()["load"] = ConvertToJson(membership.FindLoad(member.node_id));
   }
   return {.body = nlohmann::json({{"members", members}}).dump()};
 }
