@@ -72,6 +72,7 @@ describes the present.
 - [commit-queue.md](commit-queue.md): Group commit and outcome resolution
 - [hot-tenant.md](hot-tenant.md): One hot tenant
 - [deferred-commits.md](deferred-commits.md): Shared manifest writes within one request
+- [token-limits.md](token-limits.md): Public keys, limited tokens and the audit log
 - [interactive-commits.md](interactive-commits.md): Shared manifest writes for interactive transactions
 - [statement-outcomes.md](statement-outcomes.md): Statement outcomes
 - [request-ids.md](request-ids.md): Request ids and idempotency keys

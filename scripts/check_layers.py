@@ -14,7 +14,7 @@ LAYERS = """
     cache fetch snapshot fleet pack
     db/base db/manifest db/lease db/commit db/engine db/lifecycle db/transfer
     prefetch vfs/files vfs/checks vfs vfs/application vfs/extension sqlite_guard cluster
-    server/admission server/api server/auth server/monitoring server/http server/usage
+    server/admission server/api server/auth server/monitoring server/http server/audit server/usage
     server/sessions server/streams server/query server/hrana server/admin server explain cli
 """.split()
 

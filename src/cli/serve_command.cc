@@ -75,6 +75,18 @@ void AddNetworkOptions(CLI::App& command, NodeOptions& options) {
   command.add_option("--tls-ca", options.tls_ca_file, "PEM authorities that verify other nodes")
       ->envname("COLDPAGE_CA_FILE");
   command
+      .add_option("--jwt-public-key", options.public_keys.file_paths,
+                  "Repeatable. A PEM or JSON Web Key file whose keys verify tokens")
+      ->type_name("FILE");
+  command
+      .add_option("--jwks-url", options.public_keys.key_set_url,
+                  "A JSON Web Key Set whose keys verify tokens")
+      ->type_name("URL");
+  command
+      .add_option("--audit-log", options.audit_log_path,
+                  "Append the audit records to this file. Default: the log")
+      ->type_name("FILE");
+  command
       .add_option("--allow-origin", options.allowed_origins,
                   "Web pages of this origin, or * for any, may query databases. Default: none")
       ->type_name("ORIGIN")
@@ -169,43 +181,6 @@ void AddServeCommand(CommandLine& command_line) {
       ->check(CLI::IsMember({"on", "off"}));
   command.add_option("--log-level", arguments->log_level, "Default: warning")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
-}
-
-void AddTokenCommand(CommandLine& command_line) {
-  struct Arguments {
-    std::string database_name;
-    bool is_read_only = false;
-    bool allows_creation = false;
-    Duration lifetime = std::chrono::hours(24);
-  };
-  const auto arguments = std::make_shared<Arguments>();
-  const auto print_token = [arguments]() -> Status {
-    if (!arguments->allows_creation)
-      RETURN_IF_ERROR(ValidateDatabaseName(arguments->database_name));
-    const WallTime now = GetSystemRuntime().GetWallTime();
-    const WallTime expiry_time = now + arguments->lifetime;
-    ASSIGN_OR_RETURN(
-        const std::string token,
-        CreateDatabaseToken(
-            GetCredentialsFromEnvironment().jwt_key,
-            {.database_name = arguments->database_name,
-             .allows_writes = !arguments->is_read_only,
-             .expiry_seconds = std::chrono::system_clock::to_time_t(expiry_time),
-             .issue_milliseconds = static_cast<uint64_t>(ToMilliseconds(now.time_since_epoch())),
-             .allows_creation = arguments->allows_creation}));
-    PrintLine("{}", token);
-    return {};
-  };
-  CLI::App& command = command_line.AddCommand(
-      "token", "Print a token for one database, signed with COLDPAGE_JWT_KEY", print_token);
-  CLI::App& scope = *command.add_option_group("Scope")->require_option(1);
-  scope.add_option("NAME", arguments->database_name, "The database");
-  scope
-      .add_flag("--create-only", arguments->allows_creation,
-                "The token creates and imports new databases, and can use none")
-      ->excludes(
-          command.add_flag("--read-only", arguments->is_read_only, "The token allows no writes"));
-  AddDurationOption(command, "--expires-in", arguments->lifetime, "Default: 1d");
 }
 
 }  // namespace coldpage

@@ -17,6 +17,9 @@ inline constexpr std::string_view kStoreIdentityField = "Coldpage-Store";
 inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";
 // When the token of that client was issued, in milliseconds since 1970. Absent for an admin.
 inline constexpr std::string_view kTokenIssueTimeField = "Coldpage-Token-Issue-Time";
+// That token's SqlLimits and subject in base64url, if it has any.
+inline constexpr std::string_view kSqlLimitsField = "Coldpage-Sql-Limits";
+inline constexpr std::string_view kTokenSubjectField = "Coldpage-Token-Subject";
 // Present if the sender knows that the request can commit. "Expect: 100-continue" implies it. The
 // receiver lets no other request of a new stream commit.
 inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";

@@ -14,6 +14,10 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
     checks_integrity |= sqlite3_strlike("%integrity_check", first, 0) == 0 ||
                         sqlite3_strlike("%quick_check", first, 0) == 0;
   }
+  // SQLite authorizes CREATE TABLE and CREATE VIEW before it checks whether the name exists.
+  changes_schema |= action == SQLITE_CREATE_INDEX || action == SQLITE_CREATE_TRIGGER ||
+                    ((action == SQLITE_UPDATE || action == SQLITE_DELETE) &&
+                     std::string_view(first) == "sqlite_master");
   switch (action) {
     case SQLITE_READ:
       reads_table = true;

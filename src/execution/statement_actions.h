@@ -20,6 +20,7 @@ struct StatementActions {
   bool begins_savepoint = false;
   bool ends_transaction = false;  // COMMIT, END, or ROLLBACK without TO.
   bool drops_table = false;       // Also a view or a virtual table.
+  bool changes_schema = false;    // Not for a temporary object, or if IF NOT EXISTS applies.
   bool changes_setting = false;  // A pragma that takes effect when it is prepared. Sandbox sets it.
   bool defers_foreign_keys = false;
   std::optional<bool> foreign_keys_value;  // The argument of PRAGMA foreign_keys.

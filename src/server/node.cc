@@ -4,6 +4,7 @@
 #include "cluster/store_identity.h"
 #include "server/admission/slot_releasing_runtime.h"
 #include "server/monitoring/process_memory.h"
+#include "server/monitoring/structured_log.h"
 #include "util/log.h"
 #include "util/process_limits.h"
 #include "version/build_version.h"
@@ -117,6 +118,8 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   RETURN_IF_ERROR(CompleteNodeOptions(options));
   GetSystemRuntime().ReserveThreads(kReservedThreadCount);
   Resources resources;
+  if (!options.audit_log_path.empty()) RETURN_IF_ERROR(SetAuditLogFile(options.audit_log_path));
+  ASSIGN_OR_RETURN(resources.public_keys, PublicKeyStore::Open(options.public_keys));
   RETURN_IF_ERROR(BindServer(options, resources));
   RETURN_IF_ERROR(CreateEngine(options, resources));
   std::unique_ptr<Node> node(new Node(std::move(options), std::move(resources)));
@@ -179,7 +182,7 @@ Node::Node(NodeOptions options, Resources resources)
       locator_(std::move(resources.locator)),
       engine_(std::move(resources.engine)),
       store_identity_(resources.store_identity),
-      authenticator_(options_.credentials),
+      authenticator_(options_.credentials, std::move(resources.public_keys)),
       memory_budget_(GetRequestMemoryBytes(options_)),
       request_budget_(options_.max_request_count, kTenantRequestFraction),
       writer_request_budget_(options_.max_request_count / 8 + 1, /*tenant_fraction=*/0),

@@ -39,6 +39,7 @@ class Node {
     std::unique_ptr<OwnerLocator> locator;
     std::unique_ptr<Engine> engine;
     uint64_t store_identity = 0;
+    std::unique_ptr<PublicKeyStore> public_keys;
   };
 
   static Status BindServer(const NodeOptions& options, Resources& resources);
@@ -50,12 +51,14 @@ class Node {
 
   // Defined in node_routes.cc.
   HttpRouteOrResponse RouteRequest(HttpExchange& exchange);
+  // With `may_refresh_keys`, a token of an unknown key gets a route that first waits for new keys.
+  HttpRouteOrResponse RouteByToken(HttpExchange& exchange, bool may_refresh_keys);
+  HttpResponse RunAfterKeyRefresh(HttpExchange& exchange);
   std::optional<HttpResponse> ApplyOriginPolicy(HttpExchange& exchange);
   std::optional<HttpResponse> HandleTokenlessRequest(HttpExchange& exchange);
   // Refuses a peer's request that is meant for another node, or for a node of another store.
   std::optional<HttpResponse> RefuseMisdirectedRequest(const HttpHead& head);
-  HttpRouteOrResponse RouteDatabaseRequest(const HttpExchange& exchange, Access access,
-                                           Duration delay);
+  HttpRouteOrResponse RouteDatabaseRequest(HttpExchange& exchange, Access access, Duration delay);
   Status CheckRevocation(const HttpHead& head);
   // Calls HandleAdminRequest, and logs a request that changes or exports something.
   HttpResponse RunAdminAction(const Access& access, HttpExchange& exchange);

@@ -76,6 +76,11 @@ Status CompleteNodeOptions(NodeOptions& options) {
   if (options.cache_directory.empty())
     return {StatusCode::kInvalidArgument, "--cache-dir is empty"};
   RETURN_IF_ERROR(ValidateCredentials(options.credentials));
+  if (options.credentials.admin_token.empty() && !options.public_keys.IsEmpty()) {
+    return {StatusCode::kInvalidArgument,
+            "--jwt-public-key and --jwks-url also need COLDPAGE_TOKEN, the credential of admins "
+            "and peers"};
+  }
   RETURN_IF_ERROR(NormalizeAllowedOrigins(options));
   const uint64_t memory_bytes = options.memory_limit_bytes;
   if (memory_bytes < kMinMemoryLimitBytes) {

@@ -23,6 +23,8 @@ struct NodeOptions {
   size_t store_connection_count = 256;  // Kept open while the node is idle.
 
   Credentials credentials;
+  PublicKeySources public_keys;
+  std::string audit_log_path;  // Empty for the log.
   std::string tls_certificate_file;
   std::string tls_key_file;
   std::string tls_ca_file;                   // Verifies peers. Default: the system's authorities.

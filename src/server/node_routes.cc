@@ -7,12 +7,13 @@
 #include "db/engine/settings.h"
 #include "db/lifecycle/deletion.h"
 #include "format/keys.h"
+#include "server/admin/endpoint_permissions.h"
 #include "server/admin/report_json.h"
+#include "server/audit/audit_log.h"
 #include "server/hrana/single_request.h"
 #include "server/hrana/websocket_session.h"
 #include "server/http/origin_policy.h"
 #include "server/http/request_options.h"
-#include "server/monitoring/structured_log.h"
 #include "server/node.h"
 #include "util/log.h"
 #include "util/text.h"
@@ -69,9 +70,21 @@ HttpResponse MakePreloadResponse(const IndexPreloader* preloader) {
 // Create tokens, transfers, other admin requests and peer requests have separate shares, so none
 // starves another.
 const char* GetAdminTenant(std::string_view path, const Access& access) {
-  if (!access.is_admin) return "(creation)";
-  if (!path.starts_with(AdminEndpoint::kPathPrefix)) return "(cluster)";
+  if (!access.is_admin && access.grant.kind != GrantKind::kAdmin) return "(creation)";
+  if (access.is_admin && !path.starts_with(AdminEndpoint::kPathPrefix)) return "(cluster)";
   return path.ends_with("/file") ? TransferDirectory::kTenant : "(administration)";
+}
+
+// `status_code` is 401 or 403.
+HttpResponse RefuseToken(HttpExchange& exchange, const Access& access, int status_code,
+                         const Status& reason) {
+  HttpResponse response = MakeErrorResponse(
+      status_code, {status_code == 401 ? "UNAUTHORIZED" : "FORBIDDEN", reason.message()});
+  if (status_code == 401 && !exchange.GetHead().FindField(kTargetNodeField).empty()) {
+    response.fields.Add(kPeerRefusedField, "true");
+  }
+  RecordRefusedToken(exchange, access, response);
+  return response;
 }
 
 }  // namespace
@@ -122,9 +135,7 @@ std::optional<HttpResponse> Node::RefuseMisdirectedRequest(const HttpHead& head)
 }
 
 HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
-  const HttpHead& head = exchange.GetHead();
-  const std::string_view path = exchange.GetPath();
-  if (path == "/health") {
+  if (exchange.GetPath() == "/health") {
     UpdateServingState();  // After a pause, this request can precede the periodic update.
     // Without a lease, a node still runs what the store allows, and names the cause of its errors.
     return MakeHealthResponse(*membership_, *engine_, is_serving_ || router_.IsStoreFaultShared());
@@ -134,14 +145,38 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
     return MakeErrorResponse(status);
   }
   if (auto response = HandleTokenlessRequest(exchange)) return *std::move(response);
-  Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
-                                                      GetSystemRuntime().GetWallTime());
-  const std::string_view target_node_id = head.FindField(kTargetNodeField);
+  return RouteByToken(exchange, /*may_refresh_keys=*/true);
+}
+
+HttpResponse Node::RunAfterKeyRefresh(HttpExchange& exchange) {
+  authenticator_.WaitForKeyRefresh();
+  HttpRouteOrResponse result = RouteByToken(exchange, /*may_refresh_keys=*/false);
+  const auto* const route = std::get_if<HttpRoute>(&result);
+  if (route == nullptr) return std::get<HttpResponse>(std::move(result));
+  const Status status =
+      route->buffers_body ? exchange.BufferBody(memory_budget_, route->tenant) : Status();
+  return status.ok() ? route->handle(exchange) : MakeErrorResponse(status);
+}
+
+HttpRouteOrResponse Node::RouteByToken(HttpExchange& exchange, bool may_refresh_keys) {
+  const HttpHead& head = exchange.GetHead();
+  const std::string_view path = exchange.GetPath();
+  Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"));
   if (!access.ok()) {
-    HttpResponse response = MakeErrorResponse(401, {"UNAUTHORIZED", access.status().message()});
-    if (!target_node_id.empty()) response.fields.Add(kPeerRefusedField, "true");
-    return response;
+    if (may_refresh_keys && authenticator_.RequestKeyRefresh(head.FindField("Authorization"))) {
+      return HttpRoute{
+          .tenant = "(unknown keys)",
+          .buffers_body = false,
+          .handle = std::bind_front(&Node::RunAfterKeyRefresh, this),
+          .provisional_refusal = MakeErrorResponse(
+              401, {"UNAUTHORIZED", access.status().message() + "; it is reading its keys again"})};
+    }
+    if (access.status().code() == StatusCode::kUnavailable) {
+      return MakeErrorResponse(access.status());
+    }
+    return RefuseToken(exchange, {}, 401, access.status());
   }
+  const std::string_view target_node_id = head.FindField(kTargetNodeField);
   if (access->is_admin && !target_node_id.empty()) {
     if (auto response = RefuseMisdirectedRequest(head)) return *std::move(response);
   }
@@ -150,20 +185,24 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   if (access->is_admin && path == kProcessNamePath) {
     return HttpResponse{.content_type = "text/plain", .body = router_.GetProcessName()};
   }
-  // One clock that is behind must not refuse new tokens.
-  const Result<Duration> delay = GetDelayUntilIssueTime(
-      access->grant,
-      std::max(GetSystemRuntime().GetWallTime(), engine_->GetScheduler().GetClock().GetTime()));
-  if (!delay.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", delay.status().message()});
-  if (!access->is_admin) exchange.SetTokenExpiryTime(access->grant.expiry_seconds);
-  if (access->grant.allows_creation) {
-    if (!AdminEndpoint::IsCreation(exchange)) {
-      return MakeErrorResponse(403, {"FORBIDDEN", "this token can only create databases"});
+  const WallTime now = GetSystemRuntime().GetWallTime();
+  if (!access->is_admin) {
+    if (std::chrono::system_clock::to_time_t(now) >= access->grant.expiry_seconds) {
+      return RefuseToken(exchange, *access, 401,
+                         {StatusCode::kPermissionDenied, "the token has expired"});
     }
-  } else if (path.starts_with("/db/")) {
+    exchange.SetTokenExpiryTime(access->grant.expiry_seconds);
+  }
+  // One clock that is behind must not refuse new tokens.
+  const Result<Duration> delay = GetDelayUntilValid(
+      access->grant, std::max(now, engine_->GetScheduler().GetClock().GetTime()));
+  if (!delay.ok()) return RefuseToken(exchange, *access, 401, delay.status());
+  if (access->grant.kind == GrantKind::kDatabase && path.starts_with("/db/")) {
     return RouteDatabaseRequest(exchange, *std::move(access), *delay);
-  } else if (!access->is_admin) {
-    return MakeErrorResponse(403, {"FORBIDDEN", "this endpoint needs the admin token"});
+  }
+  if (!access->is_admin) {
+    const Status status = CheckEndpointPermission(access->grant, exchange);
+    if (!status.ok()) return RefuseToken(exchange, *access, 403, status);
   }
   return HttpRoute{
       .tenant = GetAdminTenant(path, *access),
@@ -174,13 +213,21 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
       }};
 }
 
-HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Access access,
+HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access access,
                                                Duration delay) {
   const std::string_view path = exchange.GetPath();
   // The holder of a database token cannot spend another database's share by naming it in the path.
   std::string tenant(access.is_admin ? HranaEndpoint::GetDatabaseName(path)
                                      : access.grant.database_name);
   const std::string_view endpoint = HranaEndpoint::GetEndpoint(path);
+  const bool is_dump = endpoint == "/dump";
+  if (const auto& limits = access.grant.sql_limits) {
+    Status status = RequireFencedStore(*engine_, R"(a token with the "access" data or tables)");
+    if (is_dump && limits->tables) {
+      status = {StatusCode::kPermissionDenied, "a token that is limited to tables allows no dump"};
+    }
+    if (!status.ok()) return RefuseToken(exchange, access, 403, status);
+  }
   if (exchange.GetHead().method == "POST" &&
       (endpoint == "/v1/execute" || endpoint == "/v1/batch")) {
     return HttpRoute{.tenant = std::move(tenant),
@@ -189,18 +236,25 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Acc
   }
   return HttpRoute{
       .tenant = std::move(tenant),
-      .buffers_body = endpoint != "/dump",  // A streamed response needs a blocking socket.
+      .buffers_body = !is_dump,  // A streamed response needs a blocking socket.
       .has_revocable_token = !access.is_admin,
-      .handle = [this, access = std::move(access), delay](HttpExchange& exchange) {
+      .handle = [this, access = std::move(access), delay, is_dump](HttpExchange& exchange) {
         if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
-        return hrana_endpoint_.HandleRequest(exchange, access);
+        std::optional<AuditedRequest> dump;
+        if (is_dump) dump.emplace(exchange, access);
+        HttpResponse response = hrana_endpoint_.HandleRequest(exchange, access);
+        if (!access.is_admin && (response.status_code == 401 || response.status_code == 403)) {
+          RecordRefusedToken(exchange, access, response);
+        } else if (dump) {
+          RecordDump(*dump, response.status_code);
+        }
+        return response;
       }};
 }
 
 Status Node::CheckRevocation(const HttpHead& head) {
   ASSIGN_OR_RETURN(const Access access,
-                   authenticator_.Authenticate(head.FindField("Authorization"),
-                                               GetSystemRuntime().GetWallTime()));
+                   authenticator_.Authenticate(head.FindField("Authorization")));
   if (access.is_admin) return {};
   return CheckTokenIsNotRevoked(*engine_, access.grant.database_name,
                                 access.grant.issue_milliseconds, /*needs_current_manifest=*/true);
@@ -212,17 +266,9 @@ HttpResponse Node::RunAdminAction(const Access& access, HttpExchange& exchange) 
   if (!path.starts_with("/admin/") || (head.method == "GET" && !path.ends_with("/file"))) {
     return HandleAdminRequest(exchange);
   }
-  const std::string client_address = exchange.GetConnection().GetSocket().GetRemoteAddress();
+  const AuditedRequest request(exchange, access);
   HttpResponse response = HandleAdminRequest(exchange);
-  const char* const admin_credential = access.uses_secondary_token ? "secondary" : "primary";
-  LogAdminAction({.method = head.method,
-                  .target = head.target,
-                  .credential = access.is_admin ? admin_credential : "create",
-                  .subject = access.grant.subject,
-                  .client_address = client_address,
-                  .forwarded_for = head.FindField("X-Forwarded-For"),
-                  .is_from_peer = access.is_admin && !head.FindField(kTargetNodeField).empty(),
-                  .status_code = response.status_code});
+  RecordAdminAction(request, response.status_code);
   return response;
 }
 

@@ -131,7 +131,7 @@ def test_create_token_only_creates_and_is_logged(cluster: Cluster, tmp_path: Pat
         assert response.status == expected_status, request
     with expect_error("FORBIDDEN"):
         HranaClient(node.url, "new", token).execute("SELECT 1")
-    records = [json.loads(line) for line in node.read_log().splitlines()]
+    records = [json.loads(line) for line in node.read_log().splitlines() if "admin action" in line]
     assert [(record["credential"], record["status"]) for record in records] == [
         ("primary", 200), ("create", 200), ("create", 200), ("create", 409), ("create", 409)]
     assert (records[1]["target"], records[1]["client_address"]) == (

@@ -1,10 +1,12 @@
-// The parsers of what other processes send: leases, Hrana requests and S3 replies.
+// The parsers of what other processes send: leases, Hrana requests, tokens and S3 replies.
 
 #include "db/lease/lease_store.h"
 #include "db/lifecycle/node_records.h"
 #include "fleet/column_references.h"
 #include "prefetch/analysis/statement_keys.h"
 #include "server/api/pipeline_parser.h"
+#include "server/auth/public_key.h"
+#include "server/auth/token_grant.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
@@ -162,14 +164,60 @@ bool FuzzS3Reply(std::string_view input) {
   return is_accepted;
 }
 
+Inputs CreateTokenTexts() {
+  return {
+      SignClaims({{"db", "a"}, {"access", "rw"}, {"exp", 1}}, "key"),
+      R"({"db":"a","access":"tables","tables":{"t":"rw","U":"ro"},"exp":1.5,"aud":["coldpage"]})",
+      R"({"access":"signup","template":"a","max_bytes":1,"exp":1,"nbf":0,"iat":1e300})",
+      R"({"access":"admin","sub":"a","scope":"read write","exp":1})"};
+}
+
+// The input is a token, or its claims.
+bool FuzzToken(std::string_view input) {
+  const Result<SignedToken> token = ParseSignedToken(input);
+  const Result<TokenGrant> grant =
+      ParseClaims(token.ok() ? ReadClaims(*token)
+                             : nlohmann::json::parse(input, nullptr, /*allow_exceptions=*/false));
+  if (!grant.ok()) return false;
+  std::ignore = GetDelayUntilValid(*grant, WallTime());
+  const Result<TokenGrant> copy = ParseClaims(ConvertToClaims(*grant));
+  COLDPAGE_CHECK(copy.ok() && copy->kind == grant->kind &&
+                 copy->allows_writes == grant->allows_writes);
+  if (grant->sql_limits) {
+    COLDPAGE_CHECK((*ParseSqlLimits(FormatSqlLimits(*grant->sql_limits)))->tables ==
+                   grant->sql_limits->tables);
+  }
+  return true;
+}
+
+Inputs CreateKeyFiles() {
+  const std::string bytes = EncodeBase64Url(std::string(32, 'x'));
+  return {bytes,
+          fmt::format(R"({{"keys":[{{"kty":"OKP","crv":"Ed25519","x":"{0}","kid":"a"}},
+          {{"kty":"EC","crv":"P-256","x":"{0}","y":"{0}","use":"sig"}},
+          {{"kty":"RSA","n":"{1}","e":"AQAB","alg":"RS256"}}]}})",
+                      bytes, EncodeBase64Url(std::string(256, '\xf1'))),
+          "-----BEGIN PUBLIC KEY-----\nMCowBQYDK2VwAyEA" + bytes + "=\n-----END PUBLIC KEY-----\n"};
+}
+
+bool FuzzKeyFile(std::string_view input) {
+  const Result<std::vector<PublicKey>> keys = ParseKeyFile(input);
+  if (!keys.ok()) return false;
+  const PublicKey& key = keys->back();
+  std::ignore = key.VerifySignature({.algorithm = key.algorithm,
+                                     .message = input,
+                                     .signature = std::string(input.substr(0, 64))});
+  return true;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListProtocolTargets() {
-  return {{"lease", CreateLeases, FuzzLease},
-          {"node_record", CreateNodeRecords, FuzzNodeRecord},
-          {"hrana", CreateHranaBodies, FuzzHrana},
-          {"sql_text", CreateSqlTexts, FuzzSqlText},
-          {"s3_reply", CreateS3Replies, FuzzS3Reply}};
+  return {
+      {"lease", CreateLeases, FuzzLease},        {"node_record", CreateNodeRecords, FuzzNodeRecord},
+      {"hrana", CreateHranaBodies, FuzzHrana},   {"sql_text", CreateSqlTexts, FuzzSqlText},
+      {"token", CreateTokenTexts, FuzzToken},    {"key_file", CreateKeyFiles, FuzzKeyFile},
+      {"s3_reply", CreateS3Replies, FuzzS3Reply}};
 }
 
 }  // namespace coldpage::fuzz

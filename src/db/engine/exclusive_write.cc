@@ -126,7 +126,8 @@ std::shared_ptr<UploadBatch> StartLongUploads(DatabaseHandle& database, CommitQu
 
 Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
                                            Content content, std::shared_ptr<UploadBatch> uploads,
-                                           const std::optional<ImportSource>& import_source) {
+                                           const std::optional<ImportSource>& import_source,
+                                           std::optional<uint64_t> max_bytes) {
   EngineContext& engine = database.GetEngine();
   const ManifestPointer base = queue.GetBase();
   std::optional<ArchiveUploads> archived;
@@ -143,13 +144,14 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
   return queue.Publish(
       {.state_id = engine.runtime.GenerateRandom(),
        .edit =
-           [&engine, base, archived, deletion_time, import_source,
+           [&engine, base, archived, deletion_time, import_source, max_bytes,
             content = std::move(content)](Manifest& next) {
              next.set_state(Manifest::LIVE);
              next.set_lineage_id(next.epoch());
              next.set_deletion_time(
                  std::max(next.deletion_time(), std::min(deletion_time, next.write_time())));
              *next.mutable_content() = content;
+             if (max_bytes) next.mutable_settings()->set_max_bytes(*max_bytes);
              next.clear_import_source();
              if (import_source) {
                *next.mutable_import_source() = *import_source;

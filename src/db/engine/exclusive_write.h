@@ -38,7 +38,8 @@ std::shared_ptr<UploadBatch> StartLongUploads(DatabaseHandle& database, CommitQu
 // Requires exclusive access in a new epoch.
 Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
                                            Content content, std::shared_ptr<UploadBatch> uploads,
-                                           const std::optional<ImportSource>& import_source = {});
+                                           const std::optional<ImportSource>& import_source = {},
+                                           std::optional<uint64_t> max_bytes = {});
 
 // Takes the database over if necessary, and compacts it. Commits continue meanwhile.
 Status RunCompaction(DatabaseHandle& database, LiveOwnerAction live_owner_action,

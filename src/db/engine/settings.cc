@@ -39,6 +39,13 @@ Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& datab
   return stored->manifest.settings();
 }
 
+Status RequireFencedStore(const Engine& engine, std::string_view feature) {
+  if (engine.GetStoreFeatures().fences_old_releases) return {};
+  return MakeError(StatusCode::kUnsupported,
+                   "{} needs a store that 0.3.0 cannot use; run `coldpage upgrade --finalize`",
+                   feature);
+}
+
 Status CheckWritesAreNotBlocked(const Manifest& manifest) {
   if (manifest.settings().blocks_writes()) {
     return MakeError(StatusCode::kPermissionDenied,

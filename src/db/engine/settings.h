@@ -22,6 +22,9 @@ struct SettingsChange {
 Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& database_name,
                                         const SettingsChange& change);
 
+// For a limit that a node of an earlier release would ignore. `feature` names it in the error.
+Status RequireFencedStore(const Engine& engine, std::string_view feature);
+
 Status CheckWritesAreNotBlocked(const Manifest& manifest);
 // Returns an error if the settings forbid a commit of `changes` to `base`. Blocks.
 Status CheckSettingsAllowCommit(const Manifest& manifest, PageSource& base, PageChanges& changes);

@@ -50,6 +50,7 @@ Status ListDatabases(Engine& engine, const std::function<Status(const std::strin
 struct TransferOptions {
   bool should_overwrite = false;
   std::string version_selector;  // Export and fork: see Database::BeginReadAt. Empty for current.
+  std::optional<uint64_t> max_bytes;  // Fork: the size limit that the database gets with its pages.
   // False if the caller runs Engine::StoreFleetChanges after a batch of imports or forks.
   bool stores_size_class = true;
   // Import: a small file needs 40% less CPU time, and 1 to 2% more stored bytes. That pays only

@@ -33,7 +33,7 @@ Status PrepareDestination(DatabaseHandle& database) {
 // Publishes the Content that `upload_content` stores. Requires PrepareDestination.
 Result<ManifestPointer> ReplaceDatabase(
     DatabaseHandle& database, const ManifestCheck& check_manifest,
-    const std::optional<ImportSource>& import_source,
+    const std::optional<ImportSource>& import_source, std::optional<uint64_t> max_bytes,
     const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
   EngineContext& engine = database.GetEngine();
   WriteAccess access;
@@ -55,9 +55,9 @@ Result<ManifestPointer> ReplaceDatabase(
   const std::shared_ptr<UploadBatch> uploads =
       StartLongUploads(database, *access.queue, GetTransferContext());
   ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
-  ASSIGN_OR_RETURN(
-      ManifestPointer saved,
-      PublishReplacement(database, *access.queue, std::move(content), uploads, import_source));
+  ASSIGN_OR_RETURN(ManifestPointer saved,
+                   PublishReplacement(database, *access.queue, std::move(content), uploads,
+                                      import_source, max_bytes));
   if (follows_unfinished_attempt) database.GetMaintenance().ScheduleCleanup();
   StartMarkerDeletion(engine, std::move(marker_key));
   return saved;
@@ -186,8 +186,9 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
     memory.ShrinkReservation(2 * GetObjectBytes(content));
     return content;
   };
-  ASSIGN_OR_RETURN(const ManifestPointer saved,
-                   ReplaceDatabase(database, check_manifest, file.source, upload_content));
+  ASSIGN_OR_RETURN(
+      const ManifestPointer saved,
+      ReplaceDatabase(database, check_manifest, file.source, std::nullopt, upload_content));
   LogHintError(
       database, RunInParallel(context.runtime, 4, 4, [&](size_t index) {
         if (index == 3)
@@ -246,7 +247,7 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
   }
   RETURN_IF_ERROR(ReplaceDatabase(
       *database, options.should_overwrite ? ManifestCheck() : CheckIsNotLive, std::nullopt,
-      [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {
+      options.max_bytes, [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {
         Content content = RenameObjects(snapshot->GetContent(), queue);
         RETURN_IF_ERROR(
             CopyContent(*source, *snapshot, *database, content, uploads, options.report_progress));

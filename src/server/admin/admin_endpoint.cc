@@ -14,6 +14,7 @@
 #include "server/admission/limits.h"
 #include "server/api/api_error.h"
 #include "server/api/json_writer.h"
+#include "server/http/request_options.h"
 #include "util/cancellation.h"
 #include "util/checksum.h"
 #include "util/thread_cpu_time.h"
@@ -98,18 +99,6 @@ class FileCopy {
 
 }  // namespace
 
-bool AdminEndpoint::IsCreation(const HttpExchange& exchange) {
-  constexpr std::array<std::string_view, 2> kParameterNames = {"rebuild_full_text",
-                                                               "keep_full_text"};
-  if (!exchange.CheckQueryParameters(kParameterNames).ok()) return false;
-  std::string_view name = exchange.GetPath();
-  if (exchange.GetHead().method != "PUT" || !name.starts_with(fmt::format("{}/", kPathPrefix)))
-    return false;
-  name.remove_prefix(kPathPrefix.size() + 1);
-  if (name.ends_with("/file")) name = name.substr(0, name.rfind('/'));
-  return ValidateDatabaseName(name).ok();
-}
-
 HttpResponse AdminEndpoint::HandleRequest(HttpExchange& exchange) {
   const NodeLease& lease = *engine_.GetContext().lease;
   const CancellationCheck is_cancelled = [&, loss_count = lease.GetLossCount()] {
@@ -128,7 +117,10 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
   path.remove_prefix(1);
   const std::string name(path.substr(0, path.find('/')));
   RETURN_IF_ERROR(ValidateDatabaseName(name));
-  const std::string route = fmt::format("{} NAME{}", method, path.substr(name.size()));
+  const std::string route = GetRouteName(exchange);
+  if (route == "POST NAME/fork" && !exchange.GetQueryParameter("max_bytes").empty()) {
+    RETURN_IF_ERROR(RequireFencedStore(engine_, "a fork with max_bytes"));
+  }
   RoutingHistory history = ParseRoutingHistory(exchange.GetHead());
   if (route != "PUT NAME/file") {
     // A file that is sent to PUT NAME by mistake would otherwise create an empty database.
@@ -205,6 +197,8 @@ Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const s
     return MakeResponse(DeleteSnapshotLabel(engine_, name, label));
   }
   if (route == "POST NAME/fork") {
+    ASSIGN_OR_RETURN(const SettingsChange settings, ParseSettingsChange(exchange));
+    transfer.max_bytes = settings.max_bytes;
     ASSIGN_OR_RETURN(const nlohmann::json reply,
                      ForkVersion(engine_, exchange.GetQueryParameter("source"), name, transfer));
     return MakeJsonResponse(reply);

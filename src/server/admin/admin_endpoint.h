@@ -26,8 +26,6 @@ class AdminEndpoint {
         admission_(admission),
         temporary_directory_(temporary_directory) {}
 
-  // Returns whether the request can only create a database, and neither read nor replace one.
-  static bool IsCreation(const HttpExchange& exchange);
   HttpResponse HandleRequest(HttpExchange& exchange);
   // Later imports run without the node's lease, as a command's do, so that the lease can end.
   void StopUsingLease() { uses_lease_ = false; }

@@ -5,21 +5,16 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
-#include <cmath>
 
-#include "db/engine/settings.h"
-#include "format/keys.h"
 #include "server/auth/signed_token.h"
+#include "util/bytes.h"
 
 namespace coldpage {
 namespace {
 
 constexpr size_t kMinJwtKeyBytes = 32;  // RFC 7518, section 3.2.
-constexpr size_t kMaxCachedTokenCount = 16'384;
-constexpr size_t kMaxCachedTokenBytes = 1024;
+constexpr size_t kMaxCachedTokenBytes = 4 * kMiB;
 constexpr std::string_view kBearerPrefix = "Bearer ";
-constexpr const char* kAudience = "coldpage";
-constexpr double kMaxClaimSeconds = 1e15;
 
 std::string_view ToView(const char* text) { return text == nullptr ? "" : text; }
 
@@ -36,43 +31,12 @@ Status CheckJwtKey(const std::string& key, std::string_view variable_name) {
                    key.size(), kMinJwtKeyBytes);
 }
 
-// RFC 7519, section 4.1.3: a token that names its recipients is not valid for any other.
-bool IsForThisService(const nlohmann::json& audience) {
-  if (!audience.is_array()) return audience.is_null() || audience == kAudience;
-  return std::find(audience.begin(), audience.end(), kAudience) != audience.end();
-}
-
-// Times can have a fraction, which is rounded toward the shorter validity.
-Result<DatabaseGrant> ParseClaims(nlohmann::json claims) {
-  if (!claims.is_object()) claims = nlohmann::json::object();
-  if (!claims.contains("nbf")) claims["nbf"] = 0;
-  if (!claims["iat"].is_number()) claims["iat"] = 0;
-  const bool allows_creation = claims["access"] == "create" && !claims.contains("db");
-  if (allows_creation) claims["db"] = "";
-  if (!claims["db"].is_string() ||
-      (claims["access"] != "ro" && claims["access"] != "rw" && !allows_creation) ||
-      !claims["exp"].is_number() || !claims["nbf"].is_number()) {
-    return Status(StatusCode::kPermissionDenied,
-                  R"(the token needs the claims "db", "access" ("ro" or "rw") and "exp"; )"
-                  R"("exp" and "nbf" are numbers)");
-  }
-  if (!allows_creation && !ValidateDatabaseName(claims["db"].get<std::string>()).ok()) {
-    return Status(StatusCode::kPermissionDenied, R"(the token's "db" is not a database name)");
-  }
-  if (!IsForThisService(claims["aud"])) {
-    return MakeError(StatusCode::kPermissionDenied, R"(the token's "aud" is not "{}")", kAudience);
-  }
-  const auto get_seconds = [&](const char* name) {
-    return std::clamp(claims[name].get<double>(), 0.0, kMaxClaimSeconds);
-  };
-  return DatabaseGrant{
-      .database_name = claims["db"],
-      .allows_writes = claims["access"] == "rw",
-      .expiry_seconds = static_cast<int64_t>(get_seconds("exp")),
-      .start_seconds = static_cast<int64_t>(std::ceil(get_seconds("nbf"))),
-      .issue_milliseconds = static_cast<uint64_t>(std::llround(get_seconds("iat") * 1000)),
-      .allows_creation = allows_creation,
-      .subject = claims["sub"].is_string() ? claims["sub"].get<std::string>() : ""};
+// Returns an empty string if `authorization` has none.
+std::string_view GetBearerToken(std::string_view authorization) {
+  const bool has_prefix =
+      authorization.size() > kBearerPrefix.size() &&
+      strncasecmp(authorization.data(), kBearerPrefix.data(), kBearerPrefix.size()) == 0;
+  return has_prefix ? authorization.substr(kBearerPrefix.size()) : "";
 }
 
 Status CheckAdminToken(const std::string& token, std::string_view variable_name) {
@@ -118,64 +82,74 @@ bool IsLocalHostField(std::string_view host_field, std::span<const std::string> 
   });
 }
 
-Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant) {
-  RETURN_IF_ERROR(CheckJwtKey(jwt_key, "COLDPAGE_JWT_KEY"));
-  nlohmann::json claims = {{"access", "create"},
-                           {"exp", grant.expiry_seconds},
-                           {"iat", static_cast<double>(grant.issue_milliseconds) / 1000}};
-  if (!grant.allows_creation) {
-    claims.update({{"db", grant.database_name}, {"access", grant.allows_writes ? "rw" : "ro"}});
+Result<std::string> CreateToken(const Credentials& credentials, const TokenGrant& grant) {
+  const bool is_admin = grant.kind == GrantKind::kAdmin;
+  const std::string& key = is_admin ? credentials.admin_token : credentials.jwt_key;
+  RETURN_IF_ERROR(CheckJwtKey(key, is_admin ? "COLDPAGE_TOKEN" : "COLDPAGE_JWT_KEY"));
+  const nlohmann::json claims = ConvertToClaims(grant);
+  if (const auto parsed = ParseClaims(claims); !parsed.ok()) {
+    return Status(StatusCode::kInvalidArgument, parsed.status().message());
   }
-  return SignClaims(claims, jwt_key);
+  return SignClaims(claims, key);
 }
 
-Result<Duration> GetDelayUntilIssueTime(const DatabaseGrant& grant, WallTime now) {
-  using std::chrono::milliseconds;
-  const milliseconds delay = milliseconds(grant.issue_milliseconds) -
-                             std::chrono::floor<milliseconds>(now.time_since_epoch());
-  if (delay <= kMaxIssuerClockLead) return Duration(std::max(delay, milliseconds::zero()));
-  return MakeError(StatusCode::kPermissionDenied,
-                   R"(the token's "iat" of {} is in the future; it counts seconds since 1970, )"
-                   "and the time is {}",
-                   grant.issue_milliseconds / 1000, std::chrono::system_clock::to_time_t(now));
-}
-
-Result<DatabaseGrant> Authenticator::VerifyToken(std::string_view token) {
-  std::string key(token);
-  {
-    const MutexLock lock(mutex_);
-    const auto cached = verified_tokens_.find(key);
-    if (cached != verified_tokens_.end()) return cached->second;
+Result<TokenGrant> Authenticator::VerifyToken(std::string_view text) const {
+  ASSIGN_OR_RETURN(const SignedToken token, ParseSignedToken(text));
+  const bool has_admin_signature = IsSignedWithSecret(token, credentials_.admin_token) ||
+                                   IsSignedWithSecret(token, credentials_.secondary_admin_token);
+  const bool has_key_signature = IsSignedWithSecret(token, credentials_.jwt_key) ||
+                                 IsSignedWithSecret(token, credentials_.secondary_jwt_key);
+  const Status invalid(StatusCode::kPermissionDenied, "the bearer token is not valid");
+  if (IsPublicKeyAlgorithm(token.algorithm)) {
+    RETURN_IF_ERROR(public_keys_->VerifySignature(token));
+  } else if (!has_admin_signature && !has_key_signature) {
+    return invalid;
   }
-  if (!IsSignedWithKey(token, credentials_.jwt_key) &&
-      !IsSignedWithKey(token, credentials_.secondary_jwt_key)) {
-    return Status(StatusCode::kPermissionDenied, "the bearer token is not valid");
+  ASSIGN_OR_RETURN(TokenGrant grant, ParseClaims(ReadClaims(token)));
+  if (grant.kind == GrantKind::kAdmin && !has_admin_signature) {
+    return Status(StatusCode::kPermissionDenied, "an admin token is signed with COLDPAGE_TOKEN");
   }
-  ASSIGN_OR_RETURN(nlohmann::json claims, ReadSignedClaims(token));
-  ASSIGN_OR_RETURN(DatabaseGrant grant, ParseClaims(std::move(claims)));
-  const MutexLock lock(mutex_);
-  if (verified_tokens_.size() >= kMaxCachedTokenCount) verified_tokens_.clear();
-  if (key.size() <= kMaxCachedTokenBytes) verified_tokens_.emplace(std::move(key), grant);
+  if (grant.kind != GrantKind::kAdmin && has_admin_signature && !has_key_signature) return invalid;
   return grant;
 }
 
-Result<Access> Authenticator::Authenticate(std::string_view authorization, WallTime now) {
+Result<TokenGrant> Authenticator::VerifyCachedToken(std::string_view text) {
+  std::string key(text);
+  const uint64_t generation = public_keys_->GetGeneration();
+  {
+    const MutexLock lock(mutex_);
+    const auto cached = verified_tokens_.find(key);
+    if (cached != verified_tokens_.end() && key_generation_ == generation) return cached->second;
+  }
+  ASSIGN_OR_RETURN(TokenGrant grant, VerifyToken(text));
+  const MutexLock lock(mutex_);
+  if (std::exchange(key_generation_, generation) != generation ||
+      verified_token_bytes_ >= kMaxCachedTokenBytes) {
+    verified_tokens_.clear();
+    verified_token_bytes_ = 0;
+  }
+  verified_token_bytes_ += key.size();
+  verified_tokens_.emplace(std::move(key), grant);
+  return grant;
+}
+
+Result<Access> Authenticator::Authenticate(std::string_view authorization) {
   if (!IsEnabled()) return Access{.is_admin = true};
-  if (authorization.size() <= kBearerPrefix.size() ||
-      strncasecmp(authorization.data(), kBearerPrefix.data(), kBearerPrefix.size()) != 0) {
+  const std::string_view token = GetBearerToken(authorization);
+  if (token.empty()) {
     return Status(StatusCode::kPermissionDenied, "the request has no bearer token");
   }
-  const std::string_view token = authorization.substr(kBearerPrefix.size());
   if (IsEqualSecret(token, credentials_.admin_token)) return Access{.is_admin = true};
   if (IsEqualSecret(token, credentials_.secondary_admin_token)) {
     return Access{.is_admin = true, .uses_secondary_token = true};
   }
-  ASSIGN_OR_RETURN(DatabaseGrant grant, VerifyToken(token));
-  const int64_t now_seconds = std::chrono::system_clock::to_time_t(now);
-  if (now_seconds >= grant.expiry_seconds || now_seconds < grant.start_seconds) {
-    return Status(StatusCode::kPermissionDenied, "the token has expired, or is not yet valid");
-  }
+  ASSIGN_OR_RETURN(TokenGrant grant, VerifyCachedToken(token));
   return Access{.grant = std::move(grant)};
+}
+
+bool Authenticator::RequestKeyRefresh(std::string_view authorization) {
+  const Result<SignedToken> token = ParseSignedToken(GetBearerToken(authorization));
+  return token.ok() && IsPublicKeyAlgorithm(token->algorithm) && public_keys_->RequestRefresh();
 }
 
 }  // namespace coldpage

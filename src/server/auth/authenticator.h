@@ -3,6 +3,8 @@
 #include <span>
 #include <unordered_map>
 
+#include "server/auth/public_key_store.h"
+#include "server/auth/token_grant.h"
 #include "util/mutex.h"
 #include "util/runtime.h"
 
@@ -24,47 +26,42 @@ Status ValidateCredentials(const Credentials& credentials);
 // `own_urls`. Any other name can belong to a web page that resolves it to a loopback address.
 bool IsLocalHostField(std::string_view host_field, std::span<const std::string> own_urls);
 
-// The claims of a database token.
-struct DatabaseGrant {
-  std::string database_name;
-  bool allows_writes = false;
-  int64_t expiry_seconds = 0;  // Since 1970.
-  int64_t start_seconds = 0;
-  uint64_t issue_milliseconds = 0;  // Since 1970. Zero if the token has no "iat".
-  bool allows_creation = false;     // Of any database. `database_name` is then empty.
-  std::string subject;              // Optional. It names the holder in the log of admin actions.
-};
-
-Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant);
-
-// A delete revokes only the tokens whose "iat" precedes it, so no token may be used before its
-// "iat". Returns the time until then, or kPermissionDenied if that is more than clock skew
-// explains.
-Result<Duration> GetDelayUntilIssueTime(const DatabaseGrant& grant, WallTime now);
+// Signs an admin token with `admin_token`, and any other with `jwt_key`. So the holder of that key,
+// or of a private key, cannot make itself an admin.
+Result<std::string> CreateToken(const Credentials& credentials, const TokenGrant& grant);
 
 // What a caller may do.
 struct Access {
-  bool is_admin = false;
-  DatabaseGrant grant;  // Unless `is_admin`.
+  bool is_admin = false;  // It has presented `admin_token` itself.
+  TokenGrant grant;       // Unless `is_admin`.
   bool uses_secondary_token = false;
 };
 
 // Thread-safe.
 class Authenticator {
  public:
-  explicit Authenticator(Credentials credentials) : credentials_(std::move(credentials)) {}
+  Authenticator(Credentials credentials, std::unique_ptr<PublicKeyStore> public_keys)
+      : credentials_(std::move(credentials)), public_keys_(std::move(public_keys)) {}
 
   bool IsEnabled() const { return !credentials_.admin_token.empty(); }
-  // `authorization` is the value of the header field. The error is kPermissionDenied.
-  Result<Access> Authenticate(std::string_view authorization, WallTime now);
+  // `authorization` is the value of the header field. The error is kPermissionDenied, or that of
+  // PublicKeyStore. It does not check the token's times.
+  Result<Access> Authenticate(std::string_view authorization);
+  // For a failed Authenticate. Returns whether the public keys are being read again for it.
+  bool RequestKeyRefresh(std::string_view authorization);
+  void WaitForKeyRefresh() const { public_keys_->WaitForRefresh(); }
 
  private:
-  Result<DatabaseGrant> VerifyToken(std::string_view token);
+  Result<TokenGrant> VerifyToken(std::string_view text) const;
+  Result<TokenGrant> VerifyCachedToken(std::string_view text);
 
   const Credentials credentials_;
+  const std::unique_ptr<PublicKeyStore> public_keys_;
   Mutex mutex_;
   // Decoding a token costs as much as a warm query.
-  std::unordered_map<std::string, DatabaseGrant> verified_tokens_ GUARDED_BY(mutex_);
+  std::unordered_map<std::string, TokenGrant> verified_tokens_ GUARDED_BY(mutex_);
+  size_t verified_token_bytes_ GUARDED_BY(mutex_) = 0;
+  uint64_t key_generation_ GUARDED_BY(mutex_) = 0;  // Of the keys that verified them.
 };
 
 }  // namespace coldpage

@@ -8,6 +8,21 @@
 namespace coldpage {
 namespace {
 
+nlohmann::json DecodeJson(std::string_view text) {
+  return nlohmann::json::parse(DecodeBase64Url(text).value_or(""), nullptr,
+                               /*allow_exceptions=*/false);
+}
+
+std::string ComputeHmac(std::string_view message, std::string_view key) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  COLDPAGE_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                      reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                      reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
+  return digest;
+}
+
+}  // namespace
+
 std::string EncodeBase64Url(std::string_view bytes) {
   namespace base64 = boost::beast::detail::base64;
   std::string text(base64::encoded_size(bytes.size()), '\0');
@@ -18,52 +33,58 @@ std::string EncodeBase64Url(std::string_view bytes) {
   return text;
 }
 
-nlohmann::json DecodeTokenPart(std::string text) {
-  std::ranges::replace(text, '-', '+');
-  std::ranges::replace(text, '_', '/');
+std::optional<std::string> DecodeBase64Url(std::string_view text) {
+  while (text.ends_with('=')) text.remove_suffix(1);
+  std::string standard_text(text);
+  std::ranges::replace(standard_text, '-', '+');
+  std::ranges::replace(standard_text, '_', '/');
   std::string bytes(text.size(), '\0');
-  bytes.resize(boost::beast::detail::base64::decode(bytes.data(), text.data(), text.size()).first);
-  return nlohmann::json::parse(bytes, nullptr, false);
+  bytes.resize(
+      boost::beast::detail::base64::decode(bytes.data(), standard_text.data(), text.size()).first);
+  return EncodeBase64Url(bytes) == text ? std::optional(std::move(bytes)) : std::nullopt;
 }
 
-std::string ComputeSignature(std::string_view message, std::string_view key) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  COLDPAGE_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                      reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-                      reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
-  return EncodeBase64Url(digest);
+std::string GetStringMember(const nlohmann::json& object, const char* name) {
+  const auto member = object.find(name);
+  return member != object.end() && member->is_string() ? member->get<std::string>() : "";
 }
 
-}  // namespace
+Result<SignedToken> ParseSignedToken(std::string_view text) {
+  const Status invalid(StatusCode::kPermissionDenied, "the bearer token is not valid");
+  if (std::ranges::count(text, '.') != 2) return invalid;
+  const size_t header_end = text.find('.');
+  const size_t payload_end = text.rfind('.');
+  const nlohmann::json header = DecodeJson(text.substr(0, header_end));
+  std::optional<std::string> signature = DecodeBase64Url(text.substr(payload_end + 1));
+  if (!header.is_object() || !signature) return invalid;
+  // RFC 7515, section 4.1.11: "crit" lists extensions that the recipient must understand.
+  if (header.contains("crit")) {
+    return Status(StatusCode::kPermissionDenied, R"(the token's header must have no "crit")");
+  }
+  return SignedToken{.algorithm = GetStringMember(header, "alg"),
+                     .key_id = GetStringMember(header, "kid"),
+                     .message = text.substr(0, payload_end),
+                     .payload = text.substr(header_end + 1, payload_end - header_end - 1),
+                     .signature = *std::move(signature)};
+}
+
+nlohmann::json ReadClaims(const SignedToken& token) { return DecodeJson(token.payload); }
 
 std::string SignClaims(const nlohmann::json& claims, std::string_view key) {
   const std::string message =
-      EncodeBase64Url(R"({"alg":"HS256","typ":"JWT"})") + "." + EncodeBase64Url(claims.dump());
-  return message + "." + ComputeSignature(message, key);
+      EncodeBase64Url(R"({"alg":"HS256","typ":"JWT"})") + "." +
+      EncodeBase64Url(claims.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  return message + "." + EncodeBase64Url(ComputeHmac(message, key));
 }
 
-bool IsSignedWithKey(std::string_view token, std::string_view key) {
-  if (key.empty() || std::ranges::count(token, '.') != 2) return false;
-  const size_t separator = token.rfind('.');
-  return IsEqualSecret(token.substr(separator + 1),
-                       ComputeSignature(token.substr(0, separator), key));
+bool IsSignedWithSecret(const SignedToken& token, std::string_view key) {
+  return !key.empty() && token.algorithm == "HS256" &&
+         IsEqualSecret(token.signature, ComputeHmac(token.message, key));
 }
 
 bool IsEqualSecret(std::string_view text, std::string_view secret) {
   return text.size() == secret.size() &&
          CRYPTO_memcmp(text.data(), secret.data(), text.size()) == 0;
-}
-
-Result<nlohmann::json> ReadSignedClaims(std::string_view token) {
-  const size_t separator = token.find('.');
-  nlohmann::json header = DecodeTokenPart(std::string(token.substr(0, separator)));
-  // RFC 7515, section 4.1.11: "crit" lists extensions that the recipient must understand.
-  if (!header.is_object() || header["alg"] != "HS256" || header.contains("crit")) {
-    return Status(StatusCode::kPermissionDenied,
-                  R"(the token's header must have the "alg" HS256, and no "crit")");
-  }
-  return DecodeTokenPart(
-      std::string(token.substr(separator + 1, token.rfind('.') - separator - 1)));
 }
 
 }  // namespace coldpage

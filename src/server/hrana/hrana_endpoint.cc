@@ -50,12 +50,26 @@ HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
                                  "v3/cursor, v1/execute and v1/batch, and GET dump"});
 }
 
+std::shared_ptr<const SqlLimits> GetSqlLimits(const HttpHead& head, const Access& access) {
+  if (!access.is_admin) return access.grant.sql_limits;
+  const std::string_view text = head.FindField(kSqlLimitsField);
+  if (text.empty()) return nullptr;
+  auto limits = ParseSqlLimits(text);
+  // A malformed field allows no table.
+  return limits.ok() ? *std::move(limits)
+                     : std::make_shared<const SqlLimits>(SqlLimits{std::map<std::string, bool>()});
+}
+
 Query MakeQuery(HttpExchange& exchange, const Access& access) {
   const HttpHead& head = exchange.GetHead();
   return {.database_name = std::string(HranaEndpoint::GetDatabaseName(exchange.GetPath())),
           .allows_writes =
               access.is_admin ? head.FindField(kReadOnlyField).empty() : access.grant.allows_writes,
           .token_issue_time = GetTokenIssueTime(head, access),
+          .sql_limits = GetSqlLimits(head, access),
+          .token_subject = access.is_admin
+                               ? DecodeBase64Url(head.FindField(kTokenSubjectField)).value_or("")
+                               : access.grant.subject,
           .start_time = GetSystemRuntime().GetTime(),
           .start_cpu_time = GetThreadCpuTime(),
           .account = &exchange.GetAccount(),
@@ -366,6 +380,10 @@ class RoutedQuery {
     if (!entry_process_name_.empty()) copy.fields.Add(kEntryProcessField, entry_process_name_);
     if (query_.token_issue_time) {
       copy.fields.Add(kTokenIssueTimeField, std::to_string(*query_.token_issue_time));
+    }
+    if (query_.sql_limits) copy.fields.Add(kSqlLimitsField, FormatSqlLimits(*query_.sql_limits));
+    if (!query_.token_subject.empty()) {
+      copy.fields.Add(kTokenSubjectField, EncodeBase64Url(query_.token_subject));
     }
     if (query_.identity) AddIdentityField(*query_.identity, copy.fields);
     copy.get_cancellation_target = [this] {

@@ -172,6 +172,7 @@ class WebSocketSession final : public WebSocketHandler {
     HttpRouteOrResponse result = service_.route_request(exchange);
     const auto* const route = std::get_if<HttpRoute>(&result);
     if (route == nullptr) return std::get<HttpResponse>(std::move(result));
+    if (route->provisional_refusal) return route->provisional_refusal;
     if (route->tenant != database_name_) return MakeOtherDatabaseResponse();
     return std::nullopt;
   }

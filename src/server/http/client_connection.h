@@ -17,6 +17,8 @@ struct HttpRoute {
   bool buffers_body = true;
   bool has_revocable_token = false;  // If so, a large buffered body causes checks of it.
   std::function<HttpResponse(HttpExchange&)> handle;  // May block.
+  // Set if the token is not verified before `handle`: the error for a caller that cannot wait.
+  std::optional<HttpResponse> provisional_refusal;
 };
 
 using HttpRouteOrResponse = std::variant<HttpRoute, HttpResponse>;

@@ -20,6 +20,10 @@ class HttpExchange {
   HttpConnection& GetConnection() { return *connection_; }
   const HttpHead& GetHead() const { return head_; }
   std::string_view GetPath() const;
+  // Empty without a connection.
+  std::string GetClientAddress() const {
+    return connection_ != nullptr ? connection_->GetSocket().GetRemoteAddress() : "";
+  }
   // Returns the decoded value of a query parameter, or an empty string.
   std::string GetQueryParameter(std::string_view name) const;
   // Returns the value of each repetition of the parameter.

@@ -15,7 +15,7 @@ std::vector<std::string_view> GetDatabaseRouteParameters(std::string_view route)
   if (route == "DELETE NAME") return {"force", "purge"};
   if (route == "POST NAME/undelete") return {"version", "force"};
   if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};
-  if (route == "POST NAME/fork") return {"source", "version", "force"};
+  if (route == "POST NAME/fork") return {"source", "version", "force", "max_bytes"};
   if (route == "GET NAME/versions") return {"from", "limit"};
   if (route == "GET NAME/usage") return {"from", "to"};
   if (route == "POST NAME/gc") return {"dry_run"};
@@ -24,10 +24,10 @@ std::vector<std::string_view> GetDatabaseRouteParameters(std::string_view route)
   return {};
 }
 
-std::vector<std::string_view> GetParameterNames(std::string_view method, std::string_view path) {
+std::vector<std::string_view> GetParameterNames(const HttpExchange& exchange) {
+  const std::string_view path = exchange.GetPath();
   if (path.starts_with(kAdminDatabasePrefix)) {
-    path.remove_prefix(std::min(path.find('/', kAdminDatabasePrefix.size()), path.size()));
-    return GetDatabaseRouteParameters(fmt::format("{} NAME{}", method, path));
+    return GetDatabaseRouteParameters(GetRouteName(exchange));
   }
   if (path == "/admin/databases") return {"prefix"};
   if (path == "/admin/caches/drop") return {"keep"};
@@ -56,10 +56,17 @@ Status CheckClientFields(const HttpHead& head, std::string_view path) {
 
 }  // namespace
 
+std::string GetRouteName(const HttpExchange& exchange) {
+  std::string_view path = exchange.GetPath();
+  const std::string& method = exchange.GetHead().method;
+  if (!path.starts_with(kAdminDatabasePrefix)) return fmt::format("{} {}", method, path);
+  path.remove_prefix(std::min(path.find('/', kAdminDatabasePrefix.size()), path.size()));
+  return fmt::format("{} NAME{}", method, path);
+}
+
 Status CheckRequestOptions(const HttpExchange& exchange) {
   const HttpHead& head = exchange.GetHead();
-  RETURN_IF_ERROR(
-      exchange.CheckQueryParameters(GetParameterNames(head.method, exchange.GetPath())));
+  RETURN_IF_ERROR(exchange.CheckQueryParameters(GetParameterNames(exchange)));
   return CheckClientFields(head, exchange.GetPath());
 }
 

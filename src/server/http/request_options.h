@@ -11,4 +11,8 @@ namespace coldpage {
 // a header field with which libSQL's and Turso's clients request an unsupported feature.
 Status CheckRequestOptions(const HttpExchange& exchange);
 
+// Returns the method and the path, as in "GET /metrics". Below /admin/databases/, the path starts
+// with the word NAME in place of the database's name, as in "POST NAME/fork".
+std::string GetRouteName(const HttpExchange& exchange);
+
 }  // namespace coldpage

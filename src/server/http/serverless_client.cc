@@ -17,7 +17,7 @@ constexpr char kAbortedMarker = 'x';
 constexpr std::string_view kAutocommitRequest = R"(},{"type":"get_autocommit"}])";
 
 constexpr std::string_view kDatabaseUrlField = "Coldpage-Database-Url";
-constexpr std::string_view kPathPrefix = "/db/";
+constexpr std::string_view kDatabasePathPrefix = "/db/";
 constexpr std::string_view kTransactionSegment = "/transaction";
 constexpr std::string_view kDriverSchemes[] = {"https://", "http://", "libsql://", "turso://"};
 
@@ -44,8 +44,8 @@ struct DriverPath {
 // Returns nullopt unless the driver uses the request's endpoint.
 std::optional<DriverPath> ParseDriverPath(const HttpExchange& exchange) {
   std::string_view path = exchange.GetPath();
-  if (!path.starts_with(kPathPrefix)) return std::nullopt;
-  path.remove_prefix(kPathPrefix.size());
+  if (!path.starts_with(kDatabasePathPrefix)) return std::nullopt;
+  path.remove_prefix(kDatabasePathPrefix.size());
   const std::string_view database_name = path.substr(0, path.find('/'));
   path.remove_prefix(database_name.size());
   const std::string_view endpoint = RemoveTransactionSegment(path);
@@ -123,8 +123,8 @@ Status CheckDatabaseUrl(const HttpExchange& exchange, std::string_view database_
   if (exchange.GetHead().FindField(kDatabaseUrlField).empty()) return {};
   const std::string url = GetDatabaseUrl(exchange);
   const size_t name_offset = url.rfind('/') + 1;
-  const bool names_other_database =
-      url.substr(0, name_offset).ends_with(kPathPrefix) && url.substr(name_offset) != database_name;
+  const bool names_other_database = url.substr(0, name_offset).ends_with(kDatabasePathPrefix) &&
+                                    url.substr(name_offset) != database_name;
   const auto has_scheme = [&](std::string_view scheme) { return url.starts_with(scheme); };
   if (std::ranges::any_of(kDriverSchemes, has_scheme) &&
       url.find_first_of("?#") == std::string::npos && !names_other_database) {

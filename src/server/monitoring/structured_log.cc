@@ -1,13 +1,16 @@
 #include "server/monitoring/structured_log.h"
 
+#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <spdlog/formatter.h>
 
+#include <cstring>
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "server/api/json_writer.h"
 #include "sql/analysis.h"
+#include "util/file_descriptor.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -72,6 +75,33 @@ nlohmann::ordered_json DescribeRounds(const QueryTrace& trace, TimePoint end_tim
   return described;
 }
 
+std::string& GetNodeId() {
+  static std::string node_id;
+  return node_id;
+}
+
+std::string& GetAuditLogPath() {
+  static std::string path;
+  return path;
+}
+
+FileDescriptor OpenForAppend(const std::string& path) {
+  return FileDescriptor(open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0640));
+}
+
+// Each record opens the file, so that a rotation can rename it. One write keeps concurrent records
+// apart, also those of several nodes.
+bool AppendRecord(const std::string& path, const nlohmann::ordered_json& record) {
+  const std::string payload = FormatJson(record);
+  spdlog::memory_buf_t line;
+  JsonFormatter(GetNodeId())
+      .format({spdlog::source_loc(__FILE__, __LINE__, kObjectRecordMarker.data()), "",
+               spdlog::level::info, payload},
+              line);
+  const FileDescriptor file = OpenForAppend(path);
+  return file.IsOpen() && write(file.get(), line.data(), line.size()) == std::ssize(line);
+}
+
 void LogObject(spdlog::logger& logger, spdlog::level::level_enum level,
                const nlohmann::ordered_json& record) {
   logger.log(spdlog::source_loc(__FILE__, __LINE__, kObjectRecordMarker.data()), level, "{}",
@@ -81,6 +111,7 @@ void LogObject(spdlog::logger& logger, spdlog::level::level_enum level,
 }  // namespace
 
 void EnableStructuredLog(const std::string& node_id, spdlog::level::level_enum level) {
+  GetNodeId() = node_id;
   GetLogger().set_formatter(std::make_unique<JsonFormatter>(node_id));
   GetLogger().set_level(level);
 }
@@ -104,19 +135,23 @@ void LogSlowQuery(const std::string& database_name, const Pipeline& pipeline,
   LogObject(GetLogger(), spdlog::level::warn, record);
 }
 
-void LogAdminAction(const AdminAction& action) {
+Status SetAuditLogFile(const std::string& path) {
+  if (!OpenForAppend(path).IsOpen()) {
+    return MakeError(StatusCode::kInvalidArgument, "--audit-log {}: {}", path,
+                     std::strerror(errno));
+  }
+  GetAuditLogPath() = path;
+  return {};
+}
+
+void LogAuditRecord(const nlohmann::ordered_json& record) {
   spdlog::logger logger = GetLogger();
   logger.set_level(spdlog::level::info);
-  LogObject(logger, spdlog::level::info,
-            {{"message", "admin action"},
-             {"method", action.method},
-             {"target", action.target},
-             {"status", action.status_code},
-             {"credential", action.credential},
-             {"subject", action.subject},
-             {"client_address", action.client_address},
-             {"forwarded_for", action.forwarded_for},
-             {"is_from_peer", action.is_from_peer}});
+  if (const std::string& path = GetAuditLogPath(); !path.empty()) {
+    if (AppendRecord(path, record)) return;
+    logger.error("cannot append to --audit-log {}: {}", path, std::strerror(errno));
+  }
+  LogObject(logger, spdlog::level::info, record);
 }
 
 }  // namespace coldpage

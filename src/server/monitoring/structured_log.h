@@ -2,6 +2,8 @@
 
 #include <spdlog/common.h>
 
+#include <nlohmann/json.hpp>
+
 #include "fetch/query_trace.h"
 #include "server/api/pipeline.h"
 
@@ -14,18 +16,10 @@ void EnableStructuredLog(const std::string& node_id, spdlog::level::level_enum l
 void LogSlowQuery(const std::string& database_name, const Pipeline& pipeline,
                   const QueryTrace& trace, Duration duration, Duration cpu_time);
 
-struct AdminAction {
-  std::string_view method;
-  std::string_view target;
-  std::string_view credential;  // Its kind.
-  std::string_view subject;
-  std::string_view client_address;
-  std::string_view forwarded_for;
-  bool is_from_peer = false;
-  int status_code = 0;
-};
-
-// Logs at every log level.
-void LogAdminAction(const AdminAction& action);
+// Makes LogAuditRecord append to this file instead of the log. Requires EnableStructuredLog, and
+// has the same restriction.
+Status SetAuditLogFile(const std::string& path);
+// Logs at every log level. See audit_log.h.
+void LogAuditRecord(const nlohmann::ordered_json& record);
 
 }  // namespace coldpage

@@ -187,7 +187,8 @@ class PipelineRun {
                        .precedes_write = precedes_write_[index],
                        .client_detects_rollback = pipeline_.client_detects_rollback,
                        .client_detects_commit_rollback = DetectsCommitRollback(pipeline_),
-                       .defers_commit = index < last_write_index_};
+                       .defers_commit = index < last_write_index_,
+                       .sql_limits = options_.sql_limits};
     call.reserve_bytes = [this](size_t size) { return ReserveResultBytes(result_bytes_ + size); };
     const auto record_result = [&, awaited_rollback = AwaitsRollback()](StatementResult result) {
       if (awaited_rollback) AcceptRollback(result, outcome);
@@ -325,6 +326,8 @@ class PipelineRun {
     StatementOutcome& outcome = outcome_.statements[index];
     outcome.commit = std::max(outcome.commit, result.commit);
     outcome_.may_have_committed |= result.commit != CommitOutcome::kNotSaved;
+    if (!result.schema_change_sql.empty())
+      outcome_.schema_changes.AddStatement(result.schema_change_sql);
     // A sequence has continued after its commit.
     if (!commits_.empty() && commits_.back().finished_count > index)
       --commits_.back().finished_count;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "server/audit/audit_log.h"
 #include "server/sessions/sql_session.h"
 
 namespace coldpage {
@@ -27,12 +28,14 @@ struct PipelineOutcome {
   bool has_failed_transaction = false;  // The client has not ended it, so the stream is closed.
   // A commit was saved or has an unknown outcome, so the pipeline must not run again.
   bool may_have_committed = false;
+  SchemaChanges schema_changes;
 };
 
 struct ExecutionOptions {
   bool allows_writes = true;
   bool allows_commit = true;                 // See RequestOptions.
   std::optional<uint64_t> token_issue_time;  // See RequestOptions.
+  const SqlLimits* sql_limits = nullptr;     // Optional.
   Duration upgrade_lock_timeout{0};          // See RequestOptions.
   std::shared_ptr<QueryTrace> trace;
   ProgressCheck check_progress;                  // See SqlSession::BeginRequest.

@@ -206,6 +206,8 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   }
   ASSIGN_OR_RETURN(PipelineOutcome outcome, std::move(result));
   query.may_have_committed = has_earlier_commit || outcome.may_have_committed;
+  RecordSchemaChanges(query.database_name, outcome.schema_changes,
+                      /*is_admin=*/!query.token_issue_time, query.token_subject);
   UpdateLease(stream);
   if (stream.lease && !query.pipeline.statements.empty() &&
       stream.session->IsInDeferredTransaction()) {
@@ -544,6 +546,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                          {.allows_writes = query.allows_writes,
                           .allows_commit = query.allows_commit,
                           .token_issue_time = query.token_issue_time,
+                          .sql_limits = query.sql_limits.get(),
                           .upgrade_lock_timeout = query.upgrade_lock_timeout,
                           .trace = trace,
                           .check_progress = std::cref(check_statement_progress),

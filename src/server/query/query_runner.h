@@ -35,7 +35,9 @@ struct Query {
   // False for a new stream that its sender may resend. The VFS then refuses every commit with
   // changes, and RunQuery returns kCommitNotAllowed.
   bool allows_commit = true;
-  std::optional<uint64_t> token_issue_time;  // See RequestOptions.
+  std::optional<uint64_t> token_issue_time;     // See RequestOptions.
+  std::shared_ptr<const SqlLimits> sql_limits;  // Null for none.
+  std::string token_subject;
   Pipeline pipeline;
   uint64_t fingerprint = 0;          // See ComputeRequestFingerprint.
   StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.

@@ -554,6 +554,10 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   if (is_write) {
     if (auto refusal = CheckWriteIsAllowed()) return {std::move(refusal)};
+    if (call.sql_limits != nullptr && !prepared.is_dml && !prepared.actions.begins_transaction) {
+      return {ApiError{"SQLITE_AUTH",
+                       "the token allows no other writes than INSERT, UPDATE and DELETE"}};
+    }
   }
   // This precedes the step, since a saved commit cannot be refused.
   if (summary != nullptr) {
@@ -563,6 +567,11 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   SelectStatement(call, is_write);
   connection_->SetReadOnly(is_read_only_transaction_);
+  if (call.sql_limits != nullptr) {
+    const Status status = CheckTableLimits(statement, *call.sql_limits);
+    if (status.code() == StatusCode::kIoError) return {MakeSqliteError(sqlite3_errcode(handle_))};
+    if (!status.ok()) return {ApiError{"SQLITE_AUTH", status.message()}};
+  }
   if (is_write) {
     const auto& version = vfs_session_->GetRequestVersion();
     has_written_empty_database_ |=
@@ -591,6 +600,10 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   has_uncommitted_ddl_ &= !IsAutocommit();
   result.ends_transaction = ends_transaction;
+  if (is_write && !prepared.is_dml && prepared.actions.changes_schema &&
+      (!result.error || result.commit == CommitOutcome::kUnknown)) {
+    result.schema_change_sql = sqlite3_sql(statement);
+  }
   is_read_only_transaction_ |=
       prepared.begins_read_only_transaction && !result.error && !is_explain;
   is_read_only_transaction_ &= !IsAutocommit();

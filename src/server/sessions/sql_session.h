@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "execution/foreign_key_policy.h"
+#include "execution/sql_limits.h"
 #include "server/admission/memory_budget.h"
 #include "server/api/pipeline.h"
 #include "server/api/statement_codec.h"
@@ -38,9 +39,10 @@ struct StatementCall {
   bool client_detects_rollback = true;  // See Pipeline.
   // If false, the client considers its transaction open after a failed COMMIT.
   bool client_detects_commit_rollback = true;
-  bool defers_commit = false;  // See Connection::SetDefersNextCommit.
-  RowConsumer consume_row;     // Optional.
-  SizeReserver reserve_bytes;  // Optional. For the JSON of the columns.
+  bool defers_commit = false;             // See Connection::SetDefersNextCommit.
+  const SqlLimits* sql_limits = nullptr;  // Optional.
+  RowConsumer consume_row;                // Optional.
+  SizeReserver reserve_bytes;             // Optional. For the JSON of the columns.
 };
 
 struct StatementSummary {
@@ -58,6 +60,7 @@ struct StatementResult {
   CommitOutcome commit = CommitOutcome::kNotSaved;
   bool ends_transaction = false;         // See StatementActions.
   bool includes_next_statement = false;  // See ForeignKeyPolicy::RunStatement.
+  std::string schema_change_sql;  // The statement, if it has or may have changed the main schema.
 };
 
 // A sandboxed connection with a cache of prepared statements. Not thread-safe. Between
