@@ -18,6 +18,7 @@ from support.streams import CLOSE_REQUEST, encode_pipeline
 
 DATABASE_COUNT = 16
 READ_COUNT = 160
+STARTUP_SECONDS = 6.5  # A new node serves for 6 s without a lease.
 OUTAGE_MESSAGE = "the store is in an outage"
 
 
@@ -67,6 +68,7 @@ def test_long_outage_refuses_requests_through_haproxy(deployment: Deployment, ac
     nodes, names = start_owners(deployment)
     with run_haproxy(nodes, deployment.work_directory) as url:
         with deployment.rig.inject_fault(action):
+            time.sleep(STARTUP_SECONDS)
             wait_until(lambda: not any(has_lease(node) for node in nodes))
             for name in names:
                 response = send_request("POST", f"{url}/db/{name}/v3/pipeline",
@@ -81,7 +83,8 @@ def test_long_outage_refuses_requests_through_haproxy(deployment: Deployment, ac
 def test_throttled_leases_fail_no_health_check(deployment: Deployment) -> None:
     nodes, names = start_owners(deployment)
     with deployment.rig.inject_fault("error", key="*nodes/*", status=503):
-        while any(has_lease(node) for node in nodes):
+        end_time = time.monotonic() + STARTUP_SECONDS
+        while time.monotonic() < end_time or any(has_lease(node) for node in nodes):
             assert any(node.is_healthy() for node in nodes)
             time.sleep(0.02)
         wait_until(lambda: all(node.is_healthy() for node in nodes))

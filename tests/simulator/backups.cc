@@ -145,7 +145,7 @@ void Backups::AddLostCommit(const std::string& name) {
 }
 
 void Backups::StoreDivergedCopy(Manifest manifest, const Manifest& base) {
-  const std::string name = base.database_name();  // PutObject can yield, and `base` then changes.
+  const std::string name = manifest.database_name();  // `base` can change while PutObject yields.
   manifest.set_version(base.version() + 1);
   manifest.set_epoch(base.epoch() + 1);
   manifest.set_sealed_sequence(0);
