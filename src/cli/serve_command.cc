@@ -122,8 +122,8 @@ void AddPrefetchOptions(CLI::App& command, ServeArguments& arguments) {
   NodeOptions& options = arguments.node;
   command
       .add_option("--max-copies", options.engine.fetch.max_copy_count,
-                  "Copies of a hedged store request; 1 turns hedging off. Default: 3")
-      ->check(CLI::Range(1, 3));
+                  "Most copies of a store request; 1 turns hedging off. Default: 6")
+      ->check(CLI::Range(1, kMaxCopyCount));
   command
       .add_option("--request-budget", options.engine.fetch.query_request_budget,
                   "Mean store reads of a cold query above which hedging is reduced. Default: 18")

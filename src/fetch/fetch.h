@@ -44,8 +44,7 @@ struct Fetch {
   uint64_t queue_tag = 0;
 
   std::vector<Attempt> attempts;
-  int initial_copy_count = 0;      // The attempts that were sent together at first.
-  bool has_deferred_copy = false;  // One of them is due at `hedge_time`.
+  int initial_copy_count = 0;  // The attempts that were sent together at first.
   bool has_first_byte = false;
   bool are_copies_drained = true;
   int failure_count = 0;

@@ -8,20 +8,8 @@ namespace {
 
 constexpr uint64_t kMinProgressBytes = 16 * kKiB;
 constexpr Duration kProgressTimeout = std::chrono::seconds(15);
-constexpr int kMaxCopyCount = 3;
 // The assumed size of a GET without an estimate, and the cost of a request in the fair queue.
 constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
-// CostInputs::spare_fraction, indexed by LoadState.
-constexpr double kSpareFractions[] = {1, 2.0 / 3, 1.0 / 32, 1.0 / 32};
-// CostInputs::min_request_spare_fraction while only the link is full. A request then costs about as
-// much as a gap of 16 KiB.
-constexpr double kFullLinkRequestSpareFraction = 1.0 / 8;
-// While the link is full, duplicates leave this many connections to the first copies of others.
-constexpr size_t kReservedConnectionCount = 32;
-// Larger replies get at most two copies while the link is full.
-constexpr uint64_t kMaxSmallReplyBytes = 16 * kKiB;
-// A surge shows within this time after the start of its first queries.
-constexpr Duration kSurgeDetectionTime = std::chrono::milliseconds(5);
 // The CPU slowdown is a mean over about this much work. One preempted thread must not dominate it.
 constexpr Duration kCpuSlowdownWindow = std::chrono::milliseconds(20);
 constexpr double kMaxCpuSlowdown = 8;
@@ -155,15 +143,12 @@ int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
   const MutexLock lock(mutex_);
   if (is_shut_down_) return 1;
   const StoreTraits traits = store_.GetTraits();
-  const Bottleneck bottleneck = load_monitor_.GetBottleneck();
-  if (!traits.is_remote || round.request_count == 0 || bottleneck == Bottleneck::kRequestRate) {
-    return 1;
-  }
-  const int copy_count = hedging_policy_.ChooseCopyCount(round, MeasureCostModel(), bottleneck);
-  size_t connection_count = traits.ready_connection_count;
-  if (bottleneck == Bottleneck::kLink) {
-    connection_count -= std::min(connection_count, kReservedConnectionCount);
-  }
+  if (!traits.is_remote || round.request_count == 0) return 1;
+  const TrafficBudget& budget = load_monitor_.GetBudget();
+  const int copy_count = hedging_policy_.ChooseCopyCount(round, MeasureCostModel(), budget);
+  const size_t connection_count =
+      traits.ready_connection_count -
+      std::min(traits.ready_connection_count, budget.reserved_connection_count);
   return std::clamp<size_t>(connection_count / round.request_count, 1, copy_count);
 }
 
@@ -175,15 +160,15 @@ CostModel FetchDispatcher::GetCostModel() {
 CostModel FetchDispatcher::MeasureCostModel() {
   if (options_.fixed_cost_inputs) return CostModel(*options_.fixed_cost_inputs);
   const StoreTraits traits = is_shut_down_ ? StoreTraits() : store_.GetTraits();
-  CostInputs inputs{
-      .copy_count = IsSaturated() ? 1 : hedging_policy_.GetUsefulCopyCount(),
-      .connection_bytes_per_second = bandwidth_model_.GetConnectionBytesPerSecond(),
-      .node_bytes_per_second = bandwidth_model_.GetNodeBytesPerSecond(),
-      .ready_connection_count = traits.ready_connection_count,
-      .connection_setup_time = traits.connection_setup_time,
-      .spare_fraction = kSpareFractions[static_cast<size_t>(load_monitor_.GetState())],
-      .min_request_spare_fraction = IsLinkBottleneck() ? kFullLinkRequestSpareFraction : 0,
-      .cpu_slowdown = cpu_slowdown_};
+  const TrafficBudget& budget = load_monitor_.GetBudget();
+  CostInputs inputs{.copy_count = hedging_policy_.GetUsefulCopyCount(budget),
+                    .connection_bytes_per_second = bandwidth_model_.GetConnectionBytesPerSecond(),
+                    .node_bytes_per_second = bandwidth_model_.GetNodeBytesPerSecond(),
+                    .ready_connection_count = traits.ready_connection_count,
+                    .connection_setup_time = traits.connection_setup_time,
+                    .spare_fraction = budget.spare_fraction,
+                    .min_request_spare_fraction = budget.min_request_spare_fraction,
+                    .cpu_slowdown = cpu_slowdown_};
   latency_model_.UpdateCostInputs(inputs);
   return CostModel(inputs);
 }
@@ -249,9 +234,7 @@ void FetchDispatcher::HandleTimer(const FetchPointer& fetch, uint64_t timer_gene
     }
     return EnqueueFetch(fetch);
   }
-  if (now >= fetch->hedge_time) {
-    fetch->has_deferred_copy ? SendInitialCopies(fetch, now) : HedgeStraggler(fetch, now);
-  }
+  if (now >= fetch->hedge_time) HedgeStraggler(fetch, now);
   ScheduleTimer(fetch);
 }
 
@@ -318,13 +301,15 @@ PriorityClass& FetchDispatcher::GetClass(const Fetch& fetch) {
 
 bool FetchDispatcher::CanHedge(const Fetch& fetch) const {
   return fetch.request.method == StoreMethod::kGet && !fetch.request.is_bulk &&
-         fetch.CountAttemptsInFlight() < options_.max_copy_count && store_.GetTraits().is_remote;
+         fetch.CountAttemptsInFlight() <
+             hedging_policy_.GetMaxCopyCount(load_monitor_.GetBudget()) &&
+         store_.GetTraits().is_remote;
 }
 
 void FetchDispatcher::HedgeStraggler(const FetchPointer& fetch, TimePoint now) {
   fetch->hedge_time = kNoDeadline;
-  if (CanHedge(*fetch) && load_monitor_.GetBottleneck() <= Bottleneck::kLink &&
-      HasToken(*fetch, now) && hedging_policy_.AdmitLateHedge()) {
+  if (CanHedge(*fetch) && !load_monitor_.GetBudget().saves_requests && HasToken(*fetch, now) &&
+      hedging_policy_.AdmitLateHedge()) {
     SendAttempt(fetch);
     fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
   }
@@ -343,7 +328,7 @@ void FetchDispatcher::EnqueueFetch(const FetchPointer& fetch) {
 
 // Optional bytes beyond the bandwidth-delay product would only slow down the transfers of queries.
 bool FetchDispatcher::HasFreeSlot(const PriorityClass& priority_class) {
-  if (!priority_class.HasFreeSlot(load_monitor_.GetBottleneck())) return false;
+  if (!priority_class.HasFreeSlot(load_monitor_.GetBudget())) return false;
   if (priority_class.priority != Priority::kOptional) return true;
   const CostModel model = MeasureCostModel();
   return model.EstimateTransferTime(priority_class.active_bytes) <=
@@ -404,34 +389,16 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
   const bool is_retry = !fetch->attempts.empty();
   stats_.retry_count += is_retry;
   SendAttempt(fetch);
-  fetch->has_deferred_copy = false;
   if (!is_retry) {
-    SendInitialCopies(fetch, now);
-  } else if (CanHedge(*fetch)) {
-    fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
+    const bool can_copy = fetch->request.method == StoreMethod::kGet && !fetch->IsOptional();
+    const int copy_count =
+        can_copy ? std::min(fetch->options.copy_count, options_.max_copy_count) : 1;
+    while (std::ssize(fetch->attempts) < copy_count && HasToken(*fetch, now)) SendAttempt(fetch);
+    fetch->initial_copy_count = fetch->attempts.size();
   }
+  if (CanHedge(*fetch)) fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
   StartStallTimeout(*fetch, fetch->request.body.size());
   ScheduleTimer(fetch);
-}
-
-// The first wakes of a surge choose their copy count before it is detected. So a copy that a full
-// link cannot afford waits for kSurgeDetectionTime, after which HandleTimer calls this again.
-void FetchDispatcher::SendInitialCopies(const FetchPointer& fetch, TimePoint now) {
-  const int copy_count = fetch->request.method == StoreMethod::kGet && !fetch->IsOptional()
-                             ? std::min(fetch->options.copy_count, options_.max_copy_count)
-                             : 1;
-  const auto& trace = fetch->options.context.trace;
-  const TimePoint detection_time = trace ? trace->GetStartTime() + kSurgeDetectionTime : now;
-  const bool is_limited =
-      fetch->byte_count > kMaxSmallReplyBytes && (IsSaturated() || now < detection_time);
-  const int due_count = std::min(copy_count, is_limited ? 2 : kMaxCopyCount);
-  while (std::ssize(fetch->attempts) < due_count && HasToken(*fetch, now)) SendAttempt(fetch);
-  fetch->initial_copy_count = fetch->attempts.size();
-  fetch->has_deferred_copy = due_count < copy_count && !IsSaturated();
-  const TimePoint late_time =
-      fetch->attempts.front().start_time + hedging_policy_.GetLateHedgeDelay();
-  fetch->hedge_time = CanHedge(*fetch) ? late_time : kNoDeadline;
-  if (fetch->has_deferred_copy) fetch->hedge_time = detection_time;
 }
 
 void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
@@ -476,9 +443,8 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   if (attempt.is_in_flight) attempt.transfer = bandwidth_model_.StartTransfer(now);
   RecordStoreActivity(fetch, attempt);
   const StoreTraits traits = store_.GetTraits();
-  const uint64_t max_drain_bytes = IsLinkBottleneck()
-                                       ? std::min(traits.max_drain_bytes, kMaxFullLinkDrainBytes)
-                                       : traits.max_drain_bytes;
+  const uint64_t max_drain_bytes =
+      std::min(traits.max_drain_bytes, load_monitor_.GetBudget().max_drain_bytes);
   if (!std::exchange(fetch.has_first_byte, true) && body_size > max_drain_bytes) {
     CancelAttempts(fetch, attempt_index);
     fetch.are_copies_drained = false;

@@ -44,13 +44,11 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
 
   PriorityClass& GetClass(const Fetch& fetch) REQUIRES(mutex_);
   bool IsSaturated() const { return load_monitor_.GetState() >= LoadState::kSaturated; }
-  bool IsLinkBottleneck() const { return load_monitor_.GetBottleneck() == Bottleneck::kLink; }
   CostModel MeasureCostModel() REQUIRES(mutex_);
   bool CanHedge(const Fetch& fetch) const REQUIRES(mutex_);
   bool HasFreeSlot(const PriorityClass& priority_class) REQUIRES(mutex_);
   bool HasToken(const Fetch& fetch, TimePoint now) const REQUIRES(mutex_);
   TimePoint GetEarliestStartTime(const Fetch& fetch) REQUIRES(mutex_);
-  void SendInitialCopies(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
   void HedgeStraggler(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
   void EnqueueFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void DispatchQueuedFetches() REQUIRES(mutex_);

@@ -76,7 +76,7 @@ struct ObjectRange {
 FetchSize GetFetchSize(std::span<const ObjectRange> requests);
 
 struct FetchSchedulerOptions {
-  int max_copy_count = 3;  // 1 to 3. 1 turns hedging off.
+  int max_copy_count = kMaxCopyCount;  // Lowers that of TrafficBudget. 1 turns hedging off.
   // Hedging decreases while the traced queries send more GETs than this on average.
   double query_request_budget = 18;
   // Failed connections are retried for only this long until the store's first reply, so that a

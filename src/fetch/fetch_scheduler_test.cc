@@ -138,7 +138,7 @@ TEST_F(FetchSchedulerTest, ReportsNoDefiniteFailureAfterWriteWithUnknownOutcome)
 TEST_F(FetchSchedulerTest, UsesFastestCopyAndCancelsLargeDuplicates) {
   InjectFaults({{.reply_delay = 50ms}, {}, {.reply_delay = 20ms}});
   const auto trace = std::make_shared<QueryTrace>(start_time_);
-  EXPECT_OK(scheduler_.Execute({.key = "large"}, {.context = {.trace = trace}, .copy_count = 9}));
+  EXPECT_OK(scheduler_.Execute({.key = "large"}, {.context = {.trace = trace}, .copy_count = 3}));
   EXPECT_EQ(GetElapsedTime(), 100ms);
   EXPECT_OK(scheduler_.Execute({.key = "small"}, {.context = {.trace = trace}}));
   EXPECT_EQ(store_->GetCounters().get_bytes, kMiB + 4);

@@ -29,10 +29,6 @@ class FullLinkTest : public testing::Test {
     scheduler_.Submit({.key = "object", .range = ByteRange{0, byte_count}}, options,
                       [](Result<StoreResponse> result) { EXPECT_OK(result); });
   }
-  FetchOptions MakeNewQueryOptions() {
-    return {.context = {.trace = std::make_shared<QueryTrace>(runtime_.GetTime())},
-            .copy_count = 3};
-  }
   uint64_t CountRequests() const { return store_->GetCounters().request_count; }
   void TearDown() override { runtime_.SleepFor(10s); }
 
@@ -69,27 +65,25 @@ TEST_F(FullLinkTest, PrefersRequestsToGapsUnlessTheCpusAreBusyToo) {
   EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 1);
 }
 
-TEST_F(FullLinkTest, SendsTheThirdCopyOfALargeReplyOnlyIfNoSurgeFollows) {
-  for (const bool has_surge : {false, true}) {
-    store_->ResetCounters();
-    SubmitRead(kKiB, MakeNewQueryOptions());
-    SubmitRead(100 * kKiB, MakeNewQueryOptions());
-    runtime_.SleepFor(4ms);
-    EXPECT_EQ(CountRequests(), 3 + 2);
-    if (has_surge) monitor_.ReportSurge();
-    runtime_.SleepFor(1s);
-    EXPECT_EQ(CountRequests(), has_surge ? 3 + 2 : 3 + 3);
-  }
+TEST_F(FullLinkTest, OnlyLaterRoundsGetMoreThanThreeCopies) {
+  RoundDescription round{.request_count = 9, .byte_count = 100 * kKiB, .is_last_round = false};
+  round.elapsed_time = 110ms;
+  EXPECT_EQ(scheduler_.ChooseCopyCount(round), 3);
+  monitor_.ReportSurge();
+  EXPECT_EQ(scheduler_.ChooseCopyCount(round), 6);
+  round.elapsed_time = 1ms;
+  EXPECT_EQ(scheduler_.ChooseCopyCount(round), 3);
 }
 
-TEST_F(FullLinkTest, HedgesAStragglerWhoseThirdCopyWasOmitted) {
-  store_->SetDelay(400ms);
-  SubmitRead(100 * kKiB, MakeNewQueryOptions());
-  monitor_.ReportSurge();
-  runtime_.SleepFor(100ms);
-  EXPECT_EQ(CountRequests(), 2);
-  runtime_.SleepFor(100ms);
+TEST_F(FullLinkTest, HedgesAStragglerUpToTheCopyCountOfTheBudget) {
+  store_->SetDelay(700ms);
+  SubmitRead(kKiB, {.copy_count = 3});
+  runtime_.SleepFor(1s);
   EXPECT_EQ(CountRequests(), 3);
+  monitor_.ReportSurge();
+  SubmitRead(kKiB, {.copy_count = 3});
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(CountRequests(), 3 + 6);
 }
 
 TEST_F(FullLinkTest, ScansWaitForTheFirstTwoRoundsOfASurge) {

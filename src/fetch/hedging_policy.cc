@@ -12,10 +12,8 @@ constexpr double kLastRoundQuantile = 0.95;
 // The weight of a round's mean time, relative to its time past the target.
 constexpr double kMeanTimeWeight = 0.2;
 constexpr double kMaxMeanTimeExcessRequestCount = 200;
-// Of the price of a first copy. A duplicate is not decoded, and a large one is cancelled.
-constexpr double kDuplicatePriceFraction = 0.9;
-// Likewise on a full link, whose prices are high enough to stop speculation (journal/full-link.md).
-constexpr double kFullLinkDuplicatePriceFraction = 0.04;
+// All wakes of a surge send their first round at once, so they share the ready connections.
+constexpr int kMaxFirstRoundCopyCount = 3;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
 constexpr double kMaxPriceDoublingCount = 6;
 // The budget covers this mean number of distinct requests for each query. It would end hedging on a
@@ -40,20 +38,20 @@ constexpr double kMaxLateHedgeBurstCount = 16;
 }  // namespace
 
 int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
-                                   Bottleneck bottleneck) {
-  if (options_.max_copy_count == 1 || round.priority >= Priority::kBackground ||
-      round.request_count == 0) {
+                                   const TrafficBudget& budget) {
+  int max_copy_count = GetMaxCopyCount(budget);
+  if (max_copy_count == 1 || round.priority >= Priority::kBackground || round.request_count == 0) {
     return 1;
   }
   const FetchSize size{round.request_count, round.byte_count};
-  if (bottleneck > Bottleneck::kLink) {
+  if (budget.saves_requests) {
     const bool is_cheap = size.request_count == 1 && size.byte_count <= kMaxSaturatedHedgeBytes;
     return 1 + (round.is_last_round && is_cheap && !latency_model_.AreCopiesCorrelated());
   }
   // The misses of awake databases are most of a fleet's reads, so they get few duplicates.
-  const int max_copy_count = round.is_first_traffic && round.is_last_round
-                                 ? 1 + (round.request_count <= kMaxHedgedMissRequestCount)
-                                 : options_.max_copy_count;
+  if (round.is_first_traffic && round.is_last_round) {
+    max_copy_count = 1 + (round.request_count <= kMaxHedgedMissRequestCount);
+  }
   if (!latency_model_.HasEstimate()) {
     return std::min(max_copy_count, cost_model.ChooseCopyCount(size));
   }
@@ -63,7 +61,8 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
         round.request_count <= 2 && ++correlated_round_count_ % kCorrelatedRoundsPerProbe == 0;
     return is_probe ? 2 : 1;
   }
-  const double copy_price_ms = GetCopyPriceMs(size, cost_model, bottleneck);
+  if (IsFirstRound(round)) max_copy_count = std::min(max_copy_count, kMaxFirstRoundCopyCount);
+  const double copy_price_ms = GetCopyPriceMs(size, cost_model, budget);
   const double slack_ms = GetTargetSlackMs(round);
   // The mean gets only the part of the request budget that the tail leaves. Under load it has no
   // weight, because the CPU time of its duplicates raises the tail latency.
@@ -85,28 +84,30 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
   return best_copy_count;
 }
 
-int HedgingPolicy::GetUsefulCopyCount() const {
-  const bool can_hedge = !latency_model_.AreCopiesCorrelated();
-  return can_hedge ? options_.max_copy_count : 1;
+int HedgingPolicy::GetUsefulCopyCount(const TrafficBudget& budget) const {
+  const bool can_hedge = !budget.saves_bytes && !latency_model_.AreCopiesCorrelated();
+  return can_hedge ? GetMaxCopyCount(budget) : 1;
 }
 
 double HedgingPolicy::GetCopyPriceMs(FetchSize size, const CostModel& cost_model,
-                                     Bottleneck bottleneck) const {
-  // The request budget limits the store's fees, to which a herd adds little.
-  if (bottleneck == Bottleneck::kLink) {
-    size.byte_count = std::min(size.byte_count, size.request_count * kMaxFullLinkDrainBytes);
-    return kFullLinkDuplicatePriceFraction * ToMilliseconds(cost_model.GetPrice(size));
+                                     const TrafficBudget& budget) const {
+  if (size.byte_count / size.request_count > budget.max_drain_bytes) {
+    size.byte_count = size.request_count * budget.max_drain_bytes;
   }
-  return kDuplicatePriceFraction * ToMilliseconds(cost_model.GetPrice(size)) *
-         std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling);
+  // The request budget limits the store's fees, to which a herd adds little.
+  const double excess_count = budget.saves_bytes ? 0 : excess_request_count_;
+  return budget.duplicate_price_fraction * ToMilliseconds(cost_model.GetPrice(size)) *
+         std::exp2(excess_count / kExcessRequestsPerPriceDoubling);
+}
+
+bool HedgingPolicy::IsFirstRound(const RoundDescription& round) const {
+  return ToMilliseconds(round.elapsed_time) < latency_model_.GetQuantileMs(0);
 }
 
 double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {
-  const double elapsed_ms = ToMilliseconds(round.elapsed_time);
-  const bool is_first_round = elapsed_ms < latency_model_.GetQuantileMs(0);
-  if (is_first_round || !round.is_last_round) return 0;
+  if (IsFirstRound(round) || !round.is_last_round) return 0;
   return latency_model_.GetQuantileMs(kFirstRoundQuantile) +
-         latency_model_.GetQuantileMs(kLastRoundQuantile) - elapsed_ms;
+         latency_model_.GetQuantileMs(kLastRoundQuantile) - ToMilliseconds(round.elapsed_time);
 }
 
 // A round ends with the slowest of its requests, each of which ends with its fastest copy.

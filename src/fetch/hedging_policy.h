@@ -5,10 +5,6 @@
 
 namespace coldpage {
 
-// On a full link, the other copies of a larger reply are cancelled when one copy starts to arrive.
-// Each then costs its connection and about this many bytes.
-inline constexpr uint64_t kMaxFullLinkDrainBytes = 64 * kKiB;
-
 // Decides when a GET is sent more than once. Not thread-safe.
 //
 // A round gets the copy count that minimizes the expected time by which its query exceeds a target,
@@ -22,9 +18,12 @@ class HedgingPolicy {
       : latency_model_(latency_model), options_(options) {}
 
   int ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
-                      Bottleneck bottleneck);
-  // Returns the most copies that ChooseCopyCount gives a round in order to shorten it.
-  int GetUsefulCopyCount() const;
+                      const TrafficBudget& budget);
+  int GetMaxCopyCount(const TrafficBudget& budget) const {
+    return std::min(options_.max_copy_count, budget.max_copy_count);
+  }
+  // Returns the most copies that a plan can expect for each of its requests.
+  int GetUsefulCopyCount(const TrafficBudget& budget) const;
 
   // Returns the time without a reply after which a request is a straggler.
   Duration GetLateHedgeDelay() const;
@@ -37,7 +36,9 @@ class HedgingPolicy {
   void RecordRequest(bool is_query_request, bool is_duplicate);
 
  private:
-  double GetCopyPriceMs(FetchSize size, const CostModel& cost_model, Bottleneck bottleneck) const;
+  double GetCopyPriceMs(FetchSize size, const CostModel& cost_model,
+                        const TrafficBudget& budget) const;
+  bool IsFirstRound(const RoundDescription& round) const;
   double GetTargetSlackMs(const RoundDescription& round) const;
   double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count,
                             double mean_time_weight) const;

@@ -16,6 +16,20 @@ Bottleneck LoadMonitor::GetBottleneck() const {
   return static_cast<Bottleneck>(index);
 }
 
+const TrafficBudget& LoadMonitor::GetBudget() const {
+  switch (GetBottleneck()) {
+    case Bottleneck::kLink:
+      return kFullLinkBudget;
+    case Bottleneck::kCpu:
+      return kFullCpuBudget;
+    case Bottleneck::kRequestRate:
+      return kThrottledBudget;
+    case Bottleneck::kNone:
+      break;
+  }
+  return GetState() == LoadState::kIdle ? kIdleBudget : kBusyBudget;
+}
+
 void LoadMonitor::ReportLoad(LoadState state, Bottleneck bottleneck) {
   if (state == LoadState::kIdle) return;
   const TimePoint now = runtime_.GetTime();

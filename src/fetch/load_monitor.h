@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 
+#include "fetch/traffic_budget.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -35,6 +36,7 @@ class LoadMonitor {
   LoadState GetState() const;
   // Returns kNone exactly if the state is below kSaturated.
   Bottleneck GetBottleneck() const;
+  const TrafficBudget& GetBudget() const;
   // Keeps the state at or above `state`, which is at most kSaturated, for a second. `bottleneck` is
   // the cause of kSaturated, and is not kNone.
   void ReportLoad(LoadState state, Bottleneck bottleneck = Bottleneck::kCpu);

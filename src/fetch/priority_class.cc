@@ -41,11 +41,10 @@ Status PriorityClass::CheckQueueLimits(const std::string& tenant, uint64_t uploa
                    queue.GetItemCount(), queue.GetItemCount(tenant), queued_upload_bytes);
 }
 
-bool PriorityClass::HasFreeSlot(Bottleneck bottleneck) const {
+bool PriorityClass::HasFreeSlot(const TrafficBudget& budget) const {
   const ClassLimits& limits = GetLimits(priority);
-  // A full link has room for the many small ranges of a wide join.
-  const double request_share = bottleneck > Bottleneck::kLink ? limits.saturated_share : 1;
-  const double byte_share = bottleneck != Bottleneck::kNone ? limits.saturated_share : 1;
+  const double request_share = budget.saves_requests ? limits.saturated_share : 1;
+  const double byte_share = budget.saves_bytes ? limits.saturated_share : 1;
   return in_flight_count < request_share * limits.max_in_flight_count &&
          active_bytes < byte_share * limits.max_active_bytes;
 }

@@ -13,7 +13,7 @@ struct PriorityClass {
   // Returns kOverloaded if the queue cannot take another request of `tenant`.
   Status CheckQueueLimits(const std::string& tenant, uint64_t upload_bytes) const;
   // Returns whether another request can start. The last one to start may exceed the byte limit.
-  bool HasFreeSlot(Bottleneck bottleneck) const;
+  bool HasFreeSlot(const TrafficBudget& budget) const;
 
   Priority priority = Priority::kControl;
   FairQueue queue;

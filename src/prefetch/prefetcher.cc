@@ -190,8 +190,11 @@ uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, Priority large_p
   const uint64_t byte_count = batch.pages.size() < GetFirstBatchPageCount()
                                   ? snapshot_->EstimateFetchBytes(batch.pages)
                                   : snapshot_->GetView().EstimateStoredBytes(batch.pages);
-  const Priority priority =
-      byte_count > kMaxInteractiveBytes ? large_priority : Priority::kInteractive;
+  const bool is_interactive =
+      byte_count <= kMaxInteractiveBytes ||
+      (batch.is_last && large_priority == Priority::kLarge &&
+       byte_count <= scheduler_.GetLoadMonitor().GetBudget().max_interactive_bytes);
+  const Priority priority = is_interactive ? Priority::kInteractive : large_priority;
   request_.round.push_back(snapshot_->FetchPages(
       batch.pages, context.Derive(std::max(priority, context.priority), batch.reason),
       is_last_round));

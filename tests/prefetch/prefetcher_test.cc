@@ -258,13 +258,27 @@ TEST_P(ScanTest, KeepsABoundedWindowInFront) {
   EXPECT_LT(result.max_unread_page_count, result.read_page_count);
 }
 
-TEST(ReadAheadTest, WindowGrowsWithTheScanUnderLoad) {
-  TestDatabase database(R"(
+// Each row fills a page, and does not compress.
+TestDatabase& GetFileDatabase() {
+  static TestDatabase database(R"(
     CREATE TABLE files(body BLOB);
     WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 6000)
     INSERT INTO files SELECT randomblob(3500) FROM series;)");
-  const ReplayResult result =
-      database.Replay({{"SELECT count(*) FROM files"}}, {.costs = {.spare_fraction = 1.0 / 32}});
+  return database;
+}
+
+TEST(PriorityTest, OnlyScansWaitForTheOtherWakesOfASurge) {
+  const auto get_priority = [](int row_count) {
+    const std::string sql = fmt::format("SELECT body FROM files WHERE rowid <= {}", row_count);
+    return GetFileDatabase().Replay({{sql}}, {.starts_surge = true}).lowest_priority;
+  };
+  EXPECT_EQ(get_priority(500), Priority::kInteractive);
+  EXPECT_GT(get_priority(1500), Priority::kInteractive);
+}
+
+TEST(ReadAheadTest, WindowGrowsWithTheScanUnderLoad) {
+  const ReplayResult result = GetFileDatabase().Replay({{"SELECT count(*) FROM files"}},
+                                                       {.costs = {.spare_fraction = 1.0 / 32}});
   EXPECT_LE(result.round_count, 6) << result;
 }
 

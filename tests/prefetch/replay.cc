@@ -72,6 +72,7 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
                             bool /*is_last_round*/) override {
     result_.requested_bytes += EstimateFetchBytes(page_numbers);
     result_.request_count += EstimateFetchSize(page_numbers).request_count;
+    result_.lowest_priority = std::max(result_.lowest_priority, context.priority);
     result_.reasons.push_back(context.reason);
     for (const PageNumber page_number : page_numbers) {
       if (IsPageRequested(page_number)) continue;

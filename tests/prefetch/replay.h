@@ -33,6 +33,7 @@ struct ReplayResult {
   size_t request_count = 0;          // If the ranges were merged.
   double planning_milliseconds = 0;  // CPU time.
   std::vector<std::string> reasons;
+  Priority lowest_priority = Priority::kInteractive;  // Of the fetches of pages.
   std::vector<SectionUse> sections;
   std::set<JoinColumn> join_columns;
 
