@@ -59,10 +59,19 @@ Over TLS on 4 CPUs of a machine whose load average was 30 to 80, one run each. T
 | The 25 searches in a herd of 273 wakes: p50; maximum | 327; 408 | 242; 314 |
 | That herd's p99 | 381 | 293 |
 
+The held-out `suite-uuid`, with the usual mix of sizes, in three alternating runs on the same 4 CPUs at a load average of about 60. A replay has 30 searches among 313 wakes.
+
+| ms | Before | After |
+|---|---|---|
+| Steady searches, maximum | 313, 275, 292 | 292, 286, 263 |
+| All steady wakes, p99 | 262, 266, 268 | 267, 265, 242 |
+| Searches in a herd, maximum | 389, 484, 377 | 334, 305, 318 |
+| That herd's p99 | 371, 409, 356 | 334, 318, 318 |
+
 ## Costs
 
 The section has 2.2 MB for the 15 MB index of the 200 MB tenant, and 6.7 MB for the notes application's 50 MB. That is 0.011 and 0.029 of the files.
-An import, a rebuild and a fork write up to 65 more objects for each index.
+An import of either takes about a tenth longer. An import, a rebuild and a fork write up to 65 more objects for each index.
 
 ## Failures
 

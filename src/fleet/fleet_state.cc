@@ -278,9 +278,9 @@ class StoredFleetState final : public FleetState {
     RecordSectionUses(references.table_set_hash, database_size, implicit_uses, day);
   }
 
-  void RecordIndirectTables(std::span<const SchemaEntry> schema) override {
+  void RecordIndirectTables(std::span<const SchemaEntry> schema, bool is_imported) override {
     const uint32_t day = GetDay();
-    uint64_t checksum = day;
+    uint64_t checksum = 2 * uint64_t{day} + is_imported;
     for (const SchemaEntry& entry : schema) {
       if (HasIndirectTables(entry)) checksum = ComputeChecksum(entry.sql, checksum);
     }
@@ -297,9 +297,11 @@ class StoredFleetState final : public FleetState {
       uses.reserve(table_ids.size());
       for (const uint16_t table_id : table_ids)
         uses.push_back({{.name = std::to_string(table_id)}});
+      if (uses.empty()) continue;
+      const uint64_t fingerprint = GetViewFingerprint(ComputeNameId(entry.name));
       const MutexLock lock(mutex_);
-      if (!uses.empty())
-        RecordSectionUses(GetViewFingerprint(ComputeNameId(entry.name)), 0, uses, day);
+      RecordSectionUses(fingerprint, 0, uses, day);
+      statement_shards_[fingerprint % kStatementShardCount].has_unstored_changes |= is_imported;
     }
   }
 

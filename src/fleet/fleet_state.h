@@ -79,8 +79,9 @@ class FleetState {
                                std::span<const SectionUse> sections,
                                const TableBucketSet& buckets = {}) = 0;
   // Records the tables that each view and full-text table of `schema` reads, which the text of a
-  // statement on it does not name.
-  virtual void RecordIndirectTables(std::span<const SchemaEntry> schema) = 0;
+  // statement on it does not name. Without `is_imported`, only a process that has loaded the state
+  // stores them.
+  virtual void RecordIndirectTables(std::span<const SchemaEntry> schema, bool is_imported) = 0;
   // Ignores a statement that RecordStatement has not added.
   virtual void RecordStepCount(uint64_t fingerprint, uint32_t step_count) = 0;
   // Records a seek key column for which the join index had no section.

@@ -330,14 +330,14 @@ TEST(SizeTableTest, RefusesTwoEntriesForOneHash) {
 }
 
 TEST_F(FleetStateTest, PredictsThePartsOfTheTablesBehindViews) {
-  const auto writer = StartNode();
+  const auto writer = FleetState::Create(scheduler_);
   writer->RecordSizeClass("large", {.database_bytes = kGiB, .boot_part_count = kTableBucketCount});
   const std::vector<SchemaEntry> schema = {
       {"view", "inner_view", "", 0, "CREATE VIEW inner_view AS SELECT * FROM orders, outer_view"},
       {"view", "outer_view", "", 0, "CREATE VIEW outer_view AS SELECT * FROM inner_view, search"},
       {"table", "search", "", 0, "CREATE VIRTUAL TABLE search USING fts5(a, content = notes)"},
       {"view", "other_view", "", 0, "CREATE VIEW other_view AS SELECT * FROM invoices"}};
-  writer->RecordIndirectTables(schema);
+  writer->RecordIndirectTables(schema, /*is_imported=*/true);
   ASSERT_OK(writer->StoreChanges());
   const std::string names = PredictNames(*StartNode(), {"SELECT * FROM Outer_View"}) + " ";
   const auto has_part = [&](std::string_view table_name) {

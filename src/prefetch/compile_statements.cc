@@ -93,7 +93,7 @@ CompiledStatements CompileStatements(PlannerConnection& connection, PageReader& 
     all_buckets |= explained.buckets;
   }
   if (fleet_state != nullptr && connection.GetSnapshot().GetView().GetBootParts() != nullptr) {
-    fleet_state->RecordIndirectTables(connection.GetSchema());
+    fleet_state->RecordIndirectTables(connection.GetSchema(), /*is_imported=*/false);
   }
   // SQLite's own read reports an error.
   if (!connection.GetSnapshot().LoadTableParts(all_buckets, context).ok()) return {};

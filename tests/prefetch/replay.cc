@@ -29,7 +29,7 @@ class RecordingFleetState final : public FleetState {
     result_.sections.insert(result_.sections.end(), sections.begin(), sections.end());
     on_statement_();
   }
-  void RecordIndirectTables(std::span<const SchemaEntry>) override {}
+  void RecordIndirectTables(std::span<const SchemaEntry>, bool) override {}
   std::optional<double> PredictStepCount(uint64_t) const override { return std::nullopt; }
   void RecordStepCount(uint64_t, uint32_t) override {}
   void RecordJoinColumn(const JoinColumn& column) override { result_.join_columns.insert(column); }

@@ -9,6 +9,7 @@
 
 #include "db/transfer/transfer.h"
 
+#include "btree/tree.h"
 #include "db/commit/cleanup_markers.h"
 #include "db/commit/replay_memory.h"
 #include "db/manifest/page_checksums.h"
@@ -159,6 +160,15 @@ Result<PageChecksums> DownloadPageChecksums(EngineContext& engine,
                               memory.concurrency);
 }
 
+// A schema that cannot be read costs only a round of the first statement on each view.
+void RecordImportedViews(EngineContext& context, PageSource& pages) {
+  const Result<DatabaseHeader> header = ReadDatabaseHeader(pages);
+  if (!header.ok()) return;
+  if (const Result<std::vector<SchemaEntry>> schema = ReadSchema(pages, *header); schema.ok()) {
+    context.fleet_state->RecordIndirectTables(*schema, /*is_imported=*/true);
+  }
+}
+
 Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_manifest,
                        ImportFile file, const TransferOptions& options) {
   EngineContext& context = database.GetEngine();
@@ -181,6 +191,7 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
     if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
     ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
     RETURN_IF_ERROR(snapshot->LoadBootParts(GetTransferContext()));
+    if (snapshot->GetView().GetBootParts() != nullptr) RecordImportedViews(context, pages);
     // Another import can use the CPUs during the remaining rounds, which hold the hydration copy.
     file.ClosePages(options);
     memory.ShrinkReservation(2 * GetObjectBytes(content));
