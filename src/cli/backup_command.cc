@@ -1,6 +1,7 @@
 #include "cli/bulk_job.h"
 #include "cli/command_engine.h"
 #include "cli/commands.h"
+#include "cli/transfer_meter.h"
 #include "db/transfer/backup.h"
 #include "format/keys.h"
 
@@ -36,6 +37,9 @@ Status RunBackup(Engine& engine, const BackupArguments& arguments) {
   std::erase_if(names, [&](const auto& name) { return !shard.ContainsDatabase(name); });
   return RunBulkJob(names, arguments.bulk, {"backup", "unchanged", &backup.GetCopiedBytes()},
                     [&](const std::string& name) -> Result<ItemOutcome> {
+                      // The job's own progress counts finished databases.
+                      std::optional<TransferMeter> meter;
+                      if (names.size() == 1) meter.emplace("backup", engine.GetScheduler());
                       ASSIGN_OR_RETURN(const bool is_copied, backup.CopyDatabase(name));
                       return is_copied ? ItemOutcome::kDone : ItemOutcome::kSkipped;
                     });

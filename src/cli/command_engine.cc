@@ -1,5 +1,6 @@
 #include "cli/command_engine.h"
 
+#include "cli/transfer_meter.h"
 #include "db/lifecycle/lifecycle.h"
 #include "db/manifest/version_selector.h"
 #include "util/log.h"
@@ -30,7 +31,10 @@ Status RunWithEngines(const CommandLine& command_line, EngineOptions options,
   Status status = run(*engine, leased_engine);
   std::fflush(stdout);
   // Only background work can fail here, which must not make a saved commit look failed.
-  if (const Status shutdown_status = engine->Shutdown(); !shutdown_status.ok()) {
+  TransferMeter meter("background work", engine->GetScheduler());
+  const Status shutdown_status = engine->Shutdown();
+  meter.Stop();
+  if (!shutdown_status.ok()) {
     GetLogger().warn("shutdown: {}", shutdown_status.ToString());
   }
   return status;

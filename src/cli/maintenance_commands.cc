@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/retention_options.h"
 #include "cli/terminal.h"
+#include "cli/transfer_meter.h"
 
 namespace coldpage {
 namespace {
@@ -65,6 +66,7 @@ void AddMaintenanceCommands(CommandLine& command_line) {
       "compact", "Fold recent commits into groups by role", [&command_line, arguments] {
         return RunWithEngine(command_line, arguments->engine, [&](Engine& engine) {
           LoadObservedColumns(engine);
+          const TransferMeter meter("compact", engine.GetScheduler());
           return CompactDatabase(engine, arguments->database_name);
         });
       });

@@ -8,6 +8,7 @@
 #include "cli/script.h"
 #include "cli/script_output.h"
 #include "cli/script_validation.h"
+#include "cli/transfer_meter.h"
 #include "server/api/api_error.h"
 #include "sql/analysis.h"
 #include "sql/page_limit.h"
@@ -60,12 +61,18 @@ ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const 
       commit_end_offsets.resize(commit_count, end_offset);
     return output.FinishStatement();
   };
+  TransferMeter meter("sql", engine.GetScheduler());
+  const auto add_row = [&](sqlite3_stmt* row) {
+    meter.Stop();
+    output.AddRow(row);
+  };
   const Status status = RunRequest(**connection, sql, {}, [&] {
-    return RunStatements(**connection, sql, [&](sqlite3_stmt* row) { output.AddRow(row); },
+    return RunStatements(**connection, sql, add_row,
                          {.takes_writer_lock = takes_writer_lock,
                           .defers_commits = true,
                           .finish_statement = finish_statement});
   });
+  meter.Stop();
   output.PrintSavedRows();
   const bool has_rows = output.HasPrintedRows();
   const auto commit_count = (*connection)->GetSavedCommitCount();

@@ -168,6 +168,20 @@ def test_progress_is_drawn_only_on_terminal(programs: Programs, source_path: Pat
     os.close(controller)
 
 
+def test_long_statement_shows_its_transfers_on_terminal(programs: Programs) -> None:
+    programs.run_command("create", "slow")
+    controller, terminal = pty.openpty()
+    endless_sql = "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n FROM s) SELECT max(n) FROM s"
+    with subprocess.Popen([programs.executable, "sql", "slow", endless_sql],
+                          env=programs.environment, stderr=terminal) as process:
+        os.close(terminal)
+        try:
+            assert b"sql: 2 s, " in os.read(controller, 4096)
+        finally:
+            process.kill()
+    os.close(controller)
+
+
 def test_json_keeps_columns_of_the_same_name(programs: Programs) -> None:
     programs.run_command("create", "repeated")
     assert programs.query_json("sql", "repeated", "SELECT 1 AS id, 2 AS id, 3 AS id") == [
