@@ -31,6 +31,17 @@ Status PrepareDestination(DatabaseHandle& database) {
   return database.GetReader().GetTracker().Refresh().status();
 }
 
+// A manifest with a boot segment of format 4 must have the version that earlier releases refuse,
+// and this process can have read the store's format before its finalization.
+Status CheckStoreFormatAllows(EngineContext& engine, const ContentView& view) {
+  if (view.GetBootParts() == nullptr) return {};
+  RETURN_IF_ERROR(engine.probe.WaitForResult());
+  RETURN_IF_ERROR(engine.store_format.RefreshFormat());
+  if (engine.store_format.GetFeatures().has_boot_parts) return {};
+  return {StatusCode::kInvalidArgument,
+          "the database has a newer format than the store; run `coldpage upgrade --finalize`"};
+}
+
 // Publishes the Content that `upload_content` stores. Requires PrepareDestination.
 Result<ManifestPointer> ReplaceDatabase(
     DatabaseHandle& database, const ManifestCheck& check_manifest,
@@ -252,6 +263,7 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
     ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector, replay_memory));
     return {};
   }));
+  RETURN_IF_ERROR(CheckStoreFormatAllows(database->GetEngine(), snapshot->GetView()));
   if (!options.should_overwrite) {
     // A transaction of an existing database can hold the writer lock.
     RETURN_IF_ERROR(CheckIsNotLive(database->GetReader().GetTracker().GetLatest()->manifest));
