@@ -63,6 +63,7 @@ describes the present.
 - [wide-interior-levels.md](wide-interior-levels.md): Interior levels with wide rows
 - [commit-encoding.md](commit-encoding.md): Commit encoding
 - [flush-and-compaction.md](flush-and-compaction.md): Flush and compaction
+- [incremental-compaction.md](incremental-compaction.md): Compactions that keep parts and join index sections
 - [background-work.md](background-work.md): Background work: request depth and isolation
 - [full-text-import.md](full-text-import.md): Who decides about a full-text index that differs from its content
 - [bulk-paths.md](bulk-paths.md): Import, export and the other commands

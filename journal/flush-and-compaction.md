@@ -97,3 +97,4 @@ compaction still reads it.
 ## Limits
 
 - A compaction uploads each changed join index section whole. Those are most of its 34 MB at 2 GB.
+  [incremental-compaction.md](incremental-compaction.md) avoids that for a tree with few changes.

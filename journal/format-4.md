@@ -62,8 +62,8 @@ A view that a migration adds is known from the next plan on any migrated tenant.
 ## What the format leaves room for
 
 **Incremental compaction.** Each reference in the part list has its own object identity. A compaction can therefore keep the parts whose
-tables did not change, in the object that has them, and write only the head and the others. Readers already follow such references. The writer
-still stores every part in the new object, and skips only the PUTs of unchanged copies.
+tables did not change, in the object that has them, and write only the head and the others. Readers already follow such references, and
+[incremental-compaction.md](incremental-compaction.md) describes the writer.
 
 **Encryption.** A part is checked as a whole, against a checksum in the head, as the head is against the manifest. So it can be encrypted as one block
 with the key of the object that its reference names, and its copy under `sections/` can be the same ciphertext. The names of the copies

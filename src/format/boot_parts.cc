@@ -89,6 +89,11 @@ Status BootParts::InstallPart(size_t part_index, Bytes bytes) const {
   return {};
 }
 
+std::shared_ptr<const Segment> BootParts::GetPart(size_t part_index) const {
+  const MutexLock lock(mutex_);
+  return parts_[part_index];
+}
+
 Result<PagePlacement> BootParts::GetPlacement(PageNumber page_number) const {
   MutexLock lock(mutex_);
   const auto block = part_indexes_.find(page_number / kPagesPerBlock);

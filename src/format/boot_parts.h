@@ -4,7 +4,8 @@
 // its tables. A part is an ordinary segment. docs/storage-format.md has the encoding.
 //
 // Invariants:
-//  1. Each page of the boot segment is in the head or in exactly one part. Which one is only a
+//  1. The head supplies each page that it has. Any other is in at most one part. Which one is only
+//  a
 //     hint, so a lookup that finds no page is conclusive only if every part is installed.
 //  2. An installed part matches its checksum in the head, and stays installed.
 
@@ -44,6 +45,8 @@ class BootParts {
   // Returns kCorrupt unless `bytes` are those of the part.
   Status InstallPart(size_t part_index, Bytes bytes) const;
 
+  // Returns null unless the part is installed.
+  std::shared_ptr<const Segment> GetPart(size_t part_index) const;
   // Returns a hole only if no part has the page. See IsMissingPartError.
   Result<PagePlacement> GetPlacement(PageNumber page_number) const;
   // Those of the installed parts.

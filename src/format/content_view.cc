@@ -317,10 +317,15 @@ bool IsSameSegment(const SegmentRef& left, const SegmentRef& right) {
 }
 
 uint64_t GetBootBytes(const Content& content) {
-  const auto object =
-      std::ranges::find(content.objects(), content.boot().object_identity(), &ObjectRef::identity);
-  return std::max(content.boot().length(),
-                  object == content.objects().end() ? 0 : object->segment_bytes());
+  uint64_t byte_count = 0;
+  for (const ObjectRef& object : content.objects()) {
+    // A compaction can have kept parts in the objects of earlier boot segments.
+    if (object.identity() == content.boot().object_identity() ||
+        object.role() == GROUP_ROLE_METADATA) {
+      byte_count += object.segment_bytes();
+    }
+  }
+  return std::max(content.boot().length(), byte_count);
 }
 
 uint64_t GetObjectBytes(const Content& content) {

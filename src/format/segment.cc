@@ -48,11 +48,19 @@ void SegmentBuilder::AddFrame(const FrameLocation& location,
   frame_page_counts_.push_back(page_numbers.size());
 }
 
-void SegmentBuilder::VisitPageSizes(const std::function<void(PageNumber, uint64_t)>& visit) const {
+void SegmentBuilder::VisitPages(
+    const std::function<void(PageNumber, const PagePlacement&)>& visit) const {
   for (const auto& [page_number, encoded_page] : embedded_pages_) {
-    visit(page_number, kPageMapEntryBytes + kOffsetBitWidth / 8 + encoded_page.size());
+    visit(page_number, {.encoded_page = encoded_page});
   }
-  for (const PageMapEntry& page : frame_pages_) visit(page.page_number, kPageMapEntryBytes);
+  for (const PageMapEntry& page : frame_pages_) {
+    visit(page.page_number, {.frame = frames_[page.position]});
+  }
+}
+
+uint64_t SegmentBuilder::EstimatePageBytes(const PagePlacement& placement) {
+  return kPageMapEntryBytes +
+         (placement.frame ? 0 : kOffsetBitWidth / 8 + placement.encoded_page.size());
 }
 
 std::vector<SegmentBuilder> SegmentBuilder::Split(

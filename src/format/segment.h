@@ -37,8 +37,9 @@ class SegmentBuilder {
   void SetBootParts(std::vector<SegmentRef> references) { boot_parts_ = std::move(references); }
 
   bool IsEmpty() const { return embedded_pages_.empty() && frames_.empty(); }
-  // Passes each page to `visit`, with about the bytes that it adds to the segment.
-  void VisitPageSizes(const std::function<void(PageNumber, uint64_t)>& visit) const;
+  void VisitPages(const std::function<void(PageNumber, const PagePlacement&)>& visit) const;
+  // Returns about the bytes that a page adds to a segment.
+  static uint64_t EstimatePageBytes(const PagePlacement& placement);
   // Distributes the pages among `builder_count` builders, which have no join index data.
   std::vector<SegmentBuilder> Split(size_t builder_count,
                                     const std::function<size_t(PageNumber)>& get_builder_index) &&;

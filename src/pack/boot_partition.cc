@@ -5,6 +5,7 @@
 
 #include "join_index/format/directory.h"
 #include "join_index/format/overflow_section.h"
+#include "pack/kept_parts.h"
 
 namespace coldpage {
 namespace {
@@ -44,9 +45,9 @@ size_t ChoosePartCount(std::vector<uint64_t> bucket_bytes, const LayoutOptions& 
 
 }  // namespace
 
-Result<std::vector<BootPart>> SplitBootSegment(SegmentBuilder& segment, const LayoutPlan& plan,
-                                               const LayoutOptions& layout,
-                                               uint64_t object_identity, uint64_t offset) {
+Result<BootPartition> SplitBootSegment(SegmentBuilder& segment, const LayoutPlan& plan,
+                                       const ContentView* previous, const LayoutOptions& layout,
+                                       uint64_t object_identity, uint64_t offset) {
   std::vector<uint16_t> page_buckets = plan.page_buckets;
   std::vector<TreeEntry> trees = DecodeDirectory(segment.GetJoinIndexData());
   std::erase_if(trees,
@@ -57,8 +58,8 @@ Result<std::vector<BootPart>> SplitBootSegment(SegmentBuilder& segment, const La
               std::min<size_t>(page_buckets.size(), plan.first_read_page_count + 1), kHeadBucket);
 
   std::vector<uint64_t> bucket_bytes(kHeadBucket + 1);
-  segment.VisitPageSizes([&](PageNumber page, uint64_t byte_count) {
-    bucket_bytes[page_buckets[page]] += byte_count;
+  segment.VisitPages([&](PageNumber page, const PagePlacement& placement) {
+    bucket_bytes[page_buckets[page]] += SegmentBuilder::EstimatePageBytes(placement);
   });
   for (const TreeEntry& tree : trees) {
     bucket_bytes[page_buckets[tree.root_page]] += EncodeDirectory({tree}).size();
@@ -66,25 +67,40 @@ Result<std::vector<BootPart>> SplitBootSegment(SegmentBuilder& segment, const La
   const size_t part_count = ChoosePartCount(std::move(bucket_bytes), layout);
   if (part_count == 0) {
     segment.SetBootParts({});
-    return std::vector<BootPart>();
+    return BootPartition();
   }
 
   // The index `part_count` stands for the head.
   const auto get_part_index = [&](PageNumber page) -> size_t {
     return page_buckets[page] == kHeadBucket ? part_count : page_buckets[page] % part_count;
   };
-  std::vector<SegmentBuilder> builders = std::move(segment).Split(part_count + 1, get_part_index);
-  std::vector<std::vector<TreeEntry>> part_trees(builders.size());
+  std::vector<std::vector<TreeEntry>> part_trees(part_count + 1);
   for (TreeEntry& tree : trees)
     part_trees[get_part_index(tree.root_page)].push_back(std::move(tree));
+  std::vector<Bytes> directories(part_count + 1);
+  for (size_t index = 0; index < directories.size(); ++index) {
+    if (!part_trees[index].empty()) directories[index] = Bytes(EncodeDirectory(part_trees[index]));
+  }
+  KeptParts kept{std::vector<bool>(part_count), std::vector<bool>(page_buckets.size())};
+  if (previous != nullptr) {
+    ASSIGN_OR_RETURN(kept,
+                     ChoosePartsToKeep(*previous, segment, std::span(directories).first(part_count),
+                                       get_part_index, layout));
+  }
+  std::vector<SegmentBuilder> builders = std::move(segment).Split(
+      part_count + 1,
+      [&](PageNumber page) { return kept.is_replaced[page] ? part_count : get_part_index(page); });
   for (size_t index = 0; index < builders.size(); ++index) {
-    if (part_trees[index].empty()) continue;
-    builders[index].SetJoinIndexData(Bytes(EncodeDirectory(part_trees[index])));
+    builders[index].SetJoinIndexData(directories[index]);
   }
   std::vector<BootPart> parts(part_count);
   std::vector<SegmentRef> references(part_count);
   for (size_t index = 0; index < part_count; ++index) {
-    if (builders[index].IsEmpty()) continue;
+    if (kept.is_kept[index]) {
+      references[index] = previous->GetBootParts()->GetReferences()[index];
+      continue;
+    }
+    if (builders[index].IsEmpty() && directories[index].empty()) continue;
     ASSIGN_OR_RETURN(std::string bytes, std::move(builders[index]).Build());
     references[index] = DescribeSegment(object_identity, offset, bytes);
     offset += bytes.size();
@@ -92,7 +108,7 @@ Result<std::vector<BootPart>> SplitBootSegment(SegmentBuilder& segment, const La
   }
   segment = std::move(builders.back());
   segment.SetBootParts(std::move(references));
-  return parts;
+  return BootPartition{std::move(parts), std::move(kept.objects)};
 }
 
 }  // namespace coldpage

@@ -5,6 +5,7 @@
 
 #include "format/page_codec.h"
 #include "pack/boot_partition.h"
+#include "pack/kept_parts.h"
 #include "pack/page_reader.h"
 #include "util/checksum.h"
 
@@ -81,7 +82,10 @@ class LayerWriter {
 
   Result<WrittenLayer> Write() && {
     groups_ = SplitIntoGroups(plan_.sequences, source_.GetPageSize(), context_.layout);
-    if (groups_.size() > 1) groups_.emplace_back();
+    const bool has_large_part =
+        options_.previous != nullptr && HasLargeBootPart(*options_.previous, context_.layout);
+    if (groups_.size() > 1 || (has_large_part && !groups_[0].page_numbers.empty()))
+      groups_.emplace_back();
     for (Group& group : groups_) {
       group.object.set_identity(context_.runtime.GenerateRandom());
       group.object.set_page_count(group.page_numbers.size());
@@ -93,16 +97,25 @@ class LayerWriter {
     RETURN_IF_ERROR(RunInParallel(context_.runtime, 2, concurrency, [&](size_t index) {
       return index == 0 ? WriteGroups() : EncodeMetadata(plan_.embedded_pages);
     }));
-    WrittenLayer layer{.segment = segment_reference_};
+    WrittenLayer layer{.objects = std::move(kept_objects_), .segment = segment_reference_};
     for (Group& group : groups_) layer.objects.push_back(std::move(group.object));
     return layer;
   }
 
  private:
   Result<std::string> EncodeEmbeddedPage(PageNumber page_number, std::string_view page) const {
+    if (options_.previous != nullptr) {
+      ASSIGN_OR_RETURN(const PagePlacement stored, options_.previous->GetPlacement(page_number));
+      if (!stored.is_in_log && !stored.encoded_page.empty() && !IsPageDiff(stored.encoded_page)) {
+        return std::string(stored.encoded_page);
+      }
+    }
     std::string encoded = EncodePage(page);
     if (options_.diff_base == nullptr) return encoded;
-    ASSIGN_OR_RETURN(const Bytes base_page, options_.diff_base->ReadBootPage(page_number));
+    Result<Bytes> boot_page = options_.diff_base->ReadBootPage(page_number);
+    // A page that was added to the file is in no part.
+    if (IsMissingPartError(boot_page.status())) return encoded;
+    ASSIGN_OR_RETURN(const Bytes base_page, std::move(boot_page));
     if (base_page.empty()) return encoded;
     std::string diff = EncodePageDiff(page, base_page.view());
     return diff.size() < encoded.size() ? diff : encoded;
@@ -236,8 +249,11 @@ class LayerWriter {
     std::string body = std::move(last_group_frames_);
     std::vector<BootPart> parts;
     if (options_.store_boot_part) {
-      ASSIGN_OR_RETURN(parts,
-                       SplitBootSegment(segment_, plan_, context_.layout, identity, frame_bytes));
+      ASSIGN_OR_RETURN(BootPartition partition,
+                       SplitBootSegment(segment_, plan_, options_.previous, context_.layout,
+                                        identity, frame_bytes));
+      parts = std::move(partition.parts);
+      kept_objects_ = std::move(partition.kept_objects);
     }
     for (const BootPart& part : parts) body += part.bytes.view();
     ASSIGN_OR_RETURN(std::string segment, std::move(segment_).Build());
@@ -265,6 +281,7 @@ class LayerWriter {
   std::vector<Group> groups_;  // The last one holds the segment.
   std::string last_group_frames_;
   SegmentRef segment_reference_;
+  std::vector<ObjectRef> kept_objects_;
   std::atomic<size_t> remaining_part_count_ = 0;  // The groups and the metadata, until encoded.
   uint64_t total_page_count_ = 0;
   Mutex progress_mutex_;

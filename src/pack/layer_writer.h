@@ -16,15 +16,18 @@ struct LayerOptions {
   std::function<Result<Bytes>()> build_join_index;
   // Optional. Stores the hint of a part of the boot segment. Without it, the segment has no parts.
   std::function<Status(const SectionInfo&, Bytes)> store_boot_part;
+  // Optional. The version that a compaction rewrites, if the hints of its parts are intact. The new
+  // boot segment can then keep some of them.
+  const ContentView* previous = nullptr;
 };
 
 struct WrittenLayer {
-  std::vector<ObjectRef> objects;
+  std::vector<ObjectRef> objects;  // With those of kept parts.
   SegmentRef segment;
 };
 
 // Adds the pages of `plan` to `segment`, and uploads their groups and the segment. A single group
-// shares its object with the segment.
+// shares its object with the segment, unless a later compaction could keep a part of that.
 Result<WrittenLayer> WriteLayer(PageSource& source, const LayoutPlan& plan, SegmentBuilder segment,
                                 const LayerOptions& options, const PackContext& context);
 

@@ -23,6 +23,10 @@ class ObjectUploader {
 // A boot segment is split into parts if that saves a join this much.
 inline constexpr uint64_t kMinSavedBootBytes = 64 * kKiB;
 
+// A compaction can keep a part of this size, and the join index sections of a tree if they have
+// four times this size, although some of their pages have changed.
+inline constexpr uint64_t kMinKeptPartBytes = 256 * kKiB;
+
 // Sizes before compression. journal/frame-size.md has the measurements behind the defaults.
 struct LayoutOptions {
   uint64_t frame_bytes = 8 * kKiB;
@@ -33,6 +37,9 @@ struct LayoutOptions {
   uint64_t max_small_fanout_embedded_bytes = 32 * kMiB;
   bool allows_boot_parts = false;  // See StoreFeatures.
   uint64_t min_saved_boot_bytes = kMinSavedBootBytes;
+  uint64_t min_kept_part_bytes = kMinKeptPartBytes;
+  // The limit on the patch of the kept sections, which stays in the overlay.
+  uint64_t max_kept_patch_bytes = 128 * kKiB;
 };
 
 struct PackContext {
@@ -56,6 +63,7 @@ struct PackLimits {
   uint64_t max_log_bytes = 4 * kMiB;  // Commits wait for a flush above this.
   uint64_t compaction_overlay_bytes = 256 * kKiB;
   uint64_t min_saved_boot_bytes = kMinSavedBootBytes;
+  uint64_t min_kept_part_bytes = kMinKeptPartBytes;
 };
 
 // Packs every page of `pages` by B-tree role, and stores the join index sections.
@@ -73,10 +81,12 @@ enum class RewriteKind {
   kNone,
   kFlush,       // Moves the log into a delta group and a new overlay segment.
   kCompaction,  // Also folds delta groups into role groups, and rebuilds the boot segment and the
-                // join index. Groups with little garbage are kept.
+                // join index. Groups, parts and sections with few changes are kept.
 };
 
 RewriteKind GetDueRewrite(const Content& content, const PackLimits& limits);
+// Returns a `max_kept_patch_bytes` with which a compaction does not leave another one due.
+uint64_t GetMaxKeptPatchBytes(const PackLimits& limits);
 bool IsLogFull(const LogSize& log, const PackLimits& limits);
 bool IsLogFull(const Content& content, const PackLimits& limits);
 // Returns whether a database that is about to become idle stores enough garbage to be compacted.

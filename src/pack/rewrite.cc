@@ -80,12 +80,12 @@ struct BaseLayerInput {
   SegmentBuilder segment;               // With the frames that are kept.
   std::vector<PageNumber> moved_pages;  // In the order that is cheapest to read.
   JoinIndexReader* previous_join_index = nullptr;
-  // The names and checksums of the boot segment's parts whose hints the store has.
-  std::set<std::pair<std::string, uint64_t>> stored_parts;
+  const ContentView* previous_view = nullptr;  // See LayerOptions::previous.
   bool should_cache_frames = false;
 };
 
-// Writes role groups, the join index and a boot segment, and adds them to `content`.
+// Writes role groups, the join index and a boot segment, and adds them to `content`. The patch of
+// the sections that are kept although they are outdated becomes an overlay without pages.
 Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContext& context,
                       Content& content) {
   ASSIGN_OR_RETURN(PageInventory inventory,
@@ -94,12 +94,16 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
   ASSIGN_OR_RETURN(const LayoutPlan plan,
                    PlanBaseLayout(source, std::move(inventory), context.layout));
   SectionUploader sections(context);
+  std::string kept_patch;
   const auto build_join_index = [&]() -> Result<Bytes> {
     ASSIGN_OR_RETURN(
         Bytes directory,
         BuildJoinIndex(
             context.runtime, source,
             {.previous = input.previous_join_index,
+             .kept_patch = &kept_patch,
+             .kept_tree_limits = {4 * context.layout.min_kept_part_bytes,
+                                  context.layout.max_kept_patch_bytes},
              .observed_columns = context.observed_join_columns,
              .concurrency = context.concurrency,
              .store_section = std::bind_front(&SectionUploader::AddSection, &sections),
@@ -111,9 +115,16 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
   };
   LayerOptions options{.should_cache_frames = input.should_cache_frames,
                        .build_join_index = build_join_index};
+  std::set<std::pair<std::string, uint64_t>> stored_parts;  // Names and checksums.
+  if (input.previous_view != nullptr) {
+    for (const SectionInfo& part : ListBootParts(*input.previous_view)) {
+      stored_parts.emplace(part.name, part.checksum);
+    }
+  }
   if (context.layout.allows_boot_parts) {
+    options.previous = input.previous_view;
     options.store_boot_part = [&](const SectionInfo& part, Bytes bytes) {
-      if (input.stored_parts.contains({part.name, part.checksum})) return Status();
+      if (stored_parts.contains({part.name, part.checksum})) return Status();
       return context.loader.StoreSection(part, std::move(bytes));
     };
   }
@@ -121,17 +132,14 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
                    WriteLayer(source, plan, std::move(input.segment), options, context));
   AddObjects(layer.objects, content);
   *content.mutable_boot() = layer.segment;
+  if (kept_patch.empty()) return {};
+  SegmentBuilder segment(content.page_size(), content.page_count());
+  segment.SetJoinIndexData(Bytes(std::move(kept_patch)));
+  ASSIGN_OR_RETURN(const WrittenLayer overlay,
+                   WriteLayer(source, {}, std::move(segment), {.is_delta = true}, context));
+  AddObjects(overlay.objects, content);
+  *content.mutable_overlay() = overlay.segment;
   return {};
-}
-
-// Returns null if the join index has to be rebuilt from the pages.
-std::unique_ptr<JoinIndexReader> LoadJoinIndex(Snapshot& snapshot, const PackContext& context) {
-  if (snapshot.GetView().GetValidBootPageCount() == 0) return nullptr;
-  const std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
-  const Future<Status> fetched =
-      snapshot.FetchSections(sections, CreateFetchContext(context, "compaction: join index"));
-  if (!fetched.WaitForValue().ok() || context.loader.HasDamagedSections()) return nullptr;
-  return snapshot.OpenJoinIndex();
 }
 
 // Adds the groups that a compaction keeps to `result`, and returns the remaining work.
@@ -167,15 +175,16 @@ Result<BaseLayerInput> KeepGroups(const ContentView& view, const LayoutOptions& 
 
 Result<Content> CompactContent(const std::shared_ptr<Snapshot>& snapshot,
                                const PackContext& context) {
+  RETURN_IF_ERROR(snapshot->LoadBootParts(CreateFetchContext(context, "compaction")));
   Content result = CreateEmptyContent(snapshot->GetContent());
   ASSIGN_OR_RETURN(BaseLayerInput input, KeepGroups(snapshot->GetView(), context.layout, result));
-  const std::unique_ptr<JoinIndexReader> join_index = LoadJoinIndex(*snapshot, context);
-  input.previous_join_index = join_index.get();
-  if (!context.loader.HasDamagedSections()) {
-    for (const SectionInfo& part : ListBootParts(snapshot->GetView())) {
-      input.stored_parts.emplace(part.name, part.checksum);
-    }
+  const FetchContext section_context = CreateFetchContext(context, "compaction: join index");
+  IntactHints hints;
+  if (snapshot->GetView().GetValidBootPageCount() > 0) {
+    ASSIGN_OR_RETURN(hints, context.loader.FindIntactHints(*snapshot, section_context));
   }
+  input.previous_join_index = hints.join_index.get();
+  if (hints.has_boot_parts) input.previous_view = &snapshot->GetView();
   const auto source = CreatePageSource(snapshot, CreateFetchContext(context, "compaction"));
   RETURN_IF_ERROR(WriteBaseLayer(*source, std::move(input), context, result));
   return result;
@@ -221,6 +230,15 @@ Result<Content> FlushContent(const std::shared_ptr<Snapshot>& snapshot,
   ChangeSummary changes{.inherited_page_count = view.GetValidBootPageCount(),
                         .join_index_patches = view.GetJoinIndexPatches()};
   ASSIGN_OR_RETURN(changes.page_numbers, view.ListPagesChangedSinceBoot());
+  ASSIGN_OR_RETURN(const ChangeSummary log,
+                   view.SummarizeLog(view.GetContent().log_size(), snapshot->GetPageSize()));
+  // Only the commits of an earlier wake can have changed a table whose part is not installed.
+  if (std::ranges::any_of(log.page_numbers, [&](PageNumber page_number) {
+        return page_number <= changes.inherited_page_count &&
+               IsMissingPartError(view.ReadBootPage(page_number).status());
+      })) {
+    RETURN_IF_ERROR(snapshot->LoadBootParts(CreateFetchContext(context, "flush")));
+  }
   return WriteOverlay(snapshot, view, changes, context);
 }
 
@@ -277,7 +295,6 @@ Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, Rewrit
   const Content& content = snapshot->GetContent();
   if (content.page_count() == 0) return CreateEmptyContent(content);
   if (kind != RewriteKind::kCompaction && content.log().empty()) return content;
-  RETURN_IF_ERROR(snapshot->LoadBootParts(CreateFetchContext(context, "rewrite")));
   if (kind == RewriteKind::kCompaction || !content.has_boot() ||
       snapshot->GetView().GetValidBootPageCount() == 0) {
     return CompactContent(snapshot, context);

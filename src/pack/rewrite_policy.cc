@@ -96,6 +96,11 @@ RewriteKind GetDueRewrite(const Content& content, const PackLimits& limits) {
   return NeedsNewBootSegment(content) ? RewriteKind::kCompaction : RewriteKind::kFlush;
 }
 
+uint64_t GetMaxKeptPatchBytes(const PackLimits& limits) {
+  constexpr uint64_t kEmptySegmentBytes = 32;
+  return std::max(limits.compaction_overlay_bytes / 2, kEmptySegmentBytes) - kEmptySegmentBytes;
+}
+
 bool IsRewriteOverdue(const Content& content, const PackLimits& limits) {
   const ContentSizes sizes(content);
   return sizes.log.byte_count > 8 * limits.flush_log_bytes ||

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "snapshot/boot_hint_store.h"
+#include "snapshot/hint_check.h"
 #include "snapshot/section_bundle.h"
 #include "snapshot/striped_read.h"
 #include "util/cancellable_wait.h"
@@ -135,6 +136,10 @@ class CachingSnapshotLoader final : public SnapshotLoader,
                    const Content& destination_content) override {
     return hints_->CopyHints(dynamic_cast<CachedSnapshot&>(snapshot), destination_name,
                              destination_content);
+  }
+
+  Result<IntactHints> FindIntactHints(Snapshot& snapshot, const FetchContext& context) override {
+    return CheckStoredHints(stores_, snapshot, context);
   }
 
   bool HasRecentMisses() const override { return stores_.frames->HasRecentMisses(); }

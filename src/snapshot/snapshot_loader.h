@@ -69,6 +69,14 @@ SizeClass GetSizeClass(Snapshot& snapshot);
 Result<Bytes> ReadObjectRange(Snapshot& snapshot, uint64_t object_identity, ByteRange range,
                               const FetchContext& context);
 
+// What the hint keys are known to hold of one version.
+struct IntactHints {
+  std::unique_ptr<SectionSource> section_source;  // Of `join_index`. It blocks for the store.
+  // Omits the trees with a damaged section. Null if the join index has to be built from the pages.
+  std::unique_ptr<JoinIndexReader> join_index;
+  bool has_boot_parts = false;
+};
+
 struct SnapshotLoaderOptions {
   // Returns whether the database's current manifest references the object. Blocks. It is called
   // after the store reported the object missing.
@@ -134,6 +142,9 @@ class SnapshotLoader {
   // Returns whether a section, or the hint of a part, was found missing or outdated. A compaction
   // repairs it.
   virtual bool HasDamagedSections() const = 0;
+  // Checks the hints of `snapshot`, whose parts are installed. It downloads only a small join
+  // index. Blocks.
+  virtual Result<IntactHints> FindIntactHints(Snapshot& snapshot, const FetchContext& context) = 0;
   // Returns whether a foreground read requested a frame in the last few seconds.
   virtual bool HasRecentMisses() const = 0;
   // Returns whether the memory and disk caches hold every segment of `content`.

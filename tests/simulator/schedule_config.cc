@@ -83,6 +83,7 @@ EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
                          .max_log_bytes = random.DrawOneOf<uint64_t>({1500, 100'000, 100'000}),
                          .compaction_overlay_bytes = random.DrawOneOf<uint64_t>({40, 150, 4000})};
   if (options.pack_limits.flush_log_bytes < 4000) options.pack_limits.min_saved_boot_bytes = 0;
+  if (options.pack_limits.flush_log_bytes < 1500) options.pack_limits.min_kept_part_bytes = 1;
   options.limits = {.commit_timeout = random.DrawOneOf<Duration>({1s, 3s, 8s}),
                     .write_attempt_timeout = random.DrawOneOf<Duration>({300ms, 2s}),
                     .takeover_timeout = 3 * config.lease_duration,

@@ -6,6 +6,7 @@
 #include "snapshot/section_bundle.h"
 #include "tests/support/engine_fixture.h"
 #include "tests/support/test_files.h"
+#include "util/checksummed_payload.h"
 
 namespace coldpage {
 namespace {
@@ -229,6 +230,49 @@ TEST_F(BootPartsTest, LargeCommitReadsNoPart) {
   EXPECT_TRUE(version.snapshot->GetContent().log().rbegin()->has_segment());
   EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "/objects/"), read_count);
   ExpectFileContent();
+}
+
+TEST_F(BootPartsTest, FlushReadsOnlyThePartsOfItsPages) {
+  options_.pack_limits.flush_log_bytes = kKiB;
+  options_.cache.hydrates = false;
+  const auto append_page = [&](TestProcess& process, uint32_t changed_page) {
+    const auto transaction = GetValueOrThrow(process.BeginWrite());
+    const Snapshot& base = *transaction->GetBase().snapshot;
+    std::string page(base.GetPageSize(), 0);
+    std::ranges::generate(page, [&] { return static_cast<char>(runtime_.GenerateRandom()); });
+    const std::string old_file = file_;
+    file_.resize(std::max(file_.size(), changed_page * page.size()));
+    file_.replace((changed_page - 1) * page.size(), page.size(), page);
+    auto changes = MemoryPageChanges::CompareFiles(old_file, file_, page.size());
+    ASSERT_OK(transaction->Commit(changes));
+  };
+  TestProcess& process = StartProcess();
+  const auto snapshot = BeginRead(process, MakeHint("t0"));
+  ASSERT_OK(snapshot->LoadTableParts(GetBuckets("t0"), {}));
+  append_page(process, 2);  // The root page of t0.
+  runtime_.SleepFor(3s);
+  append_page(process, snapshot->GetPageCount() + 1);
+  runtime_.SleepFor(3s);
+  EXPECT_EQ(process.engine->GetStats().flush_count, 2);
+  EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "/objects/"), 0);
+  append_page(process, 1000);
+  runtime_.SleepFor(3s);
+  EXPECT_EQ(process.engine->GetStats().flush_count, 3);
+  ExpectFileContent();
+}
+
+TEST_F(BootPartsTest, ForkOfPartsNeverGetsAManifestOfFormat3) {
+  const Bytes newest_format = store_.GetObject("format").value_or(Bytes());
+  std::string payload;
+  AppendFixed(payload, kOldestWritableStoreFormat);
+  store_.PutObject("format", PrependChecksum(payload, 1));
+  const TestProcess& process = StartProcess();
+  EXPECT_STATUS(ForkDatabase(*process.engine, kTenant, "fork"), kInvalidArgument);
+  store_.PutObject("format", std::string(newest_format.view()));
+  ASSERT_OK(ForkDatabase(*process.engine, kTenant, "fork"));
+  EXPECT_EQ(
+      GetManifestFormatVersion(store_.GetObject(GetManifestKey("fork")).value_or(Bytes()).view()),
+      4);
 }
 
 TEST_F(BootPartsTest, StoreOfFormat3GetsNoParts) {

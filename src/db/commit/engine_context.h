@@ -67,7 +67,9 @@ struct EngineContext {
 
   LayoutOptions GetLayoutOptions() const {
     return {.allows_boot_parts = store_format.GetFeatures().has_boot_parts,
-            .min_saved_boot_bytes = options.pack_limits.min_saved_boot_bytes};
+            .min_saved_boot_bytes = options.pack_limits.min_saved_boot_bytes,
+            .min_kept_part_bytes = options.pack_limits.min_kept_part_bytes,
+            .max_kept_patch_bytes = GetMaxKeptPatchBytes(options.pack_limits)};
   }
 
   // Returns the time of the StoreClock in the unit of the manifest.

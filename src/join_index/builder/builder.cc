@@ -100,6 +100,7 @@ class JoinIndexBuilder {
     });
     RETURN_IF_ERROR(ListLeaves());
     RETURN_IF_ERROR(PlanTrees());
+    KeepPatchedTrees();
     SectionWriter writer(runtime_, options_);
     for (size_t begin = 0, end = 0; begin < trees_.size(); begin = end) {
       end = FindBatchEnd(begin);
@@ -162,9 +163,17 @@ class JoinIndexBuilder {
   const TreeEntry* FindPreviousTree(const TreeEntry& tree) const {
     const TreeEntry* previous =
         previous_ != nullptr ? previous_->FindTree(tree.root_page) : nullptr;
-    return previous != nullptr && previous->name == tree.name && previous->is_table == tree.is_table
+    // Only its leaves tell a renamed tree from another one that has taken its root page.
+    return previous != nullptr && previous->is_table == tree.is_table &&
+                   (previous->name == tree.name || previous->leaf_checksum == tree.leaf_checksum)
                ? previous
                : nullptr;
+  }
+
+  // The keys of sections have the name of their tree.
+  bool CanKeepSections(const TreeEntry& tree) const {
+    const TreeEntry* previous = FindPreviousTree(tree);
+    return previous != nullptr && previous->name == tree.name && !tree.sections.empty();
   }
 
   // Returns false if the previous choice of sections no longer holds.
@@ -207,7 +216,10 @@ class JoinIndexBuilder {
       unplanned_indexes.push_back(trees_.size() - 1);
     }
     if (!unplanned_indexes.empty()) RETURN_IF_ERROR(ChooseSections(unplanned_indexes));
-    ApplySizeBudget(sources_, trees_, uint64_t{pages_.GetPageCount()} * pages_.GetPageSize());
+    // Sections were chosen by their estimated sizes, and must not be dropped for a small error.
+    const uint64_t file_bytes = uint64_t{pages_.GetPageCount()} * pages_.GetPageSize();
+    ApplySizeBudget(sources_, trees_,
+                    file_bytes + (unplanned_indexes.empty() ? file_bytes / 4 : 0));
     return {};
   }
 
@@ -229,6 +241,23 @@ class JoinIndexBuilder {
     return matches;
   }
 
+  void KeepPatchedTrees() {
+    if (options_.kept_patch == nullptr || previous_ == nullptr) return;
+    std::vector<KeptTreeCandidate> candidates;
+    for (size_t index = 0; index < trees_.size(); ++index) {
+      if (!CanKeepSections(trees_[index])) continue;
+      KeptTreeCandidate candidate{index, sources_[index].leaves};
+      for (const SectionEntry& match : MatchPreviousSections(trees_[index])) {
+        candidate.section_bytes += match.size;
+      }
+      candidates.push_back(candidate);
+    }
+    KeptTrees kept =
+        ChooseTreesToKeep(previous_->GetPatches(), candidates, options_.kept_tree_limits);
+    kept_tree_indexes_ = std::move(kept.tree_indexes);
+    *options_.kept_patch = std::move(kept.patch);
+  }
+
   bool IsTreeUnchanged(size_t tree_index) const {
     return FindPreviousTree(trees_[tree_index])->leaf_checksum ==
                trees_[tree_index].leaf_checksum &&
@@ -242,7 +271,8 @@ class JoinIndexBuilder {
     if (matches.empty()) return std::nullopt;
     PreviousSections previous{&previous_->GetPatches()};
     for (const SectionEntry& match : matches) {
-      std::shared_ptr<const Section> section = previous_->LoadSection(tree, match);
+      std::shared_ptr<const Section> section =
+          previous_->LoadSection(*FindPreviousTree(tree), match);
       if (!section) return std::nullopt;
       (match.IsOverflow() ? previous.overflow : previous.sections.emplace_back()) =
           std::move(section);
@@ -257,7 +287,9 @@ class JoinIndexBuilder {
     for (size_t index = begin; index < end; ++index) {
       if (trees_[index].sections.empty()) continue;
       std::vector<SectionEntry> matches = MatchPreviousSections(trees_[index]);
-      if (!matches.empty() && IsTreeUnchanged(index)) {
+      if (!matches.empty() && CanKeepSections(trees_[index]) &&
+          (kept_tree_indexes_.contains(index) || IsTreeUnchanged(index))) {
+        trees_[index].leaf_checksum = FindPreviousTree(trees_[index])->leaf_checksum;
         trees_[index].sections = std::move(matches);
         continue;
       }
@@ -311,6 +343,7 @@ class JoinIndexBuilder {
   DatabaseHeader header_;
   std::vector<SourceTree> sources_;
   std::vector<TreeEntry> trees_;  // Corresponds to `sources_`.
+  std::set<size_t> kept_tree_indexes_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "join_index/builder/kept_trees.h"
 #include "join_index/reader/join_index.h"
 #include "util/runtime.h"
 
@@ -25,6 +26,9 @@ struct JoinIndexBuildOptions {
   // Leaves that no patch changed are not read, and a section whose checksum it already lists is not
   // passed to `store_section`. Its SectionSource may block, and is asked only for changed trees.
   JoinIndexReader* previous = nullptr;
+  // Optional. Lets the build keep outdated sections, and receives the patch that they still need.
+  std::string* kept_patch = nullptr;
+  KeptTreeLimits kept_tree_limits;
   std::vector<JoinColumn> observed_columns;
   size_t concurrency = 1;
   // Stores a section that is not embedded. May block. Called from several tasks at once.
