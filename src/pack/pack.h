@@ -35,7 +35,8 @@ struct LayoutOptions {
   // Beyond this many embedded bytes, the interior levels of a tree with a small fanout go into
   // frames. Every wake downloads the boot segment, and only joins through that tree gain from them.
   uint64_t max_small_fanout_embedded_bytes = 32 * kMiB;
-  bool allows_boot_parts = false;  // See StoreFeatures.
+  bool allows_boot_parts = false;     // See StoreFeatures.
+  bool allows_term_sections = false;  // See StoreFeatures.
   uint64_t min_saved_boot_bytes = kMinSavedBootBytes;
   uint64_t min_kept_part_bytes = kMinKeptPartBytes;
   // The limit on the patch of the kept sections, which stays in the overlay.

@@ -109,7 +109,8 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
              .store_section = std::bind_front(&SectionUploader::AddSection, &sections),
              .resident_roots = plan.embedded_roots,
              .max_embedded_bytes =
-                 context.layout.allows_boot_parts ? UINT64_MAX : kMaxEmbeddedJoinIndexBytes}));
+                 context.layout.allows_boot_parts ? UINT64_MAX : kMaxEmbeddedJoinIndexBytes,
+             .builds_term_sections = context.layout.allows_term_sections}));
     RETURN_IF_ERROR(sections.UploadQueuedSections());
     return directory;
   };

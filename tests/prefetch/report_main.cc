@@ -110,7 +110,7 @@ void PrintClass(const std::string& name, std::span<const ReplayResult> results) 
 void PrintReport(const ReportOptions& options) {
   const std::string path = options.directory + "/templates/" + options.template_name + ".db";
   const QueryClasses classes = ReadQueries(options);
-  PackedDatabase database({}, 8);
+  PackedDatabase database({.allows_term_sections = true}, 8);
   database.ImportFile(path);
   std::set<JoinColumn> join_columns;
   for (const auto& [name, queries] : classes) {

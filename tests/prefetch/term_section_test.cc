@@ -13,7 +13,7 @@
 namespace coldpage {
 namespace {
 
-constexpr LayoutOptions kTermSectionLayout{.allows_boot_parts = true};
+constexpr LayoutOptions kTermSectionLayout{.allows_term_sections = true};
 constexpr int kVocabularySize = 3000;
 
 std::string FormatWord(int word_index) {

@@ -67,6 +67,7 @@ struct EngineContext {
 
   LayoutOptions GetLayoutOptions() const {
     return {.allows_boot_parts = store_format.GetFeatures().has_boot_parts,
+            .allows_term_sections = store_format.GetFeatures().has_boot_parts,
             .min_saved_boot_bytes = options.pack_limits.min_saved_boot_bytes,
             .min_kept_part_bytes = options.pack_limits.min_kept_part_bytes,
             .max_kept_patch_bytes = GetMaxKeptPatchBytes(options.pack_limits)};

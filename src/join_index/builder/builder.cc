@@ -108,7 +108,7 @@ class JoinIndexBuilder {
       RETURN_IF_ERROR(writer.WriteSections(std::span(sources_).subspan(begin, end - begin),
                                            std::span(trees_).subspan(begin, end - begin)));
     }
-    if (options_.AllowsTermSections()) {
+    if (options_.builds_term_sections) {
       RETURN_IF_ERROR(
           BuildTermSections(runtime_, pages_, header_, options_, writer, sources_, trees_));
     }

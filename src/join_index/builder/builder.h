@@ -38,9 +38,7 @@ struct JoinIndexBuildOptions {
   // The limit on all embedded sections but the overflow sections.
   uint64_t max_embedded_bytes = kMaxEmbeddedJoinIndexBytes;
   uint64_t max_object_bytes = 64 * kKiB;  // A larger section is stored in parts.
-
-  // Only a store of format 4 has no limit on the embedded sections.
-  bool AllowsTermSections() const { return max_embedded_bytes == UINT64_MAX; }
+  bool builds_term_sections = false;
 };
 
 // Builds the join index of `pages` in bounded memory, and returns its encoded directory. Trees that
