@@ -168,3 +168,71 @@ SQLite's parse takes half.
 | A cache of schema analyses for all tenants, by a hash of the text | Not built. It would now save about 3%, and needs a hash that resists chosen collisions, or a copy of the text that outlives a deleted database |
 | Only the reachable schema on the executing connection | Not built. Answers would depend on the planner's lexical analysis, and a later statement would parse again |
 | jemalloc with one arena, without decay, with larger thread caches or with a background thread | One run each: 4.8 to 5.2 ms against 4.3 and 5.1, and 18.2 against 17.7 for the thread on `suite` |
+
+## A busy core, after format 4
+
+At 130 wakes a second on one core, a wake of the reference schema took 5.3 ms of CPU time, 102 system calls, 19 context switches and 142 page faults.
+It made 6.6 requests for 630 kB. The virtual machine has no instruction counter. The floor is still estimated at 2.3 ms.
+
+| Share of CPU time, percent | Reference schema | `suite`, at 12.6 ms a wake |
+|---|---|---|
+| Requests and bodies | 37 | 16 |
+| Planner, with its connection | 22 | 24 |
+| SQLite's steps, with page decoding | 19 | 9 |
+| Opening the executing connection, its schema, and preparing | 6 | 30, and 9 for closing connections |
+| Finding the computed indexes | Under 1 | 4 |
+| Within those: the allocator; page faults | 9; 8 | Not separated |
+
+The reference profile is flat, so the changes are small. Their gains are their shares of the profile, which are below the noise of a run.
+
+| Change | Share before it |
+|---|---|
+| A store connection reads 64 KiB of TLS records at once, instead of each header and body | 3.5% for all reads, and 8% in a cold page of 300 MB |
+| A saturated node does not plan once without the join index sections and again with them | 3% |
+| An idle connection is polled before it is read | 1.2% |
+| The hash of an empty body is a constant, and `Last-Modified` no longer evicts the parsed `Date` | 0.9% |
+
+### Duplicates for late queries
+
+Two rounds without duplicates miss 300 ms at p99. But only a query whose first round was slow can miss it. So with full CPUs, a last round now gets a second
+copy if it starts after the 85th percentile of the store's latency. Beyond 1.5 times the 95th percentile, the query has waited in a backlog and gets none.
+
+The variants were switches in one build, and ran beside each other on four CPUs each, on an otherwise idle machine with 32. They used TLS, and no answer was wrong.
+
+| 130 wakes a second | p50 | p99 | Requests | CPU ms |
+|---|---|---|---|---|
+| 0.3.0, six runs | 217 to 228 | 316, 318, 310, 310, 315, 320 | 5.6 to 6.4 | 4.6 to 5.2 |
+| With the changes above | 215 to 224 | 314, 319, 313 | 8.4 to 9.5 | 4.9 to 5.0 |
+| **And duplicates for late queries** | 212 to 217 | 298, 299, 311 | 9.6 to 10.0 | 5.0 to 5.1 |
+| And a third of the price for requests | 213 to 225 | 323, 298, 302 | 10.2 to 11.4 | 5.1 to 5.2 |
+| That price, and duplicates from the 70th percentile | 219 to 222 | 326, 303, 306 | 11.1 to 11.4 | 5.4 to 5.5 |
+| That price, and two copies of round 1 | 213 to 214 | 312, 332, 367 | 11.1 to 11.4 | 5.4 to 5.6 |
+
+An earlier comparison, with only the first change above and more load beside it, showed no gain: 316, 320 and 308 ms with these duplicates, and 316, 307 and 319 without.
+
+### 200 wakes a second is missed
+
+The core is then 85 to 95% busy, and its queue sets the p99. The target needs about 3 ms for a wake, with duplicates. The rows below the second are of that earlier comparison.
+
+| 200 wakes a second, 3,900 wakes | p99, with refusals at their own latency | Failed requests | CPU ms |
+|---|---|---|---|
+| All changes but the duplicates | 718, 522, 388 | 27, 0, 0 | 4.1 to 4.6 |
+| With them, and a third of the price for requests | 459, 532, 483 | 0 | 4.2 to 4.5 |
+| No duplicates | 839, 644, 940 | 43, 0, 75 | 4.5 to 4.9 |
+| Duplicates for late queries | 898, 1,067, 673 | 124, 116, 0 | 4.7 |
+| And one plan, and larger thread caches in jemalloc | 672, 1,165, 895 | 9, 103, 31 | 4.6 |
+| And transparent huge pages | 436, 411, 570 | 0 | 4.2 to 4.5 |
+
+| Option | Why it was not kept |
+|---|---|
+| Transparent huge pages | They save about 6%. But `khugepaged` can refill the pages that a node purges near its memory limit, which jemalloc would then not purge again. That was not tested |
+| Larger thread caches | About 1% beyond the single plan, for 20 to 50 MB |
+| `SCHED_BATCH` for all threads | No fewer context switches |
+| Join index parts from 512 KiB instead of 64 | The same requests, bytes and CPU time |
+| 192 KiB of embedded sections instead of 64 | 6.3 requests instead of 6.7 and 739 kB instead of 651, for the same CPU time, in one run. A herd cannot afford the bytes. Larger limits took 830 to 900 kB |
+
+### Cold pages of 300 MB
+
+In six runs beside 0.3.0, with the third of the price for requests, a CRM page at 300 MB had a median of 469 to 542 ms against 441 to 480, and a mean of 524 to 558 against 516 to 554.
+CPU time is no longer higher: 255 to 282 ms for a page of either application, against 263 to 310. A page makes 70 requests instead of 57. The cause of the higher median
+was not found. It is not that a late hydration now shows a full link: without that rule the median was 477 to 536 ms, against 473 to 595.

@@ -38,7 +38,7 @@ class FullLinkTest : public testing::Test {
   LoadMonitor& monitor_ = scheduler_.GetLoadMonitor();
 };
 
-TEST_F(FullLinkTest, HedgesFirstRoundsAndLateLastRoundsUnlessTheCpusAreBusyToo) {
+TEST_F(FullLinkTest, HedgesLateLastRoundsAndFirstRoundsUnlessTheCpusAreBusyToo) {
   const RoundDescription first_round{
       .request_count = 4, .byte_count = 200 * kKiB, .is_last_round = false};
   RoundDescription last_round{.request_count = 6, .byte_count = 100 * kKiB, .elapsed_time = 50ms};
@@ -53,6 +53,8 @@ TEST_F(FullLinkTest, HedgesFirstRoundsAndLateLastRoundsUnlessTheCpusAreBusyToo) 
   EXPECT_EQ(scheduler_.ChooseCopyCount(wide_round), 1);
   monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kCpu);
   EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 1);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(last_round), 2);
+  last_round.elapsed_time = 110ms;
   EXPECT_EQ(scheduler_.ChooseCopyCount(last_round), 1);
 }
 

@@ -26,6 +26,13 @@ constexpr size_t kMaxHedgedRoundRequestCount = 448;
 constexpr int kIntegrationStepCount = 48;
 
 constexpr uint64_t kMaxSaturatedHedgeBytes = 32 * kKiB;
+// While the CPUs are full, a larger last round gets a second copy only if it starts between these
+// times. An earlier query ends in time without it. A later one has waited in a backlog, which
+// duplicates would lengthen (journal/cold-path-cpu.md).
+constexpr double kMinLateStartQuantile = 0.85;
+constexpr double kMaxLateStartHighLatencies = 1.5;
+constexpr size_t kMaxLateRoundRequestCount = 32;
+constexpr uint64_t kMaxLateRoundBytes = 4 * kMiB;
 constexpr size_t kMaxHedgedMissRequestCount = 2;
 constexpr uint64_t kCorrelatedRoundsPerProbe = 16;
 
@@ -46,7 +53,8 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
   const FetchSize size{round.request_count, round.byte_count};
   if (budget.saves_requests) {
     const bool is_cheap = size.request_count == 1 && size.byte_count <= kMaxSaturatedHedgeBytes;
-    return 1 + (round.is_last_round && is_cheap && !latency_model_.AreCopiesCorrelated());
+    return 1 + (round.is_last_round && (is_cheap || IsLateWithoutBacklog(round)) &&
+                !latency_model_.AreCopiesCorrelated());
   }
   // The misses of awake databases are most of a fleet's reads, so they get few duplicates.
   if (round.is_first_traffic && round.is_last_round) {
@@ -98,6 +106,14 @@ double HedgingPolicy::GetCopyPriceMs(FetchSize size, const CostModel& cost_model
   const double excess_count = budget.saves_bytes ? 0 : excess_request_count_;
   return budget.duplicate_price_fraction * ToMilliseconds(cost_model.GetPrice(size)) *
          std::exp2(excess_count / kExcessRequestsPerPriceDoubling);
+}
+
+bool HedgingPolicy::IsLateWithoutBacklog(const RoundDescription& round) const {
+  const double elapsed_ms = ToMilliseconds(round.elapsed_time);
+  return latency_model_.HasEstimate() && round.request_count <= kMaxLateRoundRequestCount &&
+         round.byte_count <= kMaxLateRoundBytes &&
+         elapsed_ms > latency_model_.GetQuantileMs(kMinLateStartQuantile) &&
+         elapsed_ms < kMaxLateStartHighLatencies * latency_model_.GetQuantileMs(kLastRoundQuantile);
 }
 
 bool HedgingPolicy::IsFirstRound(const RoundDescription& round) const {

@@ -38,6 +38,7 @@ class HedgingPolicy {
  private:
   double GetCopyPriceMs(FetchSize size, const CostModel& cost_model,
                         const TrafficBudget& budget) const;
+  bool IsLateWithoutBacklog(const RoundDescription& round) const;
   bool IsFirstRound(const RoundDescription& round) const;
   double GetTargetSlackMs(const RoundDescription& round) const;
   double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count,

@@ -47,6 +47,8 @@ class QuerySimulation {
   // Leaves only the duplicates of stragglers, as a lack of ready connections does.
   void DisableInitialDuplicates() { sends_initial_duplicates_ = false; }
 
+  FetchScheduler& GetScheduler() { return scheduler_; }
+
   Outcome RunQueries(size_t query_count) {
     std::vector<double> latencies_ms;
     for (size_t index = 0; index < query_count; ++index) {
@@ -165,6 +167,27 @@ TEST(HedgingPolicyTest, HedgesOnlyForTailLatencyUnderLoad) {
   const Outcome loaded = simulate_load(0.999);  // The request price is nearly unchanged.
   EXPECT_LT(loaded.mean_duplicate_count, idle.mean_duplicate_count - 1);
   EXPECT_LT(loaded.p99_ms, 1.1 * idle.p99_ms);
+}
+
+TEST(HedgingPolicyTest, FullCpusHedgeOnlyTheLastRoundOfALateQuery) {
+  QuerySimulation simulation(Profile::kUniform, {}, {4});
+  simulation.RunQueries(100);
+  FetchScheduler& scheduler = simulation.GetScheduler();
+  scheduler.GetLoadMonitor().ReportLoad(LoadState::kSaturated, Bottleneck::kCpu);
+  const auto choose_copy_count = [&](Duration elapsed_time, uint64_t byte_count = kMiB,
+                                     bool is_last_round = true) {
+    return scheduler.ChooseCopyCount({.request_count = 5,
+                                      .byte_count = byte_count,
+                                      .elapsed_time = elapsed_time,
+                                      .is_last_round = is_last_round});
+  };
+  EXPECT_EQ(choose_copy_count(110ms), 1);
+  EXPECT_EQ(choose_copy_count(150ms), 2);
+  EXPECT_EQ(choose_copy_count(250ms), 1);
+  EXPECT_EQ(choose_copy_count(150ms, 8 * kMiB), 1);
+  EXPECT_EQ(choose_copy_count(150ms, kMiB, false), 1);
+  scheduler.GetLoadMonitor().ReportLoad(LoadState::kSaturated, Bottleneck::kRequestRate);
+  EXPECT_EQ(choose_copy_count(150ms), 1);
 }
 
 TEST(HedgingPolicyTest, StopsWhenDuplicatesGainNothing) {
