@@ -69,6 +69,7 @@ Each cell is one run of 36 to 46 queries, so its maximum is also its p99.
 |---|---|---|---|---|
 | With the connections that earlier wakes left | 315 / 451 | 257 / 315 | 194 / 295 | 190 / 438 |
 | **With 256 connections** | 306 / 432 | 265 / 300 | 186 / 280 | 190 / 258 |
+| The same, a second run | 327 / 408 | 272 / 305 | 200 / 255 | 201 / 257 |
 
 The change sends no request at 200 MB. Three queries of the first run there took 314 to 438 ms on a busy machine, and their cause was not found.
 

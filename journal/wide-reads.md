@@ -90,6 +90,24 @@ Wrong guess: that hydration delays these scans. In 200 first statements of two a
 the p99 was 340 against 336 ms. It already starts after a wide first statement, so it was not changed. Putting the scanned table into the
 hydration copy was not built: a writer cannot tell it from another table of the same size.
 
+### Results
+
+Commit 5195336, which also has other changes, alternated with bbfabad7 on 4 CPUs that nodes, rig and client shared. The machine's load average was 50 to 80.
+No answer was wrong or refused. A p99 is the second or third slowest wake, except on one core.
+
+| Case | Before | After |
+|---|---|---|
+| 250 first statements of two applications, p99 ms | 404, 339, 429 | 371, 381, 333 |
+| Their node CPU time for each wake | 98, 90, 108 | 88, 83, 94 |
+| 150 tenants of 2 GB, p99 | 306, 310 | 317, 309 |
+| 130 wakes a second on one core, p99 | 311, 303, 304 | 307, 482, 317, 302 |
+
+So the CPU time fell by a tenth, and a gain at p99 does not show. The cause of the 482 ms was not found.
+
+At 2 GB, the slowest wakes are joins with about 30 requests in round 1 and 87 in round 2, which often gets one copy. Three copies in both rounds
+would give about 275 ms at p99, by calculation. In single runs, duplicates at a third of their price gave 298 ms against 330, for 20% more
+requests, and 900 connections gave 316. Neither was kept.
+
 ## The bytes of the largest scan
 
 `SELECT count(*) FROM notes WHERE body LIKE ?` on 2 GB downloads 582.5 MB. SQLite reads 356,432 pages, or 1,460 MB, which are stored in 581.6 MB.
