@@ -47,6 +47,8 @@ const std::map<std::string, std::string>& GetSampleObjects() {
     for (const std::string& key : process.store->ListKeys(GetDatabasePrefix(kName))) {
       stored[key] = process.store->GetObject(key).value_or(Bytes()).view();
     }
+    // A fork refuses a database whose format is newer than that of its store.
+    stored["format"] = process.store->GetObject("format").value_or(Bytes()).view();
     return stored;
   }();
   return objects;
