@@ -53,7 +53,7 @@ Status RunNodeLoss(Benchmark& benchmark, const ReplayOptions& replay_options,
   });
   const Result<Measurement> measurement = benchmark.Measure(sessions, load_options);
   const Result<std::set<std::string>> failed_node_ids = failure.get();
-  testbed.StopNodes(SIGKILL);
+  testbed.RemoveNodes(options.failed_node_count);
   RETURN_IF_ERROR(measurement);
   RETURN_IF_ERROR(failed_node_ids);
 

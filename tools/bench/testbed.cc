@@ -261,6 +261,14 @@ Result<std::set<std::string>> Testbed::FailNodes(size_t node_count, NodeFailure 
   return node_ids;
 }
 
+void Testbed::RemoveNodes(size_t node_count) {
+  for (; node_count > 0; --node_count) {
+    nodes_.front()->SendSignal(SIGKILL);
+    nodes_.erase(nodes_.begin());
+    options_.node_urls.erase(options_.node_urls.begin());
+  }
+}
+
 Status Testbed::DropCaches(bool keeps_disk_cache) const {
   const char* path = keeps_disk_cache ? "/admin/caches/drop?keep=disk" : "/admin/caches/drop";
   return RunInParallel(GetSystemRuntime(), options_.node_urls.size(), kAdminConcurrency,

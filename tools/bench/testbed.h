@@ -74,6 +74,8 @@ class Testbed {
   void StopNodes(int signal_number = SIGTERM);
   // Applies `failure` to the first nodes, and returns their ids. Requires OwnsNodes.
   Result<std::set<std::string>> FailNodes(size_t node_count, NodeFailure failure);
+  // Kills and forgets the first nodes, so that StopNodes ends only the others, with their leases.
+  void RemoveNodes(size_t node_count);
   // Makes every node finish its background work and drop its caches.
   Status DropCaches(bool keeps_disk_cache) const;
   // Deletes the nodes' preload files, and keeps the nodes cold until StartPreload.
