@@ -34,3 +34,29 @@ Both follow from reading the code. Slow discovery had hidden them.
   silent ones is two fifths.
 - A revocation needs four of seven random probers, and suspected members are among them, so that a minority cannot revoke a majority. With a third gone,
   17% of the samples have fewer than four live members, and such a round waits 2 s for the others. The sample now has exactly their share.
+
+## Results
+
+The command is in [test-rig.md](../docs/test-rig.md#node-failures). The runs had four CPUs of a machine with a load average of 30 to 80, the `reference` profile without TLS,
+and cold nodes. They are too few for a firm p99: a run has about 80 first queries of the failed nodes' tenants in the first 15 s, and 21 with five
+failed nodes, so its p99 is its slowest one. Times are in ms. The three changes were not measured alone.
+
+| Failure | Their first queries in 15 s: p90; slowest | Afterwards: slowest | Their writes: p99 | Other tenants' first queries: p99 |
+|---|---|---|---|---|
+| 15 paused, before the change | 292; 498 | 262 | 1,461 | 293 |
+| 15 paused, two runs | 209; 338 and 221; 448 | 176 and 201 | 1,370 and 1,426 | 265 and 292 |
+| 15 killed | 205; 272 | 252 | 1,713 | 314 |
+| 15 cut off from the store | 208; 866 | 239 | 1,331 | 283 |
+| 5 paused | 158; 182 | 189 | 1,326 | 236 |
+
+The two runs with 15 paused nodes together have a p99 of 375 ms. Before the change, first queries took about twice their usual time for 2 s. Now only
+those of the first 0.3 s do. No answer was wrong. A write whose node failed between its commit and its reply got `COMMIT_OUTCOME_UNKNOWN`.
+
+A node that loses only the store still misses the target. It accepts wakes until it notices, and each such node costs a request 240 ms or
+more. The wakes of the first 0.3 s took 412 to 866 ms. A node that is cut off from its peers alone was not measured.
+
+The preload of inherited tenants needed no change. With 2 of 6 preloaded nodes paused, 4,900 tenants and 25 MB/s for each node, it ran for the rest of the trace.
+The other tenants' slowest wake took 154 ms, against 140 ms before the failure. The inherited tenants took up to 328 ms in the first 3 s, and then at most 156 ms.
+
+Two runs failed at their start, because the members of the previous run on the same store had been killed with their leases. The benchmark now stops its
+remaining nodes with SIGTERM. The paused runs of 15 nodes after the change can have had such members too.
