@@ -23,21 +23,20 @@ FetchOptions MakeListingFetchOptions() {
 }
 
 // The result is kNoSuchDatabase if the name is to be omitted.
-Future<Status> StartLivenessCheck(FetchScheduler& scheduler, const std::string& name,
-                                  bool visits_unreadable) {
+Future<Status> StartLivenessCheck(FetchScheduler& scheduler, const std::string& name) {
   Future<Status> result(scheduler.GetRuntime());
-  FetchManifest(
-      scheduler, name, nullptr, {.context = {.priority = Priority::kLarge}},
-      [=](const Result<ManifestPointer>& stored) {
-        if (!stored.ok()) {
-          result.SetValue(stored.status());
-        } else if ((*stored)->manifest.state() == Manifest::ABSENT) {
-          GetLogger().warn("{}", MakeLostManifestError(name).message());
-          result.SetValue(visits_unreadable ? Status() : CheckIsLive((*stored)->manifest));
-        } else {
-          result.SetValue(CheckIsLive((*stored)->manifest));
-        }
-      });
+  FetchManifest(scheduler, name, nullptr, {.context = {.priority = Priority::kLarge}},
+                [=](const Result<ManifestPointer>& stored) {
+                  if (!stored.ok()) {
+                    result.SetValue(stored.status());
+                  } else if ((*stored)->manifest.state() == Manifest::ABSENT) {
+                    const Status error = MakeLostManifestError(name);
+                    GetLogger().warn("{}", error.message());
+                    result.SetValue(error);
+                  } else {
+                    result.SetValue(CheckIsLive((*stored)->manifest));
+                  }
+                });
   return result;
 }
 
@@ -138,9 +137,8 @@ Status ListDatabases(Engine& engine, const std::function<Status(const std::strin
     for (size_t index = 0; index < batch.names.size(); ++index) {
       for (; next_uncertain != uncertain.end() && checks.size() < kMaxPendingManifestCount;
            ++next_uncertain) {
-        checks.emplace_back(
-            *next_uncertain,
-            StartLivenessCheck(scheduler, batch.names[*next_uncertain], options.visits_unreadable));
+        checks.emplace_back(*next_uncertain,
+                            StartLivenessCheck(scheduler, batch.names[*next_uncertain]));
       }
       Status status;
       if (!checks.empty() && checks.front().first == index) {
@@ -148,7 +146,7 @@ Status ListDatabases(Engine& engine, const std::function<Status(const std::strin
         checks.pop_front();
       }
       if (status.code() == StatusCode::kNoSuchDatabase) continue;
-      // A database whose manifest cannot be decoded still exists.
+      // A database whose manifest is lost or cannot be decoded still exists.
       if (status.ok() || options.visits_unreadable || status.code() == StatusCode::kCorrupt ||
           status.code() == StatusCode::kUnsupported) {
         RETURN_IF_ERROR(visit(batch.names[index]));

@@ -37,7 +37,7 @@ Result<NameShard> ResolveShard(Engine& engine, NameShard shard);
 struct ListOptions {
   NameShard shard;
   std::function<bool(const std::string&)> is_selected;  // Null selects every name.
-  // A name whose manifest the store does not return is visited, so that a bulk command fails for
+  // A name whose manifest request fails is visited, so that a bulk command fails for
   // that database only. Otherwise it is omitted, and the error of a failed read is returned at the
   // end.
   bool visits_unreadable = true;
