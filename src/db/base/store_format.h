@@ -32,6 +32,7 @@ using StoreFlags = uint32_t;
 inline constexpr StoreFlags kHasCatalogMarkers = 1;
 // See NameShard. Set only in a new store, so that all shards of a job use one definition.
 inline constexpr StoreFlags kHasRangeShards = 2;
+inline constexpr StoreFlags kKnownStoreFlags = kHasCatalogMarkers | kHasRangeShards;
 
 // What a process announces about its build. The defaults describe a build that announces nothing.
 struct BuildInfo {

@@ -14,6 +14,9 @@ namespace {
 
 constexpr const char* kFormatKey = "format";
 constexpr uint64_t kFormatChecksumSeed = 1;
+// The flags are the high bits of the stored format number, so a build that ignores them refuses the
+// store.
+constexpr int kStoreFlagsShift = 16;
 constexpr uint32_t kRootListingKeyCount = 100;
 // Nodes that start together must not each read every lease.
 constexpr size_t kMaxStartCheckLeaseCount = 32;
@@ -38,9 +41,10 @@ Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
   if (response.status().code() == StatusCode::kNotFound) return FormatObject();
   RETURN_IF_ERROR(response);
   ByteReader reader = OpenChecksummedPayload(response->body.view(), kFormatChecksumSeed);
-  const auto format = reader.ReadFixed<StoreFormat>();
+  const auto number = reader.ReadFixed<uint32_t>();
+  const StoreFlags flags = (number >> kStoreFlagsShift) & kKnownStoreFlags;
+  const StoreFormat format = number ^ (flags << kStoreFlagsShift);
   const uint64_t restore_window = reader.IsAtEnd() ? 0 : reader.ReadFixed<uint64_t>();
-  const StoreFlags flags = reader.IsAtEnd() ? 0 : reader.ReadFixed<StoreFlags>();
   if (reader.ok()) return FormatObject{response->etag, format, restore_window, flags};
   GetLogger().warn("the object \"{}\" is damaged; assuming store format {}", kFormatKey,
                    kOldestWritableStoreFormat);
@@ -52,9 +56,8 @@ Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
 // object, which is another writer's if that write came first.
 Result<FormatObject> WriteFormatObject(FetchScheduler& scheduler, FormatObject object) {
   std::string payload;
-  AppendFixed(payload, object.format);
-  if (object.restore_window != 0 || object.flags != 0) AppendFixed(payload, object.restore_window);
-  if (object.flags != 0) AppendFixed(payload, object.flags);
+  AppendFixed<uint32_t>(payload, object.format | (object.flags << kStoreFlagsShift));
+  if (object.restore_window != 0) AppendFixed(payload, object.restore_window);
   const Result<StoreResponse> response =
       scheduler.Execute({.method = StoreMethod::kPut,
                          .key = kFormatKey,
