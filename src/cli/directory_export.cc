@@ -51,8 +51,8 @@ Status ExportDirectory(Engine& engine, const std::string& directory, bool should
     names.push_back(name);
     return Status();
   };
-  ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, options.shard));
-  RETURN_IF_ERROR(ListDatabases(engine, add_name, {.shard = shard}));
+  // The shard is that of ImportDirectory, in every store.
+  RETURN_IF_ERROR(ListDatabases(engine, add_name, {.shard = options.shard}));
   std::atomic<uint64_t> byte_count = 0;
   const auto export_database = [&](const std::string& name) -> Result<ItemOutcome> {
     const auto path = std::filesystem::path(directory) / (name + ".db");

@@ -36,9 +36,9 @@ Result<bool> ImportUnlessPresent(Engine& engine, const std::string& path, const 
 Status ImportDirectory(Engine& engine, const std::string& directory,
                        const DirectoryImportOptions& options, const TransferOptions& transfer,
                        const BulkOptions& bulk) {
-  ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, bulk.shard));
+  // Files move between stores and releases, so their shards do not depend on the store.
   ASSIGN_OR_RETURN(const auto database_names,
-                   ListDatabaseFiles(directory, options.includes_subdirectories, shard));
+                   ListDatabaseFiles(directory, options.includes_subdirectories, bulk.shard));
   std::vector<std::string> file_names;
   file_names.reserve(database_names.size());
   for (const auto& [file_name, database_name] : database_names) file_names.push_back(file_name);

@@ -3,6 +3,8 @@
 import json
 import re
 
+import pytest
+
 from support.deployment import Deployment
 from support.programs import Programs
 
@@ -64,3 +66,31 @@ def test_previous_release_refuses_a_store_with_range_shards(deployment: Deployme
                                                             previous_release: Programs) -> None:
     import_databases(deployment, deployment)
     assert previous_release.try_command("backup", BACKUP_URL, "--shard", "1/2").returncode != 0
+
+
+@pytest.mark.parametrize("is_source_upgraded", [False, True])
+def test_shard_of_an_export_is_the_shard_of_an_import(
+        deployment: Deployment, previous_release: Programs, is_source_upgraded: bool) -> None:
+    import_databases(deployment, previous_release if is_source_upgraded else deployment)
+    importer = deployment if is_source_upgraded else previous_release
+    for number in (1, 2):
+        directory = deployment.work_directory / f"shard{number}"
+        deployment.run_command("export", "--all", directory, "--shard", f"{number}/2")
+        importer.run_command("import", directory, "--shard", f"{number}/2", "--store", BACKUP_URL)
+    assert list_names(deployment, "--store", BACKUP_URL) == sorted(NAMES)
+
+
+def test_store_flags_are_in_the_format_number(deployment: Deployment) -> None:
+    """A build of format 4 that ignored them would delete without markers, and use other shards."""
+    deployment.create_database("acme")
+    (content,) = deployment.rig.read_objects("/format").values()
+    assert int.from_bytes(content[8:], "little") == 4 | 3 << 16
+    assert "format 4" in deployment.run_command("upgrade").stdout.replace(":", "")
+
+
+def test_lists_a_lost_manifest_in_a_store_of_any_size(deployment: Deployment) -> None:
+    import_databases(deployment, deployment)
+    deployment.rig.delete_objects("tenant1/manifest")
+    assert list_names(deployment) == sorted(NAMES)
+    deployment.rig.clear_faults()
+    assert list_names(deployment) == sorted(NAMES)
