@@ -21,7 +21,7 @@ namespace {
 struct ServeArguments {
   NodeOptions node;
   std::string zone;
-  bool erases_cache_on_exit = false;
+  bool keeps_cache_on_exit = false;
   std::string prefetch_mode = "plan";
   std::string log_level = "warning";
 };
@@ -58,7 +58,9 @@ Status RunNode(const ServeArguments& arguments) {
       GetLogger().error("the previous certificate stays in use: {}", status.ToString());
     }
   }
-  return StopAndRecordNode(std::move(node), arguments.zone, arguments.erases_cache_on_exit);
+  // No purge reaches the disk of a node that has left. SIGINT announces a restart.
+  const bool keeps_cache = arguments.keeps_cache_on_exit || received_signal == SIGINT;
+  return StopAndRecordNode(std::move(node), arguments.zone, /*erases_cache=*/!keeps_cache);
 }
 
 void AddNetworkOptions(CLI::App& command, NodeOptions& options) {
@@ -165,8 +167,12 @@ void AddServeCommand(CommandLine& command_line) {
         return ValidateDatabaseName(zone).ok() ? "" : "expected [A-Za-z0-9][A-Za-z0-9._-]{0,127}";
       });
   AddResourceOptions(command, arguments->node);
-  command.add_flag("--erase-cache-on-exit", arguments->erases_cache_on_exit,
-                   "For a node that will not restart on this disk. No purge then waits for it");
+  // Saves the preload after a restart. Off, because the purge of a cached database then fails until
+  // the node returns. See journal/zones.md.
+  command
+      .add_flag("--keep-cache-on-exit", arguments->keeps_cache_on_exit,
+                "SIGTERM keeps the disk cache, as SIGINT does. For a node that will restart")
+      ->envname("COLDPAGE_KEEP_CACHE_ON_EXIT");
   AddPrefetchOptions(command, *arguments);
   AddRetentionOptions(command, arguments->node.engine.retention);
   AddDurationOption(command, "--cleanup-interval",

@@ -1,9 +1,13 @@
 #include "server/node_exit.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "cache/disk_cache.h"
 #include "cache/preload_store.h"
 #include "db/commit/routing_state.h"
 #include "db/lifecycle/node_records.h"
+#include "util/file_descriptor.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -16,6 +20,11 @@ Result<std::vector<uint64_t>> ScanCacheDirectory(const CacheOptions& options, bo
   if (erases_cache) {
     cache->Clear();
     PreloadStore(options.disk_directory).Clear();
+  }
+  // The caches ignore a failed unlink, as on a file system that has become read-only.
+  const FileDescriptor directory(open(options.disk_directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (access(options.disk_directory.c_str(), W_OK) != 0 || fsync(directory.get()) != 0) {
+    return MakeErrnoError("cannot delete files in cache directory " + options.disk_directory);
   }
   DatabaseIdSet database_ids = cache->ListDatabaseIds();
   database_ids.merge(PreloadStore(options.disk_directory).ListDatabaseIds());

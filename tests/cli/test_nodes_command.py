@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 from contextlib import suppress
 from typing import Any
 
@@ -14,6 +15,11 @@ from support.programs import Programs
 from support.rig import STORE_URL
 
 MARKER = os.urandom(16)
+
+
+@pytest.fixture(autouse=True)
+def restore_default_exit(deployment: Deployment) -> None:
+    del deployment.environment["COLDPAGE_KEEP_CACHE_ON_EXIT"]
 
 
 def list_nodes(deployment: Deployment) -> dict[str, dict[str, Any]]:
@@ -61,24 +67,61 @@ def test_refuses_invalid_zone(deployment: Deployment) -> None:
     assert "--zone" in result.stderr
 
 
-def test_node_that_left_fails_only_purges_of_databases_on_its_disk(deployment: Deployment) -> None:
-    node = start_caching_node(deployment)
-    node.terminate()
+@pytest.mark.parametrize("options, signal_number",
+                         [(["--keep-cache-on-exit"], signal.SIGTERM), ([], signal.SIGINT)])
+def test_kept_cache_fails_only_purges_of_its_databases(deployment: Deployment, options: list[str],
+                                                       signal_number: int) -> None:
+    node = start_caching_node(deployment, *options)
+    node.process.send_signal(signal_number)
+    assert node.process.wait(30) == 0
     deployment.create_database("later")
     deployment.run_command("delete", "later", "--purge")
     result = deployment.run_command("delete", "cached", "--purge", exit_code=6)
     assert has_marker(deployment) and "nodes retire" in result.stderr
     assert list_nodes(deployment)[node.node_id]["state"] == "stopped"
 
-    deployment.start_node("--drain-time", "0s", node_id=node.node_id).terminate()
+    deployment.start_node("--drain-time", "0s", "--keep-cache-on-exit",
+                          node_id=node.node_id).terminate()
     deployment.run_command("delete", "cached", "--purge")
     assert not has_marker(deployment)
 
 
-def test_node_that_erases_its_cache_fails_no_purge(deployment: Deployment) -> None:
-    start_caching_node(deployment, "--erase-cache-on-exit").terminate()
-    assert not has_marker(deployment) and list_nodes(deployment) == {}
+def test_node_that_left_fails_no_purge(deployment: Deployment) -> None:
+    node = start_caching_node(deployment)
+    node.run_sql("cached", "SELECT sum(length(body)) FROM notes")
+    assert node.terminate() == 0
     deployment.run_command("delete", "cached", "--purge")
+    assert not list(deployment.work_directory.rglob("*.coldpage-cache"))
+    assert list_nodes(deployment) == {}
+
+
+def test_node_preloads_again_after_it_erased_its_cache(deployment: Deployment) -> None:
+    node = start_caching_node(deployment)
+    node.terminate()
+    assert not has_marker(deployment)
+    deployment.start_node(node_id=node.node_id)
+    wait_until(lambda: has_marker(deployment), 30)
+
+
+def test_purge_during_an_exit_succeeds_only_after_the_erasure(deployment: Deployment) -> None:
+    node = start_caching_node(deployment)
+    node.process.terminate()
+    wait_until(lambda: deployment.try_command("delete", "cached", "--purge").returncode == 0, 30)
+    assert not has_marker(deployment)
+
+
+def test_failed_erasure_at_exit_fails_the_purge(deployment: Deployment) -> None:
+    deployment.import_database("cached", f"CREATE TABLE notes AS SELECT x'{MARKER.hex()}' AS body")
+    # Root could otherwise write to a read-only directory.
+    prefix = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
+    node = deployment.start_node("--drain-time", "0s", "--no-index-preload", command_prefix=prefix)
+    node.run_sql("cached", "SELECT * FROM notes")
+    cache_directory = deployment.work_directory / node.node_id
+    wait_until(lambda: any(path.stat().st_size > 0 for path in cache_directory.iterdir()))
+    cache_directory.chmod(0o500)
+    node.terminate()
+    cache_directory.chmod(0o700)
+    deployment.run_command("delete", "cached", "--purge", exit_code=6)
 
 
 @pytest.mark.parametrize("is_previous_release", [False, True])

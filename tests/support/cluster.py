@@ -9,6 +9,9 @@ from support.hrana import HranaClient, HttpResponse, Json, Row, send_request
 from support.processes import ServerProcess
 from support.streams import CLOSE_REQUEST, Reply, Stream
 
+# A restart on a stale cache is the harder case. Earlier releases ignore the variable.
+KEPT_CACHE_ENVIRONMENT = {"COLDPAGE_KEEP_CACHE_ON_EXIT": "1"}
+
 
 class Node(ServerProcess):
     def __init__(self, node_id: str, arguments: Sequence[str | Path],
@@ -97,7 +100,7 @@ class Cluster:
         self.executable = build_directory / "bin" / "coldpage"
         inherited = {name: value for name, value in os.environ.items()
                      if not name.startswith("COLDPAGE_")}
-        self.environment = {**inherited, **store_environment}
+        self.environment = {**inherited, **KEPT_CACHE_ENVIRONMENT, **store_environment}
         self.work_directory = work_directory
         self.nodes: list[Node] = []
 

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Mapping, Sequence
 
-from support.cluster import Cluster, Node
+from support.cluster import KEPT_CACHE_ENVIRONMENT, Cluster, Node
 from support.http_mock import HttpMock, RequestHandler
 from support.javascript import MODULES_DIRECTORY
 from support.processes import wait_until
@@ -41,7 +41,8 @@ class Deployment(Cluster, Programs):
         self.bundled_sqlite_directory = build_directory / "lib" / "coldpage"
         self.environment = {
             "PATH": os.environ["PATH"], "HOME": str(work_directory), "TMPDIR": str(work_directory),
-            "AWS_EC2_METADATA_DISABLED": "true", "COLDPAGE_STORE": STORE_URL}
+            "AWS_EC2_METADATA_DISABLED": "true", "COLDPAGE_STORE": STORE_URL,
+            **KEPT_CACHE_ENVIRONMENT}
         self.exit_stack = ExitStack()
         self.start_rig("--profile", "instant")
 

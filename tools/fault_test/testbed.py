@@ -45,10 +45,11 @@ class Node:
     def start(self) -> None:
         """Retries as a supervisor would, because a node cannot start without the store."""
         # With SIGXFSZ ignored, a write past RLIMIT_FSIZE fails as it does on a full disk.
-        arguments = ["env", "--ignore-signal=XFSZ", str(self.executable), "serve", "--node-id",
-                     self.node_id, "--listen", self.url.removeprefix("http://"), "--cache-dir",
-                     str(self.cache_directory), *self.advertise_arguments, *RETENTION_ARGUMENTS,
-                     *CLEANUP_ARGUMENTS, *self.limit_arguments]
+        arguments = ["env", "--ignore-signal=XFSZ", "COLDPAGE_KEEP_CACHE_ON_EXIT=1",
+                     str(self.executable), "serve", "--node-id", self.node_id, "--listen",
+                     self.url.removeprefix("http://"), "--cache-dir", str(self.cache_directory),
+                     *self.advertise_arguments, *RETENTION_ARGUMENTS, *CLEANUP_ARGUMENTS,
+                     *self.limit_arguments]
         for attempt in range(1, MAX_START_ATTEMPT_COUNT + 1):
             try:
                 self.server = ServerProcess(arguments, os.environ, self.log_path)

@@ -59,7 +59,7 @@ class NodeProcess:
             return None
 
     def restart_process(self) -> None:
-        self.send_signal(signal.SIGTERM)
+        self.send_signal(signal.SIGINT)  # Keeps the disk cache.
         while self.get_pid():
             time.sleep(POLL_INTERVAL_S)
         self.start_process()
