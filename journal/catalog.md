@@ -31,7 +31,8 @@ needed a directory for each. Markers in the store's root would have saved their 
 unknown key until two replies agree, which an import of many files could prevent.
 
 The price is one more round in an import, fork or delete: a fork takes five instead of four. Writing the marker beside the first
-manifest read would hide it, but cost a PUT and a DELETE for each file that a repeated directory import skips. Not built.
+manifest read would hide it, but cost a PUT and a DELETE for each file that a repeated directory import skips. It would also move the write out of
+`WriteManifest`, the one function through which every command publishes. No query or commit takes that round. Not built.
 
 Release 0.3.0 writes no markers, so they count only after a finalization has fenced it and added the missing ones. They are written in format 3 too:
 a command that read the format before the finalization can delete a database after it. Earlier releases never list `catalog/`.
@@ -47,6 +48,12 @@ of the databases, and both exit with 0.
 | In format 3, process the union of both definitions | `usage --all` would report databases twice, and the finalization has the same gap. Not built. |
 | A second option for ranges | Safe, but `--shard` would stay slow everywhere. Not built. |
 | A flag that only a new store gets | Chosen. It is written with the format, and 0.3.0 refuses that store. An upgraded store pays the parallel listing of all names for each shard, 3 s a million. |
+
+An export by ranges and an import by the modulo, or the reverse, copied 4 of 12 databases and exited with 0. Both commands now always use the modulo.
+
+The flags were first a trailing field, which earlier builds of format 4 ignored. A backup whose shards mixed such a build with a later
+one had 7 of 12 databases, and its deletes stayed in listings. The flags are now part of the format number, which those builds refuse.
+One that already runs does not read the number again, so stop it before a finalization.
 
 ## Preload
 

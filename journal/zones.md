@@ -10,8 +10,13 @@ nodes' zones, and the bill omitted the traffic between them.
 | Option | Verdict |
 |---|---|
 | Trust a node that exited normally, since it erases when it starts | Its disk keeps the bytes if it never starts again, and the purge would report success. Not built. |
-| Always erase the cache at exit | A rolling restart would repeat the preload, which takes about ten minutes for each node. It is the option `--erase-cache-on-exit`. |
-| Record the databases on the disk at exit | Chosen. In a fleet of N nodes, a node that left fails about one purge in N, and those rightly. |
+| Always erase the cache at exit | A rolling restart would repeat the preload, which takes about ten minutes for each node. |
+| Record the databases on the disk at exit | The first default. In a fleet of N nodes, each node that left still failed about one purge in N for a day. It now applies to a kept cache. |
+| Encrypt the cache, and let a purge delete the key | It would keep the cache and let purges succeed, but puts a decryption into every wake. Not built. |
+| Erase on SIGTERM, and keep on SIGINT or with `--keep-cache-on-exit` | Chosen. The default costs time, and never leaves bytes. An exit with 3,000 preload files in tmpfs took 0.11 s. |
+
+The restart signal is SIGINT because 0.3.0 drains on it too, so the first `systemctl restart` with the new unit file is graceful.
+The caches ignore a failed unlink, so a node with a read-only cache directory recorded an empty disk. It now records nothing.
 
 The process scans its cache directory after the node is destroyed, so no late write escapes the record. `nodes retire` stores an
 empty record. A record names the lease's incarnation, so a node that returns, of any release, invalidates it by acquiring its lease.
