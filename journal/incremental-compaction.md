@@ -65,5 +65,8 @@ One run each, in a command with default options, on 4 CPUs.
 | `CREATE INDEX` on the table with the most rows, with its compaction | 18 | 0.7 GB |
 | `VACUUM`, with its compaction, in an embedded store | 237 | 1.1 GB |
 
+On a node, `VACUUM` of 1.27 GB had a peak of 2.94 times that in temporary files, and of 192 MiB of memory with its compaction under a limit of 256 MiB. The default
+`--temporary-limit` of 16 GiB therefore refused databases above 5.7 GB, and is now 32 GiB. The node's budget for all temporary files still protects its disk.
+
 Cold first queries on only such tenants, over TLS on 2 nodes that shared those CPUs with the store, had a p99 of 565 ms (150 wakes), and 426 ms without
 hydration (120 wakes). Lookups and ranges then take at most 292 ms. A five-table join downloads 44 to 58 MB in 155 to 262 requests, and takes about 65 ms of CPU time at p99.

@@ -105,7 +105,7 @@ void AddResourceOptions(CLI::App& command, NodeOptions& options) {
   AddSizeOption(command, "--cache-size", options.cache_bytes, "Of the disk cache. Default: 1GiB");
   AddSizeOption(command, "--memory-limit", options.memory_limit_bytes, "Default: 2GiB");
   AddSizeOption(command, "--temporary-limit", options.query.session.connection.max_temporary_bytes,
-                "The temporary files of one stream. Default: 16GiB");
+                "The temporary files of one stream. Default: 32GiB");
   command.add_option("--threads", options.thread_count, "CPUs for queries. Default: all")
       ->check(CLI::Range(1, 1024));
   command

@@ -32,7 +32,8 @@ struct NodeOptions {
 
   // Node::Start derives the other fields of these two from the fields above.
   EngineOptions engine{.loads_fleet_state = true};
-  QueryOptions query{.session = {.connection = {.max_temporary_bytes = 16 * kGiB}}};
+  // VACUUM of a database of 10 GiB takes 30 GiB of temporary files.
+  QueryOptions query{.session = {.connection = {.max_temporary_bytes = 32 * kGiB}}};
   // Node::Start derives these from the memory limit and from the limits of the process.
   HttpServerLimits http;
   WebSocketLimits websockets;

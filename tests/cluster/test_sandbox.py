@@ -1,7 +1,9 @@
 """A tenant's SQL stays inside its database and its stream, and within the node's limits."""
 
 import json
+import re
 import socket
+import subprocess
 import urllib.parse
 from pathlib import Path
 
@@ -9,7 +11,7 @@ import pytest
 
 from support.cluster import Cluster, Node
 from support.expensive_sql import COUNTER
-from support.hrana import HranaClient, expect_error, make_execute_request, send_request
+from support.hrana import HranaClient, HranaError, expect_error, make_execute_request, send_request
 from support.processes import wait_until
 
 ENDLESS_QUERY = f"{COUNTER} SELECT count(*) FROM counter"
@@ -100,6 +102,23 @@ def test_memory_and_temporary_files_are_limited(cluster: Cluster) -> None:
     with expect_error("LIMIT_EXCEEDED"):
         client.execute_script(fill)
     assert client.execute("SELECT count(*) FROM items") == [(1,)]
+
+
+def test_default_temporary_limit_allows_vacuum_of_10_gib(cluster: Cluster) -> None:
+    """The database and the limit are both scaled down by 1,024."""
+    help_text = subprocess.check_output([cluster.executable, "serve", "--help"], text=True)
+    match = re.search(r"(?s)--temporary-limit.*?Default:\s+(\d+)GiB", help_text)
+    assert match
+    node = cluster.start_node("--temporary-limit", f"{match[1]}MiB")
+    node.create_database("tenant", "CREATE TABLE t(body)")
+    client = node.connect("tenant")
+    insert_10_mib = f"INSERT INTO t {COUNTER} SELECT zeroblob(4000) FROM counter LIMIT 2560"
+    client.execute(insert_10_mib)
+    client.execute("VACUUM")
+    client.execute(insert_10_mib)
+    with pytest.raises(HranaError, match="LIMIT_EXCEEDED.*--temporary-limit"):
+        client.execute("VACUUM")
+    assert client.execute("SELECT count(*) FROM t") == [(5120,)]
 
 
 @pytest.mark.parametrize("pragmas", [

@@ -82,7 +82,8 @@ Status SpillFile::SetSize(uint64_t size) {
   if (size > size_ && space_->max_bytes != 0 &&
       space_->used_bytes + (size - size_) > space_->max_bytes) {
     return MakeError(StatusCode::kLimitExceeded,
-                     "the temporary files of the connection exceed the limit of {} bytes",
+                     "the temporary files of the connection exceed the limit of {} bytes; raise "
+                     "the node's --temporary-limit",
                      space_->max_bytes);
   }
   if (!file_.IsOpen() && size <= kMaxMemoryBytes &&
