@@ -91,19 +91,28 @@ def test_throttled_leases_fail_no_health_check(deployment: Deployment) -> None:
         assert all(read_until_accepted(nodes[0], name) == [(7,)] for name in names)
 
 
-def test_disconnect_ends_the_wait_of_a_request(deployment: Deployment) -> None:
-    (node, _), names = start_owners(deployment)
+def disconnect_in_outage(deployment: Deployment, node: Node, name: str) -> str:
+    """Sends a write in a new outage, closes its side of the connection, and returns the reply."""
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(node.url).netloc, timeout=10)
     with closing(connection), deployment.rig.inject_fault("error", status=503):
         wait_until(lambda: is_cut_off(node))
         time.sleep(1)
-        connection.request("POST", f"/db/{names[0]}/v3/pipeline",
+        connection.request("POST", f"/db/{name}/v3/pipeline",
                            encode_pipeline("UPDATE t SET value = 8", CLOSE_REQUEST))
         time.sleep(0.3)
         connection.sock.shutdown(socket.SHUT_WR)
-        body = connection.getresponse().read().decode()
-        assert "the client disconnected" in body or OUTAGE_MESSAGE in body
-    assert read_until_accepted(node, names[0]) == [(7,)]
+        return connection.getresponse().read().decode()
+
+
+def test_disconnect_ends_the_wait_of_a_request(deployment: Deployment) -> None:
+    (node, _), names = start_owners(deployment)
+    # On a slow machine, the refusal of a long outage can precede the disconnect.
+    for _ in range(3):
+        body = disconnect_in_outage(deployment, node, names[0])
+        assert read_until_accepted(node, names[0]) == [(7,)]
+        if OUTAGE_MESSAGE not in body:
+            break
+    assert "the client disconnected" in body
 
 
 @pytest.mark.slow
