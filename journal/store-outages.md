@@ -21,6 +21,7 @@ since the damage can be in the contender's replies alone. `models/lease_delay.pm
 | Two delays, 0.5 and 2.5 s. The longer one is valid for 90% of 4.5 s from each write | Chosen. It needs no format, and costs a PUT every 2 s while the store is slow. |
 
 None of the others was built. A contender's conditional write now races with those renewals, and repeats if it loses.
+With a fixed interval it [could lose every time](bugs/renewals-starve-revocation.md).
 
 The threshold is 300 ms, not the 195 ms at which gaps begin, so that a loaded node on a healthy store keeps its short failover.
 Replies must be late for a second, because those after a pause or a stall arrive together.
@@ -55,6 +56,17 @@ Three nodes on three shared CPUs, with the `reference` profile and 51 to 70 requ
 | Its last waiting request ends, after status 503; silence; resets | 1.6; 1.5; 1.7 s | 1.0; 1.2; 1.3 s |
 | The same for 2.5 s, without any error: status 503; silence | 1.3; 0.4 s | 1.6; 1.3 s |
 | Slowest write after a kill | 0.86 to 1.08 s (6 kills) | 0.87 to 1.10 s (6 kills) |
+
+With status 503 for 10% of the store's requests, `coldpage-bench replay` woke 600 cold tenants a minute on two nodes, which shared three CPUs
+with the store and the client. No request failed. The target is a p99 of 400 ms, which the CRM misses in two of three runs.
+
+| Workload | p50; p99 without the fault | Three runs with it |
+|---|---|---|
+| Generated, 340 wakes | 138; 238 ms | 196 to 200; 343, 389 and 360 ms |
+| CRM, 400 wakes | 137; 360 ms | 179 to 186; 391, 401 and 417 ms |
+
+With status 500, one run of the first took 147; 278 ms, and downloaded 17 MB a wake instead of 2.5 MB. So most of the delay probably comes from the
+optional requests that a throttled node omits, not from the retries.
 
 After a short outage, a waiting request continues only once the store has replied for a second, so that the other
 nodes accept it. That is the cost in the fifth row.

@@ -266,6 +266,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [paused-node-health.md](paused-node-health.md): A resumed node passed /health before it had erased a purged database
 - [paused-reader-delays-writes.md](paused-reader-delays-writes.md): A paused reader delayed each local write by 1 s
 - [reader-expires-draining-transaction.md](reader-expires-draining-transaction.md): A read rolled back a write transaction on a draining node
+- [renewals-starve-revocation.md](renewals-starve-revocation.md): On a slow store, a lease's renewals made every write of a contender fail
 - [restart-at-new-address.md](restart-at-new-address.md): Nodes used the previous address of a restarted peer
 - [rewrite-backoff-outlasts-fault.md](rewrite-backoff-outlasts-fault.md): Writes stayed refused after the store accepted uploads again
 - [sigterm-fails-requests.md](sigterm-fails-requests.md): SIGTERM failed requests that fit in the drain timeout

@@ -16,9 +16,12 @@ constexpr int kMaxFailedRenewalCount = 4;
 constexpr Duration kKeyWriteInterval = std::chrono::seconds(1);
 constexpr int kHedgeCopyCount = 2;
 constexpr int kMaxEndingFailureCount = 3;
-// With these, lease reads continue while a request takes up to 2 s.
+// With these, lease reads have no gaps while a request takes up to 1 s.
 constexpr Duration kSlowStoreRevocationDelay = std::chrono::milliseconds(2500);
 constexpr Duration kSlowStoreRenewalInterval = std::chrono::seconds(2);
+// A contender writes the lease one request after it has read it, and reads it again after a 412. If
+// it loses to one renewal, its next write precedes a renewal that follows this many requests later.
+constexpr int kMinRenewalIntervalInRequests = 3;
 constexpr Duration kMaxExtensionTime = kDamagedLeaseWatchTime + kMaxRevocationDelay;
 
 // The lease is safe while two clocks differ in rate by less than 10%.
@@ -239,8 +242,9 @@ TimePoint NodeLease::GetRenewalTime() const {
   const LeaseRecord& record = *known_lease_.record;
   if (IsExtended(record) != slow_store_detector_.IsStoreSlow()) return send_time_;
   const Duration interval = GetRenewalInterval(record.duration);
-  return send_time_ +
-         (IsExtended(record) ? std::min(interval, kSlowStoreRenewalInterval) : interval);
+  const Duration slow_store_interval =
+      std::max(kSlowStoreRenewalInterval, kMinRenewalIntervalInRequests * write_latency_);
+  return send_time_ + (IsExtended(record) ? std::min(interval, slow_store_interval) : interval);
 }
 
 std::optional<ObservedLease> NodeLease::WaitForChange() {
@@ -287,8 +291,10 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
     const bool is_store_slow =
         (IsExtended(*next.record) || failed_renewal_count_ >= kMaxFailedRenewalCount) &&
         IsStoreReplying();
+    const TimePoint attempt_time = runtime_.GetTime();
     Result<std::string> etag =
         WriteLease(scheduler_, options_.node_id, known_etag, next.body, is_store_slow);
+    write_latency_ = runtime_.GetTime() - attempt_time;
     if (etag.status().code() == StatusCode::kPreconditionFailed) {
       const Result<ObservedLease> lease = ReadLease(scheduler_, options_.node_id);
       if (lease.ok() && lease->body.view() == next.body.view()) {

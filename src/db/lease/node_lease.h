@@ -116,6 +116,7 @@ class NodeLease {
   std::optional<Future<bool>> writes_finished_;
   // These belong to RunIncarnations until it has finished.
   TimePoint send_time_;
+  Duration write_latency_{0};                 // Of the last attempt.
   TimePoint change_time_ = TimePoint::min();  // When the last write of the lease became known.
 };
 

@@ -118,7 +118,7 @@ TEST_F(PolledLeaseTest, PollCountsFromItsSend) {
 
 TEST_F(PolledLeaseTest, LeaseReadsContinueOnASlowStore) {
   TestProcess& owner = StartOwner();
-  for (const Duration latency : {400ms, 1000ms, 1900ms}) {
+  for (const Duration latency : {400ms, 700ms, 1000ms}) {
     owner.store->SetDelay(latency);
     runtime_.SleepFor(8s);
     owner.store->ResetCounters();
@@ -150,6 +150,25 @@ TEST_F(PolledLeaseTest, RevocationOnASlowStoreOutlastsLeaseReadsAtEveryPhase) {
     owner.Reconnect();
     runtime_.SleepFor(4s);
     ASSERT_OK(owner.Increment());
+  }
+}
+
+TEST_F(PolledLeaseTest, RenewalsOnASlowStoreDoNotStarveARevocation) {
+  TestProcess& owner = StartOwner();
+  for (const Duration latency : {600ms, 1000ms, 1500ms, 1900ms}) {
+    for (int phase = 0; phase < 10; ++phase) {
+      owner.store->SetDelay(latency);
+      tool_->store->SetDelay(latency);
+      runtime_.SleepFor(12s + phase * latency * 3 / 10);
+      const TimePoint start_time = runtime_.GetTime();
+      ASSERT_OK(StartRevocation(*tool_).WaitForValue());
+      // Two attempts, the read after a write that has timed out, and the revocation delay.
+      EXPECT_LE(runtime_.GetTime() - start_time, 5 * latency + 2500ms);
+      EXPECT_FALSE(owner.Open()->CanReadUnderLease());
+      owner.store->SetDelay(kStoreDelay);
+      runtime_.SleepFor(10s);
+      ASSERT_OK(owner.Increment());
+    }
   }
 }
 
