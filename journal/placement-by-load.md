@@ -44,6 +44,13 @@ after the move. That is still the best placement, and the database then stays, s
 `placement_policy_test.cc` runs the planners of up to 8 nodes on 200 random fleets with Zipf demand. Each settles within ten minutes, and no
 database moves more than three times.
 
+## A delay that all nodes share
+
+The median was first taken over all reports of the last minute. A quiet node gets two reports a second, so in a large cluster most of them precede
+a delay that began 5 s ago. When all nodes were paused for 150 ms of every 200 ms, none of 5 became slow, but 32 of 32 did. The limit of a quarter
+did not help, since it uses the same reports. Now only the seven newest reports count, and none of the 32 becomes slow. A maximum age was
+rejected, because timeouts can delay a node's probes, and it would then have no report at all.
+
 ## Routing cycles
 
 Members learn at different times that a node is slow. If the slow node passed a peer's request to the next rank, that member could return it.

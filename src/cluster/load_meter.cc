@@ -7,6 +7,8 @@ namespace {
 
 // An outlier's delay is above this multiple of the median of the other members.
 constexpr int kOutlierFactor = 4;
+// Only the newest reports count. In a large cluster, the others precede a delay that all share.
+constexpr size_t kMaxComparedLoadCount = 7;
 // A process that uses more of its CPUs causes its own delay, which would move with its databases.
 constexpr double kMaxSlowCpuFraction = 0.8;
 // At most one in this many members is slow, so that the others can take the load.
@@ -19,6 +21,7 @@ Duration EstimateNetworkDelay(const std::vector<Duration>& probe_delays) {
 
 bool IsOutlier(Duration delay, std::vector<NodeLoad> peer_loads) {
   if (delay < LoadMeter::kMinSlowDelay || peer_loads.empty()) return false;
+  peer_loads.resize(std::min(peer_loads.size(), kMaxComparedLoadCount));
   const auto median = peer_loads.begin() + std::ssize(peer_loads) / 2;
   std::ranges::nth_element(peer_loads, median, {}, &NodeLoad::delay);
   return delay > kOutlierFactor * median->delay;

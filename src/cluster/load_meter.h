@@ -15,7 +15,7 @@ struct LoadSample {
 
 // What a node knows about the other members at the end of an interval.
 struct PeerObservations {
-  std::vector<NodeLoad> loads;         // Of the active members that have reported one recently.
+  std::vector<NodeLoad> loads;         // Of the active members, the newest report first.
   std::vector<Duration> probe_delays;  // The recent round trip to each probed member.
 };
 

@@ -64,6 +64,14 @@ TEST_F(LoadMeterTest, SharedDelayMakesNoNodeSlow) {
   EXPECT_FALSE(RunFor(60s, 170ms).IsSlow());
 }
 
+TEST_F(LoadMeterTest, ReportsThatPrecedeASharedDelayMakeNoNodeSlow) {
+  peers_.loads.assign(4, {.delay = 100ms});
+  peers_.loads.resize(200, {.delay = 1ms});
+  EXPECT_FALSE(RunFor(60s, 170ms).IsSlow());
+  peers_.loads[3].delay = 1ms;
+  EXPECT_TRUE(RunFor(8s, 170ms).IsSlow());
+}
+
 TEST_F(LoadMeterTest, AtMostAQuarterOfTheMembersIsSlow) {
   peers_.loads.front().slow_duration = 30s;
   EXPECT_FALSE(RunFor(60s, 170ms).IsSlow());

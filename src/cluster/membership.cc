@@ -1,6 +1,7 @@
 #include "cluster/membership.h"
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/peer_protocol.h"
 #include "util/checksum.h"
@@ -125,11 +126,13 @@ PeerObservations Membership::GetPeerObservations() const {
   const TimePoint now = GetSystemRuntime().GetTime();
   const MutexLock lock(mutex_);
   PeerObservations peers;
+  std::multimap<TimePoint, NodeLoad, std::greater<>> loads_by_time;
   for (const Entry& entry : entries_) {
     if (!IsActive(entry) || entry.member.node_id == local_member_.node_id) continue;
-    if (const std::optional<NodeLoad> load = entry.FindLoad(now)) peers.loads.push_back(*load);
+    if (const auto load = entry.FindLoad(now)) loads_by_time.emplace(entry.load_time, *load);
     if (entry.probe_time + kMaxProbeDelayAge > now) peers.probe_delays.push_back(entry.probe_delay);
   }
+  for (const auto& [time, load] : loads_by_time) peers.loads.push_back(load);
   return peers;
 }
 

@@ -86,6 +86,16 @@ TEST_F(MembershipTest, SlowNodeForwardsAPeersRequestOnlyToABetterRank) {
   }
 }
 
+TEST_F(MembershipTest, ObservesTheNewestLoadFirst) {
+  std::vector<NodeLoad> expected_loads;
+  for (const int index : {3, 1, 2}) {
+    expected_loads.insert(expected_loads.begin(), {.delay = std::chrono::milliseconds(index)});
+    membership_.SetLoad(MakeMember(index).node_id, expected_loads.front());
+    GetSystemRuntime().SleepFor(std::chrono::milliseconds(1));
+  }
+  EXPECT_EQ(membership_.GetPeerObservations().loads, expected_loads);
+}
+
 TEST(LoneMembershipTest, SlowNodeWithoutPeersIsThePlacement) {
   Membership membership(MakeMember(0));
   membership.SetLoad("node-0", {.slow_duration = std::chrono::hours(1)});

@@ -114,10 +114,12 @@ def is_owner(node: Node, database_name: str, observer: Node | None = None) -> bo
     return node.node_id in (observer or node).call_admin("GET", database_name)["owner"]
 
 
-def pause_briefly(node: Node) -> None:
-    node.pause()
+def pause_briefly(*nodes: Node) -> None:
+    for node in nodes:
+        node.pause()
     time.sleep(0.15)
-    node.resume()
+    for node in nodes:
+        node.resume()
 
 
 @pytest.mark.slow
@@ -194,3 +196,12 @@ def test_other_nodes_run_expensive_reads(deployment: Deployment, clients: Client
     clients.stop_clients()
     assert owner.run_sql(name, READ_SQL) == [(sum(future.result() for future in writers),)]
     assert sum(node.read_metric("coldpage_validated_reads_total") for node in peers) >= 50
+
+
+@pytest.mark.slow
+def test_pauses_of_a_large_cluster_make_no_node_slow(deployment: Deployment) -> None:
+    nodes = deployment.start_nodes(24, "--threads", "1", "--cache-size", "32MiB")
+    for _ in range(40):
+        pause_briefly(*nodes)
+        time.sleep(0.05)
+    assert [node.node_id for node in nodes if node.read_metric("coldpage_is_slow")] == []
