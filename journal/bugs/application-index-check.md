@@ -116,7 +116,9 @@ restoring it. Such a host now records a fixed value in place of the hash, if its
 commits, as it would with no version. Every other process checks the index, and none overwrites it. The cost is that a difference between SQLite versions then needs `REINDEX`.
 
 Its own check still uses the built-in functions. Forwarding every call to the host was rejected: that loses JSON subtypes and collations, so an intact index would
-differ. With a replaced function, it therefore misses rows that others indexed, as on a local file. Tests: the four that start with `test_authorizer_`.
+differ. With a replaced function, it therefore misses rows that others indexed, as on a local file. For the same reason, it trusts the entries of a process with its own SQLite version and no replaced function. At first it checked them, so a reader with such an authorizer
+scanned after each commit of an ordinary connection: 110 ms instead of 2 ms with 300,000 rows. An ordinary connection still checks once after that host has written.
+Tests: those that start with `test_authorizer_`.
 
 **Remaining.** `test_attached_autocommit_lookups_repeat_function_list` is an expected failure. A list that outlasts its transaction was not tried: SQLite does not report a
 registration to the VFS, so a lookup with a new function would miss rows instead of failing.

@@ -186,7 +186,10 @@ std::vector<ComputedIndex> IndexGuard::ListIndexes() const {
 }
 
 bool IndexGuard::IsVerified() const {
-  return indexes_.empty() || index_version_ == own_version_ ||
+  // The check of a host that hides its functions would use the built-in ones.
+  const bool has_built_in_entries =
+      !HasReplacedFunction() && (index_version_ | kUnlistedFunctionBits) == own_version_;
+  return indexes_.empty() || index_version_ == own_version_ || has_built_in_entries ||
          (mismatches_ && mismatches_->empty());
 }
 

@@ -155,6 +155,27 @@ refuse_pragmas(connect("acme")).execute("INSERT INTO t VALUES ({value})")""")
     assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
 
 
+def test_authorizer_reader_does_not_scan_after_each_commit(deployment: Deployment) -> None:
+    """A check of the index takes more CPU time than a scan of its table."""
+    deployment.create_database("acme", """
+        CREATE TABLE t(a); CREATE INDEX i ON t(round(a));
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 200000)
+        INSERT INTO t SELECT i FROM n""")
+    output = deployment.run_python(AUTHORIZER_PROLOGUE + """
+import time
+writer, reader = connect("acme"), refuse_pragmas(connect("acme"))
+def measure_sql(connection, sql):
+    start_time = time.thread_time()
+    connection.execute(sql).fetchall()
+    print(time.thread_time() - start_time)
+measure_sql(reader, "SELECT sum(round(a)) FROM t NOT INDEXED")
+for _ in range(5):
+    writer.executescript("INSERT INTO t VALUES (0)")
+    measure_sql(reader, "SELECT a FROM t WHERE round(a) = 1")""").stdout
+    scan_seconds, *lookup_seconds = map(float, output.split())
+    assert min(lookup_seconds) < scan_seconds / 3
+
+
 @needs_old_sqlite
 def test_authorizer_keeps_rebuild_of_index_without_function(deployment: Deployment) -> None:
     """The host formats the sum with 15 digits, and nodes with 17."""
