@@ -1,36 +1,64 @@
 #include "execution/sql_limits.h"
 
-#include <set>
-
 #include "execution/table_queries.h"
+#include "sql/prepare.h"
 #include "sql/tokenizer.h"
 #include "util/text.h"
 
 namespace coldpage {
 namespace {
 
-// Each maps to whether the program writes it.
-struct TableUses {
-  std::map<int64_t, bool> root_pages;
-  std::map<std::string, bool> virtual_tables;  // By the address that EXPLAIN shows.
-  bool uses_other_schema = false;
+struct TreeUse {
+  bool is_written = false;
+  // For AUTOINCREMENT, the main program reads sqlite_sequence in its prologue, and then writes it.
+  bool is_read_in_prologue = false;
+  bool is_used_otherwise = false;  // By another read, or by a trigger.
 };
 
-// Table-valued functions that read nothing of the database.
-constexpr const char* kAllowedFunctions[] = {"json_each", "json_tree", "jsonb_each", "jsonb_tree"};
+struct TableUses {
+  std::map<int64_t, TreeUse> trees;  // By root page.
+  // By the address that EXPLAIN shows, and whether the program writes each.
+  std::map<std::string, bool> virtual_tables;
+  bool uses_other_schema = false;
+  bool verifies_schema = false;
+};
 
-// EXPLAIN also lists the programs of triggers and foreign key actions.
+// Table-valued functions that read at most the schema.
+constexpr const char* kAllowedFunctions[] = {"json_each",
+                                             "json_tree",
+                                             "jsonb_each",
+                                             "jsonb_tree",
+                                             "pragma_table_info",
+                                             "pragma_table_xinfo",
+                                             "pragma_table_list",
+                                             "pragma_index_list",
+                                             "pragma_index_info",
+                                             "pragma_index_xinfo",
+                                             "pragma_foreign_key_list"};
+
+// EXPLAIN also lists the programs of triggers and foreign key actions, after the main program.
 Result<TableUses> ListTableUses(sqlite3* connection, std::string_view sql) {
-  enum { kOpcode = 1, kP1 = 2, kP2 = 3, kP3 = 4, kP4 = 5 };
+  enum { kAddress = 0, kOpcode = 1, kP1 = 2, kP2 = 3, kP3 = 4, kP4 = 5, kP5 = 6 };
   TableUses uses;
+  int program_count = 0;
+  int prologue_address = 0;
   const auto add_tree = [&](sqlite3_stmt* row, int root_column, int schema_column, bool writes) {
-    uses.root_pages[sqlite3_column_int64(row, root_column)] |= writes;
+    TreeUse& use = uses.trees[sqlite3_column_int64(row, root_column)];
+    const bool is_in_prologue = sqlite3_column_int(row, kAddress) >= prologue_address;
+    use.is_written |= writes;
+    use.is_read_in_prologue |= !writes && is_in_prologue;
+    use.is_used_otherwise |= program_count > 1 || (!writes && !is_in_prologue);
     uses.uses_other_schema |= sqlite3_column_int(row, schema_column) != 0;
   };
   RETURN_IF_ERROR(
       VisitQueryRows(connection, fmt::format("EXPLAIN {}", sql), [&](sqlite3_stmt* row) {
         const std::string opcode = GetColumnString(row, kOpcode);
-        if (opcode == "OpenRead" || opcode == "ReopenIdx" || opcode == "OpenWrite") {
+        if (opcode == "Init") {
+          ++program_count;
+          prologue_address = sqlite3_column_int(row, kP2);
+        } else if (opcode == "Transaction") {
+          uses.verifies_schema |= sqlite3_column_int(row, kP5) != 0;
+        } else if (opcode == "OpenRead" || opcode == "ReopenIdx" || opcode == "OpenWrite") {
           add_tree(row, kP2, kP3, opcode == "OpenWrite");
         } else if (opcode == "Clear") {
           add_tree(row, kP1, kP2, /*writes=*/true);
@@ -40,6 +68,14 @@ Result<TableUses> ListTableUses(sqlite3* connection, std::string_view sql) {
         return Status();
       }));
   return uses;
+}
+
+Result<TableUses> ListStatementUses(sqlite3_stmt* statement) {
+  std::string_view sql = sqlite3_sql(statement);
+  sql.remove_prefix(TokenizeFirstStatement(sql).ReadToken().text.data() - sql.data());
+  ASSIGN_OR_RETURN(TableUses uses, ListTableUses(sqlite3_db_handle(statement), sql));
+  if (!uses.uses_other_schema) return uses;
+  return Status(StatusCode::kPermissionDenied, "the token allows no temporary table");
 }
 
 // Removes the virtual table that `source` names from `uses`. Returns nullopt if it was not there,
@@ -54,66 +90,100 @@ std::optional<bool> TakeVirtualTable(sqlite3* connection, std::string_view sourc
   return use ? std::optional(use.mapped()) : std::nullopt;
 }
 
-Status CheckTable(const SqlLimits& limits, const std::string& name, bool writes) {
-  const auto table = limits.tables->find(ConvertToLowerCase(name));
-  if (table != limits.tables->end() && (table->second || !writes)) return {};
-  return MakeError(StatusCode::kPermissionDenied,
-                   "the token does not allow {} table {:?}, which the statement uses directly or "
-                   "through a view, a trigger or a foreign key",
-                   writes ? "writing" : "reading", name);
-}
-
-bool NamesSequenceTable(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (ConvertToLowerCase(token.GetUnquotedText()) == "sqlite_sequence") return true;
+Status CheckTables(const StatementTables& used, const std::map<std::string, bool>& allowed_tables) {
+  for (const auto& [name, writes] : used.tables) {
+    const auto table = allowed_tables.find(name);
+    if (table != allowed_tables.end() && (table->second || !writes)) continue;
+    return MakeError(StatusCode::kPermissionDenied,
+                     "the token does not allow {} table {:?}, which the statement uses directly or "
+                     "through a view, a trigger or a foreign key",
+                     writes ? "writing" : "reading", name);
   }
-  return false;
+  return {};
 }
 
 }  // namespace
 
-Status CheckTableLimits(sqlite3_stmt* statement, const SqlLimits& limits) {
-  if (!limits.tables || sqlite3_stmt_isexplain(statement) != 0) return {};
-  sqlite3* const connection = sqlite3_db_handle(statement);
-  std::string_view sql = sqlite3_sql(statement);
-  sql.remove_prefix(TokenizeFirstStatement(sql).ReadToken().text.data() - sql.data());
-  ASSIGN_OR_RETURN(TableUses uses, ListTableUses(connection, sql));
-  if (uses.uses_other_schema) {
-    return {StatusCode::kPermissionDenied, "the token allows no temporary table"};
-  }
-  uses.root_pages.erase(1);  // Every token can read the schema.
-  if (uses.root_pages.empty() && uses.virtual_tables.empty()) return {};
+int TableLimitChecker::GetSchemaGeneration() const {
+  return sqlite3_stmt_status(schema_probe_.get(), SQLITE_STMTSTATUS_REPREPARE, 0);
+}
 
-  std::vector<std::string> virtual_table_names;
-  const auto check_entry = [&](sqlite3_stmt* row) -> Status {
-    const int64_t root_page = sqlite3_column_int64(row, 0);
-    if (root_page == 0 && !uses.virtual_tables.empty()) {
-      virtual_table_names.push_back(GetColumnString(row, 1));
-    }
-    const auto use = uses.root_pages.extract(root_page);
-    if (!use) return {};
-    const std::string name = GetColumnString(row, 1);
-    // An insert into a table with AUTOINCREMENT updates it.
-    if (name == "sqlite_sequence" && use.mapped() && !NamesSequenceTable(sql)) return {};
-    return CheckTable(limits, name, use.mapped());
-  };
+Status TableLimitChecker::ReadTableNames(sqlite3* connection) {
+  if (names_generation_ == GetSchemaGeneration()) return {};
+  table_names_by_root_page_.clear();
+  virtual_table_names_.clear();
   RETURN_IF_ERROR(VisitQueryRows(
       connection,
       "SELECT rootpage, tbl_name FROM main.sqlite_schema WHERE type IN ('table', 'index')",
-      check_entry));
-  for (const std::string& name : virtual_table_names) {
-    if (const auto writes = TakeVirtualTable(connection, QuoteIdentifier(name), uses)) {
-      RETURN_IF_ERROR(CheckTable(limits, name, *writes));
+      [&](sqlite3_stmt* row) {
+        const int64_t root_page = sqlite3_column_int64(row, 0);
+        (root_page == 0 ? virtual_table_names_.emplace_back()
+                        : table_names_by_root_page_[root_page]) =
+            ConvertToLowerCase(GetColumnString(row, 1));
+        return Status();
+      }));
+  names_generation_ = GetSchemaGeneration();
+  return {};
+}
+
+Status TableLimitChecker::UpdateTables(sqlite3_stmt* statement, StatementTables& cached_tables) {
+  sqlite3* const connection = sqlite3_db_handle(statement);
+  const auto make_sqlite_error = [&] {
+    return Status(StatusCode::kIoError, sqlite3_errmsg(connection));
+  };
+  if (!schema_probe_) {
+    std::string_view sql = "SELECT EXISTS (SELECT 1 FROM main.sqlite_schema)";
+    schema_probe_ = PrepareFirstStatement(connection, sql).statement;
+    if (!schema_probe_) return make_sqlite_error();
+  }
+  const int previous_generation = GetSchemaGeneration();
+  std::optional<TableUses> uses;
+  if (cached_tables.schema_generation < 0) {
+    ASSIGN_OR_RETURN(uses, ListStatementUses(statement));
+    // The probe must not start the snapshot of a transaction for a statement such as SAVEPOINT.
+    if (!uses->verifies_schema && uses->trees.empty() && uses->virtual_tables.empty()) return {};
+  }
+  if (sqlite3_step(schema_probe_.get()) != SQLITE_ROW) return make_sqlite_error();
+  StatementTables used{.schema_generation = GetSchemaGeneration()};
+  if (cached_tables.schema_generation == used.schema_generation) return {};
+  if (!uses || previous_generation != used.schema_generation) {
+    ASSIGN_OR_RETURN(uses, ListStatementUses(statement));
+  }
+  RETURN_IF_ERROR(ReadTableNames(connection));
+  uses->trees.erase(1);  // Every token can read the schema.
+  for (const auto& [root_page, use] : uses->trees) {
+    const auto table = table_names_by_root_page_.find(root_page);
+    if (table == table_names_by_root_page_.end()) {
+      return MakeError(StatusCode::kPermissionDenied, "no table has the root page {}", root_page);
+    }
+    const std::string& name = table->second;
+    if (name == "sqlite_sequence" && use.is_read_in_prologue && !use.is_used_otherwise) continue;
+    used.tables[name] |= use.is_written;
+  }
+  for (const std::string& name : virtual_table_names_) {
+    if (const auto writes = TakeVirtualTable(connection, QuoteIdentifier(name), *uses)) {
+      used.tables[name] = *writes;
     }
   }
   for (const char* name : kAllowedFunctions) {
-    TakeVirtualTable(connection, fmt::format("{}(NULL)", name), uses);
+    TakeVirtualTable(connection, fmt::format("{}(NULL)", name), *uses);
   }
-  if (uses.root_pages.empty() && uses.virtual_tables.empty()) return {};
-  return {StatusCode::kPermissionDenied,
-          "a token that is limited to tables allows no table-valued function except json_each and "
-          "json_tree"};
+  if (!uses->virtual_tables.empty()) {
+    return {StatusCode::kPermissionDenied,
+            "a token that is limited to tables allows no table-valued function except json_each, "
+            "json_tree and the pragmas that describe the schema"};
+  }
+  cached_tables = std::move(used);
+  return {};
+}
+
+Status TableLimitChecker::CheckStatement(sqlite3_stmt* statement, const SqlLimits& limits,
+                                         StatementTables& cached_tables) {
+  if (!limits.tables || sqlite3_stmt_isexplain(statement) != 0) return {};
+  RETURN_IF_ERROR(UpdateTables(statement, cached_tables));
+  // The reads of a request all select the same version.
+  if (sqlite3_stmt_readonly(statement) != 0) ReleaseVersion();
+  return CheckTables(cached_tables, *limits.tables);
 }
 
 }  // namespace coldpage

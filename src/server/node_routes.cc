@@ -221,6 +221,11 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access ac
                                      : access.grant.database_name);
   const std::string_view endpoint = HranaEndpoint::GetEndpoint(path);
   const bool is_dump = endpoint == "/dump";
+  // Every other path gets an error that names the endpoints.
+  if (tenant != HranaEndpoint::GetDatabaseName(path) && (is_dump || endpoint.starts_with("/v"))) {
+    return RefuseToken(exchange, access, 403,
+                       {StatusCode::kPermissionDenied, "the token is for another database"});
+  }
   if (const auto& limits = access.grant.sql_limits) {
     Status status = RequireFencedStore(*engine_, R"(a token with the "access" data or tables)");
     if (is_dump && limits->tables) {
@@ -256,8 +261,14 @@ Status Node::CheckRevocation(const HttpHead& head) {
   ASSIGN_OR_RETURN(const Access access,
                    authenticator_.Authenticate(head.FindField("Authorization")));
   if (access.is_admin) return {};
-  return CheckTokenIsNotRevoked(*engine_, access.grant.database_name,
-                                access.grant.issue_milliseconds, /*needs_current_manifest=*/true);
+  Status status =
+      CheckTokenIsNotRevoked(*engine_, access.grant.database_name, access.grant.issue_milliseconds,
+                             /*needs_current_manifest=*/true);
+  if (status.code() == StatusCode::kTokenRevoked) {
+    HttpExchange exchange(head, {}, nullptr);
+    RecordRefusedToken(exchange, access, MakeErrorResponse(status));
+  }
+  return status;
 }
 
 HttpResponse Node::RunAdminAction(const Access& access, HttpExchange& exchange) {

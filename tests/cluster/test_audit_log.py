@@ -1,12 +1,15 @@
 """The records of `serve --audit-log`."""
 
 import json
+import os
 from pathlib import Path
 
 import pytest
+import websocket
 
 from support.cluster import Cluster, Node
 from support.hrana import Json
+from support.processes import wait_until
 from support.tokens import ADMIN_TOKEN, TOKEN_ENVIRONMENT, create_token, sign_token
 
 
@@ -79,6 +82,28 @@ def test_flood_of_invalid_tokens_is_bounded(cluster: Cluster, nodes: list[Node],
     token = create_token(cluster, "acme", "--subject", "ann")
     assert nodes[0].send_request("GET", "/metrics", token=token).status == 403
     assert read_records(log_path, "refused token")[-1]["subject"] == "ann"
+
+
+def test_refused_websocket_hello_is_recorded(nodes: list[Node], log_path: Path) -> None:
+    token = sign_token({"db": "acme", "access": "rw", "exp": 2**40, "sub": "ann"})
+    nodes[0].call_admin("DELETE", "acme")
+    for name in ("other", "acme"):
+        socket = websocket.create_connection(
+            f"ws{nodes[0].url[4:]}/db/{name}/", subprotocols=["hrana3"], suppress_origin=True,
+            http_no_proxy=["127.0.0.1"])
+        socket.send(json.dumps({"type": "hello", "jwt": token}))
+        assert json.loads(socket.recv())["type"] == "hello_error"
+        socket.close()
+    assert [(record["status"], record["subject"])
+            for record in read_records(log_path, "refused token")] == [(403, "ann"), (401, "ann")]
+
+
+def test_pipe_without_reader_blocks_no_request(cluster: Cluster, log_path: Path) -> None:
+    os.mkfifo(log_path)
+    with open(log_path, "r+b", buffering=0):
+        node = cluster.start_node("--audit-log", log_path)
+    assert node.send_request("GET", "/metrics", token="invalid", timeout_seconds=10).status == 401
+    wait_until(lambda: "refused token" in node.log_path.read_text())
 
 
 def test_renamed_file_is_created_again(nodes: list[Node], log_path: Path) -> None:

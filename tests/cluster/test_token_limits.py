@@ -1,15 +1,18 @@
 """Tokens that are limited to rows, tables, a template or admin scopes."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cluster import Cluster, Node
 from support.deployment import Deployment
 from support.hrana import Json, expect_error
+from support.processes import wait_until
 from support.programs import Programs
 from support.streams import make_sequence_request
-from support.tokens import JWT_KEY, create_token, sign_database_token, sign_token
+from support.tokens import (ADMIN_TOKEN, JWT_KEY, TOKEN_ENVIRONMENT, create_token,
+                            sign_database_token, sign_token)
 
 ADMIN_SECRET = "a" * 32
 SCHEMA_SQL = """
@@ -22,6 +25,7 @@ SCHEMA_SQL = """
     CREATE TABLE events(body);
     CREATE TRIGGER copy_event AFTER INSERT ON events BEGIN DELETE FROM secrets; END;
     CREATE VIEW note_view AS SELECT * FROM notes; CREATE VIEW secret_view AS SELECT * FROM secrets;
+    CREATE VIEW sequence_view AS SELECT * FROM sqlite_sequence;
     CREATE VIRTUAL TABLE search USING fts5(body);
     CREATE VIRTUAL TABLE secret_search USING fts5(body);
     CREATE VIRTUAL TABLE boxes USING rtree(id, low, high);
@@ -51,6 +55,8 @@ def table_token(module_cluster: Cluster, nodes: list[Node]) -> str:
     "INSERT INTO search VALUES ('a')", "SELECT snippet(search, 0, '', '', '', 5) FROM search('a')",
     "SELECT * FROM boxes, json_each('[1]')", "SELECT name FROM sqlite_master",
     "PRAGMA table_info(notes)", "EXPLAIN QUERY PLAN SELECT * FROM notes",
+    "SELECT * FROM pragma_table_list AS t, pragma_table_info(t.name)",
+    "INSERT INTO notes(body) VALUES ('sqlite_sequence')",
     "WITH secrets AS (SELECT 1) SELECT * FROM secrets ORDER BY 1",
     "BEGIN IMMEDIATE; SAVEPOINT a; UPDATE notes SET body = 'b'; RELEASE a; COMMIT"])
 def test_listed_tables_are_usable(nodes: list[Node], table_token: str, sql: str) -> None:
@@ -68,6 +74,8 @@ def test_listed_tables_are_usable(nodes: list[Node], table_token: str, sql: str)
     "DELETE FROM parents", """INSERT INTO "Lookup Values" VALUES (1)""",
     "INSERT INTO boxes VALUES (1, 2, 3)", "SELECT * FROM secret_search_content",
     "SELECT * FROM sqlite_sequence", "UPDATE sqlite_sequence SET seq = 0", "SELECT * FROM dbstat",
+    "INSERT INTO notes(body) SELECT seq FROM sequence_view",
+    "INSERT INTO sqlite_sequence SELECT * FROM sqlite_sequence",
     "SELECT * FROM pragma_foreign_key_check", "PRAGMA foreign_key_check", "DROP TABLE notes"])
 def test_other_tables_are_refused(nodes: list[Node], table_token: str, sql: str) -> None:
     for node in nodes:
@@ -77,6 +85,77 @@ def test_other_tables_are_refused(nodes: list[Node], table_token: str, sql: str)
     assert nodes[0].run_sql("acme", "SELECT body, parent FROM secrets, children") == [("hidden", 1)]
 
 
+def sign_table_token(database_name: str, *table_names: str) -> str:
+    return sign_token({"db": database_name, "access": "tables", "exp": time.time() + 3600,
+                       "tables": dict.fromkeys(table_names, "rw")})
+
+
+@pytest.mark.parametrize("is_in_transaction", [False, True])
+@pytest.mark.parametrize("is_cached", [False, True])
+@pytest.mark.parametrize("table_name, error_code", [("secrets", "SQLITE_AUTH"), ("notes", None)])
+def test_schema_change_while_write_waits(nodes: list[Node], is_in_transaction: bool,
+                                         is_cached: bool, table_name: str,
+                                         error_code: str | None) -> None:
+    """The write is prepared before the trigger exists, and runs after its commit."""
+    name = f"race-{table_name}-{is_in_transaction:d}{is_cached:d}"
+    nodes[0].create_database(name, SCHEMA_SQL)
+    migration = nodes[0].open_stream(name)
+    migration.run_sql("BEGIN")
+    sql = "INSERT INTO notes(body) VALUES ('a')"
+    statements = ["BEGIN", sql, "COMMIT"] if is_in_transaction else [sql]
+    writer = nodes[0].open_stream(name, sign_table_token(name, "notes"))
+    writer.run_sql("PRAGMA cache_size = 100", *statements * is_cached)  # Keeps its connection.
+    migration.run_sql(
+        f"CREATE TRIGGER added AFTER INSERT ON notes BEGIN DELETE FROM {table_name}; END")
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(writer.send_sql, *statements)
+        wait_until(lambda: any(b"INSERT" in node.send_request("GET", "/admin/queries").body
+                               for node in nodes))
+        migration.run_sql("COMMIT")
+    assert reply.result().error_code == error_code
+    assert nodes[0].run_sql(name, "SELECT body FROM secrets") == [("hidden",)]
+
+
+def test_cached_statement_is_checked_again(nodes: list[Node]) -> None:
+    """Each DELETE can use the tables that the connection has stored for the previous one."""
+    nodes[0].create_database("settings", SCHEMA_SQL)
+    stream = nodes[0].open_stream("settings", sign_table_token("settings", "parents"))
+    stream.run_sql("BEGIN", "PRAGMA foreign_keys = OFF", "DELETE FROM parents", "ROLLBACK")
+    with expect_error("SQLITE_AUTH"):
+        stream.run_sql("DELETE FROM parents")
+    stream.token = sign_table_token("settings", "parents", "children")
+    stream.run_sql("BEGIN", "DELETE FROM parents", "ROLLBACK")
+    stream.token = sign_table_token("settings", "parents")
+    with expect_error("SQLITE_AUTH"):
+        stream.run_sql("DELETE FROM parents")
+    assert nodes[0].run_sql("settings", "UPDATE children SET parent = 1 RETURNING 1") == [(1,)]
+
+
+def test_failed_write_ends_its_transaction(nodes: list[Node]) -> None:
+    nodes[0].create_database("full", SCHEMA_SQL)
+    nodes[0].call_admin("POST", "full/settings?max_bytes=1000000")
+    stream = nodes[0].open_stream("full", sign_table_token("full", "notes"))
+    stream.run_sql("PRAGMA cache_size = 100")
+    for sql, code in (("INSERT INTO notes VALUES (1, 'a'), (1, 'b')", "SQLITE_CONSTRAINT"),
+                      ("INSERT INTO notes VALUES (1, zeroblob(2000000))", "LIMIT_EXCEEDED"),
+                      ("INSERT OR FAIL INTO notes VALUES (1, 'c'), (1, 'd')", "SQLITE_CONSTRAINT")):
+        assert stream.send_sql(sql).error_code == code
+        nodes[0].run_sql("full", "INSERT INTO parents DEFAULT VALUES")
+    assert stream.run_sql("SELECT * FROM notes") == [(1, "c")]
+
+
+def test_cached_reply_needs_same_limits(nodes: list[Node]) -> None:
+    """These tokens have the same issue time, as any two of one second can."""
+    nodes[0].create_database("replies", SCHEMA_SQL)
+    sql = "UPDATE secrets SET id = id + 1 RETURNING body"
+    for node in nodes * 2:
+        assert node.run_sql("replies", sql, token=sign_table_token("replies", "secrets"),
+                            idempotency_key="key") == [("hidden",)]
+        with expect_error("PARTIALLY_SAVED"):
+            node.run_sql("replies", sql, token=sign_table_token("replies", "notes"),
+                         idempotency_key="key")
+
+
 def test_table_token_allows_no_dump(nodes: list[Node], table_token: str) -> None:
     assert nodes[0].send_request("GET", "/db/acme/dump", token=table_token).status == 403
 
@@ -84,7 +163,8 @@ def test_table_token_allows_no_dump(nodes: list[Node], table_token: str) -> None
 @pytest.mark.parametrize("sql", [
     "CREATE TABLE other(a)", "CREATE TEMP TABLE other(a)", "DROP VIEW note_view", "VACUUM",
     "ALTER TABLE notes ADD a", "CREATE INDEX other ON notes(body)", "PRAGMA user_version = 1",
-    "ANALYZE", "REINDEX"])
+    "ANALYZE", "REINDEX", "SELECT * FROM pragma_optimize(0x10002)",
+    "PRAGMA ignore_check_constraints = ON"])
 def test_data_token_changes_only_rows(module_cluster: Cluster, nodes: list[Node], sql: str) -> None:
     token = create_token(module_cluster, "acme", "--data-only")
     for node in nodes:
@@ -156,6 +236,13 @@ def test_admin_secret_signs_no_database_token(nodes: list[Node]) -> None:
     claims = {"db": "acme", "access": "rw", "exp": time.time() + 3600}
     with expect_error("UNAUTHORIZED"):
         nodes[0].run_sql("acme", "SELECT 1", token=sign_token(claims, ADMIN_SECRET))
+
+
+def test_short_admin_secret_signs_no_token(cluster: Cluster) -> None:
+    cluster.environment |= TOKEN_ENVIRONMENT
+    token = sign_token({"access": "admin", "sub": "ann", "scope": "read",
+                        "exp": time.time() + 3600}, ADMIN_TOKEN)
+    assert cluster.start_node().send_request("GET", "/metrics", token=token).status == 401
 
 
 def test_limits_need_finalized_store(deployment: Deployment, previous_release: Programs) -> None:

@@ -95,10 +95,14 @@ Result<std::string> CreateToken(const Credentials& credentials, const TokenGrant
 
 Result<TokenGrant> Authenticator::VerifyToken(std::string_view text) const {
   ASSIGN_OR_RETURN(const SignedToken token, ParseSignedToken(text));
-  const bool has_admin_signature = IsSignedWithSecret(token, credentials_.admin_token) ||
-                                   IsSignedWithSecret(token, credentials_.secondary_admin_token);
-  const bool has_key_signature = IsSignedWithSecret(token, credentials_.jwt_key) ||
-                                 IsSignedWithSecret(token, credentials_.secondary_jwt_key);
+  // The holder of a token could find a short secret offline.
+  const auto is_signed_with = [&token](const std::string& secret) {
+    return secret.size() >= kMinJwtKeyBytes && IsSignedWithSecret(token, secret);
+  };
+  const bool has_admin_signature = is_signed_with(credentials_.admin_token) ||
+                                   is_signed_with(credentials_.secondary_admin_token);
+  const bool has_key_signature =
+      is_signed_with(credentials_.jwt_key) || is_signed_with(credentials_.secondary_jwt_key);
   const Status invalid(StatusCode::kPermissionDenied, "the bearer token is not valid");
   if (IsPublicKeyAlgorithm(token.algorithm)) {
     RETURN_IF_ERROR(public_keys_->VerifySignature(token));

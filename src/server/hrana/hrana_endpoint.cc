@@ -427,10 +427,6 @@ std::string_view HranaEndpoint::GetEndpoint(std::string_view path) {
   return RemoveTransactionSegment(path.substr(kPathPrefix.size() + GetDatabaseName(path).size()));
 }
 
-HttpResponse MakeOtherDatabaseResponse() {
-  return MakeErrorResponse(403, {"FORBIDDEN", "the token is for another database"});
-}
-
 HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& access) {
   const HttpHead& head = exchange.GetHead();
   const std::string_view path = exchange.GetPath();
@@ -445,9 +441,6 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   std::optional<TimePoint> request_time;           // Once the body has arrived.
   HttpResponse response = [&] {
     if (!is_query && !is_dump) return MakeUnknownPathResponse(endpoint);
-    if (!access.is_admin && access.grant.database_name != database_name) {
-      return MakeOtherDatabaseResponse();
-    }
     // A dump does not use its body, so that takes no memory.
     const auto discard_bytes = [](std::string_view) { return Status(); };
     Status status = is_dump ? exchange.ReadBody(kMaxRequestBodyBytes, discard_bytes) : Status();

@@ -9,9 +9,6 @@
 
 namespace coldpage {
 
-// The response to a token that is valid, but not for the database in the path.
-HttpResponse MakeOtherDatabaseResponse();
-
 // Handles the paths below /db/: decides which node runs a request, and runs or forwards it.
 // Thread-safe.
 class HranaEndpoint {
@@ -33,6 +30,7 @@ class HranaEndpoint {
   // These require that `path` starts with /db/. The endpoint is the rest after the name.
   static std::string_view GetDatabaseName(std::string_view path);
   static std::string_view GetEndpoint(std::string_view path);
+  // The caller has checked that `access` is for the database in the path.
   HttpResponse HandleRequest(HttpExchange& exchange, const Access& access);
   // Returns whether a native libSQL client of this node got the baton of another node's transaction
   // after `time`.

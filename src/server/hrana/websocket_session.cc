@@ -14,6 +14,7 @@
 #include "format/keys.h"
 #include "server/admission/limits.h"
 #include "server/api/websocket_message.h"
+#include "server/audit/audit_log.h"
 #include "server/hrana/hrana_endpoint.h"
 #include "server/hrana/single_request.h"
 #include "util/cancellation.h"
@@ -172,9 +173,8 @@ class WebSocketSession final : public WebSocketHandler {
     HttpRouteOrResponse result = service_.route_request(exchange);
     const auto* const route = std::get_if<HttpRoute>(&result);
     if (route == nullptr) return std::get<HttpResponse>(std::move(result));
-    if (route->provisional_refusal) return route->provisional_refusal;
-    if (route->tenant != database_name_) return MakeOtherDatabaseResponse();
-    return std::nullopt;
+    if (route->provisional_refusal) RecordRefusedToken(exchange, {}, *route->provisional_refusal);
+    return route->provisional_refusal;
   }
 
   void HandleHello(std::string_view token) {
@@ -213,7 +213,10 @@ class WebSocketSession final : public WebSocketHandler {
         return socket_.IsDisconnected() || GetSystemRuntime().GetTime() >= deadline;
       };
       const CancellationScope cancellation_scope(&is_cancelled);
-      *status = CatchExceptions([&] { return service_.check_revocation(*credentials); });
+      *status = CatchExceptions([&] {
+        return service_.check_revocation(
+            MakePipelineHead(database_name_, "v3/pipeline", *credentials));
+      });
     };
     const auto handle_status = [this, status, credentials = credentials_] {
       is_checking_revocation_ = false;

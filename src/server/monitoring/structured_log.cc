@@ -85,8 +85,10 @@ std::string& GetAuditLogPath() {
   return path;
 }
 
+// A pipe without a reader, or a full one, must not block the thread that routes requests.
 FileDescriptor OpenForAppend(const std::string& path) {
-  return FileDescriptor(open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0640));
+  return FileDescriptor(
+      open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC | O_NONBLOCK, 0640));
 }
 
 // Each record opens the file, so that a rotation can rename it. One write keeps concurrent records

@@ -26,6 +26,7 @@ class ReplyCache {
     HttpResponse response;
     uint32_t body_hash = 0;         // Of a request with an idempotency key.
     uint64_t token_issue_time = 0;  // The maximum for an admin.
+    uint64_t sql_limits_hash = 0;   // Zero for no limits.
   };
 
   explicit ReplyCache(Runtime& runtime) : runtime_(runtime) {}

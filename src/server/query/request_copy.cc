@@ -4,6 +4,7 @@
 #include "db/engine/settings.h"
 #include "server/query/query_runner.h"
 #include "server/query/request_identity.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -16,6 +17,16 @@ uint32_t GetBodyHash(const RequestIdentity& identity) {
 }
 
 uint64_t GetIssueTime(const Query& query) { return query.token_issue_time.value_or(UINT64_MAX); }
+
+uint64_t HashSqlLimits(const Query& query) {
+  if (!query.sql_limits) return 0;
+  if (!query.sql_limits->tables) return 1;
+  uint64_t hash = 2;
+  for (const auto& [name, is_writable] : *query.sql_limits->tables) {
+    hash = ComputeChecksum(name, hash + (is_writable ? 1 : 0));
+  }
+  return hash;
+}
 
 // After these, the client keeps its key. Without a valid token or a database, or in a quarantine,
 // no record is saved.
@@ -78,8 +89,9 @@ Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpRespons
     // After an error, the records decide the reply to a repetition.
     const bool is_shared = request_.is_last_commit_saved ||
                            (request_.has_final_reply && first_error_code_ == StatusCode::kOk);
-    replies_.AddReply(is_shared ? shared_reply_key_ : id_key_,
-                      {*response, GetBodyHash(request_.identity), GetIssueTime(query_)});
+    replies_.AddReply(
+        is_shared ? shared_reply_key_ : id_key_,
+        {*response, GetBodyHash(request_.identity), GetIssueTime(query_), HashSqlLimits(query_)});
   }
   lock->reset();  // Two nodes can ask each other for the reply.
   if (!has_results && response.status().code() != StatusCode::kFenced &&
@@ -108,9 +120,10 @@ std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
   if (!reply && request_.identity.key && query_.allows_writes) {
     reply = replies_.FindReply(shared_reply_key_);
   }
-  // Another token can be for an earlier or later database of the same name.
+  // Another token can be for an earlier or later database of the same name, or allow other tables.
   if (!reply || reply->body_hash != GetBodyHash(request_.identity) ||
-      reply->token_issue_time != GetIssueTime(query_)) {
+      reply->token_issue_time != GetIssueTime(query_) ||
+      reply->sql_limits_hash != HashSqlLimits(query_)) {
     return std::nullopt;
   }
   return std::move(reply->response);

@@ -183,7 +183,8 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
         return AuthorizeJournalMode(second);
       }
       return AuthorizePragma(first, second);
-    case SQLITE_ANALYZE:
+    case SQLITE_ANALYZE:  // A query of the table pragma_optimize runs it too.
+      if (has_sql_limits_) return Deny("the token does not allow ANALYZE");
       has_prepared_analyze_ = true;
       return SQLITE_OK;
     case SQLITE_FUNCTION:
@@ -210,6 +211,9 @@ int Sandbox::AuthorizeJournalMode(const char* argument) {
 
 int Sandbox::AuthorizePragma(const char* name, const char* argument) {
   if (is_resetting_schemas_ || ContainsName(kStatelessPragmas, name)) return SQLITE_OK;
+  if (has_sql_limits_ && argument != nullptr && ContainsName({"ignore_check_constraints"}, name)) {
+    return Deny("the token does not allow PRAGMA ignore_check_constraints");
+  }
   const bool is_portable = ContainsName({"foreign_keys"}, name);  // See PortableStreamState.
   if (is_portable || ContainsName(kSessionPragmas, name)) {
     if (argument == nullptr) return SQLITE_OK;

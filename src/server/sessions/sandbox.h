@@ -23,6 +23,8 @@ class Sandbox {
   void SetStepping(bool is_stepping) { is_stepping_ = is_stepping; }
   // While it is true, a pragma that changes a setting compiles to an empty statement.
   void SetIgnoresSettings(bool ignores_settings) { ignores_settings_ = ignores_settings; }
+  // While it is true, ANALYZE and PRAGMA ignore_check_constraints are refused. See SqlLimits.
+  void SetHasSqlLimits(bool has_sql_limits) { has_sql_limits_ = has_sql_limits; }
   // Returns whether SQL has left state on the connection that is not in PortableStreamState.
   bool HasSessionState() const { return has_session_state_; }
   // The stream's journal mode of the main schema, as an index of kJournalModes.
@@ -57,6 +59,7 @@ class Sandbox {
   size_t journal_mode_index_ = 0;
   bool is_stepping_ = false;
   bool ignores_settings_ = false;
+  bool has_sql_limits_ = false;
   bool is_resetting_schemas_ = false;
   bool has_session_state_ = false;
   bool has_prepared_analyze_ = false;

@@ -99,6 +99,7 @@ Status SqlSession::OpenConnection() {
       },
       this);
   statement_cache_ = {};
+  table_checker_ = {};
   may_have_outdated_statistics_ = false;
   lineage_id_.reset();
   connection_ = std::move(connection);
@@ -172,6 +173,7 @@ void SqlSession::DetectOutdatedStatistics() {
 Status SqlSession::EndRequest() {
   check_progress_ = nullptr;
   request_ = nullptr;
+  sandbox_.SetHasSqlLimits(false);
   ValidateStatementCache();  // A request that continues this transaction selects no version.
   Status status = connection_->EndRequest();
   has_had_io_error_ |= !status.ok();
@@ -529,6 +531,7 @@ StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
 // Also called before a statement is prepared: a virtual table reads the database when it connects,
 // which starts a deferred transaction.
 void SqlSession::SelectStatement(const StatementCall& call, bool is_write) {
+  sandbox_.SetHasSqlLimits(call.sql_limits != nullptr);
   connection_->SetCurrentStatement(
       call.index, is_write || (call.precedes_write && !IsAutocommit() && !CheckWriteIsAllowed()));
 }
@@ -567,11 +570,6 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   SelectStatement(call, is_write);
   connection_->SetReadOnly(is_read_only_transaction_);
-  if (call.sql_limits != nullptr) {
-    const Status status = CheckTableLimits(statement, *call.sql_limits);
-    if (status.code() == StatusCode::kIoError) return {MakeSqliteError(sqlite3_errcode(handle_))};
-    if (!status.ok()) return {ApiError{"SQLITE_AUTH", status.message()}};
-  }
   if (is_write) {
     const auto& version = vfs_session_->GetRequestVersion();
     has_written_empty_database_ |=
@@ -637,8 +635,21 @@ Status SqlSession::UpdateColumns(PreparedStatement& prepared, const SizeReserver
   return {};
 }
 
+std::optional<ApiError> SqlSession::CheckTableLimits(const StatementCall& call,
+                                                     PreparedStatement& prepared) {
+  if (call.sql_limits == nullptr) return std::nullopt;
+  const Status status =
+      table_checker_.CheckStatement(prepared.handle.get(), *call.sql_limits, prepared.tables);
+  if (status.ok()) return std::nullopt;
+  ApiError error = status.code() == StatusCode::kIoError || HasStatementFailed()
+                       ? MakeSqliteError(sqlite3_errcode(handle_))
+                       : ApiError{"SQLITE_AUTH", status.message()};
+  table_checker_.ReleaseVersion();
+  return error;
+}
+
 StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
-                                                     const PreparedStatement& prepared,
+                                                     PreparedStatement& prepared,
                                                      std::string_view& remaining_sql) {
   StatementResult result;
   const size_t remaining_size = remaining_sql.size();
@@ -649,7 +660,8 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
         if (tracked && remaining_sql.size() != remaining_size) {
           tracked->position.statement_count = next_number;
         }
-        result = StepToEnd(statement, prepared.row_count_plan, call.consume_row);
+        result = {CheckTableLimits(call, prepared)};
+        if (!result.error) result = StepToEnd(statement, prepared.row_count_plan, call.consume_row);
         return !result.error;
       },
       [&] { result.error = MakeSqliteError(sqlite3_errcode(handle_)); },
@@ -664,7 +676,10 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
 StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPlan& row_count_plan,
                                       const RowConsumer& consume_row) {
   sandbox_.LimitCacheSizes(handle_, account_.GetLimitBytes() / kMaxCacheSizeDivisor);
-  if (HasStatementFailed()) return {MakeSqliteError(SQLITE_ERROR)};
+  if (HasStatementFailed()) {
+    table_checker_.ReleaseVersion();
+    return {MakeSqliteError(SQLITE_ERROR)};
+  }
   // An earlier error that SQLite ignored must not become the cause of this statement's error.
   std::ignore = connection_->TakeVfsError();
   std::ignore = sandbox_.TakeDenialReason();
@@ -698,6 +713,7 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
     error = MakeSqliteError(result);
   }
   sqlite3_reset(statement);
+  table_checker_.ReleaseVersion();
   row_counts_ += row_counter.FinishCounts(/*keeps_changes=*/!error);
   row_counter_.reset();
   running_statement_ = nullptr;

@@ -146,9 +146,10 @@ class SqlSession {
   StatementResult PreserveMigrationIds(sqlite3_stmt* statement);
   StatementResult RunStatement(const StatementCall& call, PreparedStatement& prepared,
                                StatementSummary* summary, std::string_view& remaining_sql);
-  StatementResult StepWithForeignKeyPolicy(const StatementCall& call,
-                                           const PreparedStatement& prepared,
+  StatementResult StepWithForeignKeyPolicy(const StatementCall& call, PreparedStatement& prepared,
                                            std::string_view& remaining_sql);
+  // Call it directly before StepToEnd, since ForeignKeyPolicy can change which actions run.
+  std::optional<ApiError> CheckTableLimits(const StatementCall& call, PreparedStatement& prepared);
   StatementResult StepToEnd(sqlite3_stmt* statement, const RowCountPlan& row_count_plan,
                             const RowConsumer& consume_row);
   // Encodes the columns of `prepared`, unless they are current.
@@ -192,6 +193,7 @@ class SqlSession {
   sqlite3* handle_ = nullptr;
   Session* vfs_session_ = nullptr;  // Owned by `connection_`.
   StatementCache statement_cache_;
+  TableLimitChecker table_checker_;
   bool may_have_deferred_keys_ = false;
   bool has_uncommitted_ddl_ = false;
   bool is_read_only_transaction_ = false;

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "db/base/database.h"
+#include "execution/sql_limits.h"
 #include "execution/statement_actions.h"
 #include "server/sessions/row_counter.h"
 #include "util/sqlite_api.h"
@@ -14,6 +15,7 @@ struct PreparedStatement {
   StatementHandle handle;  // Null if the text holds no statement.
   StatementActions actions;
   RowCountPlan row_count_plan;
+  StatementTables tables;  // Only for tokens that are limited to tables.
   bool begins_read_only_transaction = false;
   bool is_dml = false;  // INSERT, REPLACE, UPDATE or DELETE.
   bool is_cacheable = false;
