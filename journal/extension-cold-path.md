@@ -73,6 +73,9 @@ Each cell is one run of 36 to 46 queries, so its maximum is also its p99.
 
 The change sends no request at 200 MB. Three queries of the first run there took 314 to 438 ms on a busy machine, and their cause was not found.
 
+The first version opened 256 connections at the second large wake. A host with a limit of 256 descriptors then got `EMFILE`, and a script that read two
+databases paid for the handshakes. They now start at the eighth wake, and take at most an eighth of the limit.
+
 Not built: a schema from another tenant for `prepare`, so that round 1 could wait for the statement. Column names and errors would then come from a guess.
 
 ## Start-up

@@ -18,6 +18,8 @@ constexpr size_t kMaxRecordedSqlBytes = 16 * kKiB;
 constexpr Duration kFleetRefreshInterval = std::chrono::minutes(1);
 // The connections of rarer wakes would expire before the next one.
 constexpr Duration kMaxPooledWakeInterval = std::chrono::seconds(5);
+// A short-lived process would exit before the handshakes have paid off.
+constexpr size_t kMinPooledWakeCount = 8;
 // For the copies of the manifest, the boot hint and the bundle, and for handshakes that the cost
 // model tolerates in a round.
 constexpr size_t kReservedConnectionCount = 32;
@@ -34,7 +36,8 @@ std::optional<FirstStatements::Preparation> FirstStatements::RecordStatement(
   // A process that wakes only one database has no use for either.
   const Preparation preparation{
       .refreshes_fleet_state = !sql_texts_.empty() && now >= next_refresh_time_,
-      .opens_connections = now - kMaxPooledWakeInterval < std::exchange(last_wake_time_, now)};
+      .opens_connections = now - kMaxPooledWakeInterval < std::exchange(last_wake_time_, now) &&
+                           sql_texts_.size() + 1 >= kMinPooledWakeCount};
   if (preparation.refreshes_fleet_state) next_refresh_time_ = now + kFleetRefreshInterval;
   sql_texts_.emplace_front(sql_text);
   if (sql_texts_.size() > kRecordedWakeCount) sql_texts_.pop_back();

@@ -83,6 +83,9 @@ TEST_F(FirstStatementsTest, PreparesOnlyForRepeatedWakesOfLargeDatabases) {
   };
   EXPECT_EQ(record_wake(seconds(0)), std::pair(false, false));
   EXPECT_EQ(record_wake(seconds(10)), std::pair(true, false));
+  for (int count = 3; count < 8; ++count) {
+    EXPECT_EQ(record_wake(seconds(11)), std::pair(false, false));
+  }
   EXPECT_EQ(record_wake(seconds(11)), std::pair(false, true));
   EXPECT_EQ(record_wake(seconds(70)), std::pair(true, false));
 }

@@ -8,6 +8,7 @@
 #include "format/keys.h"
 #include "util/absolute_path.h"
 #include "util/log.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 // As many as a node keeps open by default.
 constexpr size_t kPooledConnectionCount = 256;
+// The other descriptors belong to the extension's host.
+constexpr uint64_t kDescriptorsPerPooledConnection = 8;
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
 // A change costs every node a listing, so a large fleet waits several intervals between refreshes.
 constexpr size_t kMembersPerFleetStateInterval = 10;
@@ -96,7 +99,10 @@ bool Engine::RecordFirstStatement(std::string_view sql_text, uint64_t database_b
   const std::optional<FirstStatements::Preparation> preparation =
       first_statements_.RecordStatement(sql_text, database_bytes, context_.runtime.GetTime());
   if (!preparation) return false;
-  if (preparation->opens_connections) context_.scheduler.OpenConnections(kPooledConnectionCount);
+  if (preparation->opens_connections) {
+    context_.scheduler.OpenConnections(std::min<uint64_t>(
+        kPooledConnectionCount, GetDescriptorLimit() / kDescriptorsPerPooledConnection));
+  }
   if (preparation->refreshes_fleet_state && !has_shutdown_started_) {
     context_.tasks.Spawn([this] {
       const Status status = context_.fleet_state->Refresh();
