@@ -87,17 +87,19 @@ void FullTextTable::EstimateMatches(const FullTextQuery& query, FullTextSearch& 
   }
   auto estimate = MatchEstimate::Create(pass_.state, pass_.connection, schema_, query);
   if (!estimate) return;
-  // Resident doclists give fewer rows. Of a list in rank order, only the first ones are read.
-  if (estimate->IsSuperset() &&
-      (search.matches->ListRows(1) ||
-       (!query.orders_by_rank && !TrySelectContent(estimate->GetRowids().size())))) {
-    return;
-  }
+  const bool is_superset = estimate->IsSuperset();
+  if (is_superset && search.matches->ListRows(1)) return;  // Resident doclists give fewer rows.
+  const bool selects_candidates = is_superset && TrySelectContent(estimate->GetRowids().size());
   const int64_t last_rowid = estimate->GetLastRowid();
-  if ((document_sizes_.Exists() ? document_sizes_ : content_).HasRowsAfter(last_rowid)) {
+  if (is_superset && !selects_candidates) {
+    if (!query.orders_by_rank) return;
+    // The best candidates are a guess, since a phrase can be in none of them.
+    search.added_rowid = Register::CreateUnknown(search.round_count);
+  } else if ((document_sizes_.Exists() ? document_sizes_ : content_).HasRowsAfter(last_rowid)) {
     search.added_rowid = Register::CreateBounded(last_rowid + 1, INT64_MAX, search.round_count);
   }
-  search.lists_candidates = !schema_.is_fts5 && schema_.has_own_content && estimate->IsSuperset();
+  search.lists_candidates =
+      selects_candidates && (schema_.is_fts5 ? query.orders_by_rank : schema_.has_own_content);
   search.estimate = std::move(estimate);
 }
 

@@ -12,7 +12,7 @@ struct FullTextSearch {
   std::optional<FullTextMatches> matches;  // Absent if the query is not known.
   // Replaces `matches` while the doclists are absent. Null without a term section.
   std::unique_ptr<MatchEstimate> estimate;
-  // Bounds the rows that were added after `estimate`, if there are any.
+  // Stands for the matches that `estimate` can miss, such as rows that were added after it.
   std::optional<Register> added_rowid;
   // The list has the rows that the module reads, of which it returns only some.
   bool lists_candidates = false;
