@@ -77,3 +77,18 @@ An import of either takes about a tenth longer. An import, a rebuild and a fork 
 
 - The first size threshold counted the index's leaves. With pages of 1 KiB, nine tenths of an FTS5 index are on overflow pages, so it got no section.
   The builder now samples the sizes of the rows.
+- The first builder reserved no memory, and limited only the collected doclists. A build now reserves its memory, and stops when its doclists, the rows of one term,
+  a record or the documents exceed their share. Peak memory of an import, without term sections, with that builder and now:
+
+  | File | Without | First builder | Now |
+  |---|---|---|---|
+  | 28 MB, 12 million short rows with `detail=none` | 55 MB | 1,105 MB | 151 MB |
+  | 133 MB, 900,000 rows of 80 words | 256 MB | 704 MB | 283 MB |
+  | 430 MB, one malformed position list | 78 MB | 3,281 MB | 89 MB |
+
+  The second file thereby lost its section, which had 65 MB.
+- An index that exceeded a limit got no section, so every compaction read it again: 4.6 s after one changed row of the first file. It now gets an empty
+  section, which counts changed leaves as any other does, and that compaction takes 0.05 s.
+- A ranked search for a phrase of frequent words fetched only its best candidates, which lacked the phrase. At 200 MB, six such searches took 3 rounds, 344 to 408 ms and 8 to 11 MB.
+  An idle node now fetches the content table for them: 2 rounds, 210 to 288 ms and 17 to 18 MB. Five phrases of rare words fetch the same bytes as before.
+- Each compaction counted the leaves of a kept patch again, so one changed row and then unrelated compactions caused a rebuild.

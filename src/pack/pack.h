@@ -52,6 +52,7 @@ struct PackContext {
   std::function<void(uint64_t finished_bytes, uint64_t total_bytes)> report_progress;  // Optional.
   LayoutOptions layout;
   Priority priority = Priority::kBackground;  // Of the reads of a rewrite.
+  TermMemoryReserver reserve_term_memory;     // Optional.
 };
 
 // The pages of a commit up to this size are held in memory, diffed and described by a patch.

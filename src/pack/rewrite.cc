@@ -110,7 +110,8 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
              .resident_roots = plan.embedded_roots,
              .max_embedded_bytes =
                  context.layout.allows_boot_parts ? UINT64_MAX : kMaxEmbeddedJoinIndexBytes,
-             .builds_term_sections = context.layout.allows_term_sections}));
+             .builds_term_sections = context.layout.allows_term_sections,
+             .reserve_term_memory = context.reserve_term_memory}));
     RETURN_IF_ERROR(sections.UploadQueuedSections());
     return directory;
   };

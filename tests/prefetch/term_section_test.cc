@@ -230,5 +230,42 @@ TEST(TermSectionTest, CoversAddedRowsUntilManyLeavesHaveChanged) {
   ExpectSearchesInTwoRounds(database, {.costs = kSaturatedNodeCosts}, 40);
 }
 
+constexpr const char* kRowCountSql =
+    "WITH RECURSIVE numbers(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM numbers LIMIT {})";
+
+std::vector<SectionInfo> ListLogTermParts(PackedDatabase& database) {
+  std::vector<SectionInfo> parts = database.GetSnapshot()->OpenJoinIndex()->ListSections();
+  std::erase_if(parts,
+                [](const SectionInfo& part) { return !part.name.starts_with("log_data-terms"); });
+  return parts;
+}
+
+// A row takes two bytes in the index, and about a hundred in a build.
+TEST(TermSectionTest, IndexThatExceedsItsMemoryGetsAnEmptySection) {
+  TestDatabase database(
+      "CREATE VIRTUAL TABLE log USING fts5(line, content = '', columnsize = 0, detail = none);" +
+          fmt::format(kRowCountSql, 200'000) +
+          "INSERT INTO log(rowid, line) SELECT value, 'get ok' FROM numbers",
+      {}, kTermSectionLayout);
+  const std::vector<SectionInfo> parts = ListLogTermParts(database.GetPacked());
+  ASSERT_EQ(parts.size(), 5);
+  EXPECT_EQ(parts[0].size, EncodeDocumentPart({}).size());
+  EXPECT_LE(database.Replay({{"SELECT rowid FROM log('ok') LIMIT 5"}}, {}).round_count, 2);
+}
+
+TEST(TermSectionTest, CountsTheLeavesOfAKeptPatchOnce) {
+  std::mt19937 random(4);
+  TestDatabase database("PRAGMA page_size = 1024;" + FormatNotesSql(random), {},
+                        {.allows_term_sections = true, .min_kept_part_bytes = 1});
+  const std::vector<uint64_t> imported_checksums = ListTermPartChecksums(database);
+  ASSERT_FALSE(imported_checksums.empty());
+  database.Commit(FormatInserts(random, "notes", kNoteCount + 1, kNoteCount + 1));
+  for (int count = 0; count < 20; ++count) {
+    database.Commit(fmt::format("PRAGMA user_version = {}", count + 1));
+    database.GetPacked().Rewrite(RewriteKind::kCompaction);
+  }
+  EXPECT_EQ(ListTermPartChecksums(database), imported_checksums);
+}
+
 }  // namespace
 }  // namespace coldpage

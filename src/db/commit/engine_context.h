@@ -67,10 +67,17 @@ struct EngineContext {
 
   LayoutOptions GetLayoutOptions() const {
     return {.allows_boot_parts = store_format.GetFeatures().has_boot_parts,
-            .allows_term_sections = store_format.GetFeatures().has_boot_parts,
+            .allows_term_sections = store_format.GetFeatures().has_term_sections,
             .min_saved_boot_bytes = options.pack_limits.min_saved_boot_bytes,
             .min_kept_part_bytes = options.pack_limits.min_kept_part_bytes,
             .max_kept_patch_bytes = GetMaxKeptPatchBytes(options.pack_limits)};
+  }
+
+  // See TermMemoryReserver.
+  Result<TermBuildMemory> ReserveTermMemory(uint64_t byte_count) {
+    ASSIGN_OR_RETURN(MemoryPool::Grant grant, term_memory.ReserveBytes(byte_count));
+    if (grant.reservation) byte_count = grant.reservation.get_deleter().byte_count;
+    return TermBuildMemory{byte_count, std::move(grant.reservation)};
   }
 
   // Returns the time of the StoreClock in the unit of the manifest.
@@ -103,6 +110,7 @@ struct EngineContext {
   // Lock order: history memory, bulk or flush memory, a rewrite lock, a writer lock, commit memory.
   MemoryPool history_memory{runtime, options.history_memory_bytes};
   MemoryPool bulk_memory{runtime, options.bulk_memory_bytes};
+  MemoryPool term_memory{runtime, options.bulk_memory_bytes};  // Its holders take no lock.
   MemoryPool flush_memory{runtime, options.commit_memory_bytes / 2};
   MemoryPool commit_memory{runtime, options.commit_memory_bytes};
   // For small commits that `log_memory` has no room for. They do not wait behind large ones.

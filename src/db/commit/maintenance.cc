@@ -366,6 +366,8 @@ Status Maintenance::UploadContentAndArchive(Rewrite& rewrite, const ContentWrite
                                rewrite.admission.memory.concurrency,
                                engine_.fleet_state->GetObservedJoinColumns()};
       pack_context.layout = engine_.GetLayoutOptions();
+      pack_context.reserve_term_memory =
+          std::bind_front(&EngineContext::ReserveTermMemory, &engine_);
       pack_context.priority = MakeRewriteContext(rewrite.admission.blocks_commit).priority;
       ASSIGN_OR_RETURN(rewrite.content, write_content(pack_context));
     } else {

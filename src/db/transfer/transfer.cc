@@ -195,10 +195,15 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
     if (options.prefers_fast_compression && file_bytes <= kMaxFastCompressionBytes) {
       layout.compression_level = kFastCompressionLevel;
     }
-    ASSIGN_OR_RETURN(Content content,
-                     PackDatabase(pages, {context.runtime, uploads, loader, memory.concurrency,
-                                          context.fleet_state->GetObservedJoinColumns(),
-                                          options.report_progress, layout}));
+    PackContext pack_context{context.runtime,
+                             uploads,
+                             loader,
+                             memory.concurrency,
+                             context.fleet_state->GetObservedJoinColumns(),
+                             options.report_progress,
+                             layout};
+    pack_context.reserve_term_memory = std::bind_front(&EngineContext::ReserveTermMemory, &context);
+    ASSIGN_OR_RETURN(Content content, PackDatabase(pages, pack_context));
     if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
     ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
     RETURN_IF_ERROR(snapshot->LoadBootParts(GetTransferContext()));

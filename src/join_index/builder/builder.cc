@@ -109,8 +109,8 @@ class JoinIndexBuilder {
                                            std::span(trees_).subspan(begin, end - begin)));
     }
     if (options_.builds_term_sections) {
-      RETURN_IF_ERROR(
-          BuildTermSections(runtime_, pages_, header_, options_, writer, sources_, trees_));
+      RETURN_IF_ERROR(BuildTermSections(runtime_, pages_, header_, options_, writer, sources_,
+                                        kept_tree_indexes_, trees_));
     }
     RETURN_IF_ERROR(pages_.GetReadStatus());
     std::erase_if(

@@ -21,6 +21,13 @@ struct JoinColumn {
   auto operator<=>(const JoinColumn&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
+struct TermBuildMemory {
+  uint64_t byte_count = 0;  // Can be less than was requested.
+  std::shared_ptr<void> reservation;
+};
+// Blocks until there is memory for the build of one term section.
+using TermMemoryReserver = std::function<Result<TermBuildMemory>(uint64_t byte_count)>;
+
 struct JoinIndexBuildOptions {
   // Optional reader of the same version, with the patches of every commit since its directory.
   // Leaves that no patch changed are not read, and a section whose checksum it already lists is not
@@ -39,10 +46,11 @@ struct JoinIndexBuildOptions {
   uint64_t max_embedded_bytes = kMaxEmbeddedJoinIndexBytes;
   uint64_t max_object_bytes = 64 * kKiB;  // A larger section is stored in parts.
   bool builds_term_sections = false;
+  TermMemoryReserver reserve_term_memory;  // Optional.
 };
 
 // Builds the join index of `pages` in bounded memory, and returns its encoded directory. Trees that
-// cannot be parsed are left out. Fails only if a read or `store_section` fails.
+// cannot be parsed are left out. Fails only if a read or a function of `options` fails.
 Result<Bytes> BuildJoinIndex(Runtime& runtime, PageSource& pages,
                              const JoinIndexBuildOptions& options);
 

@@ -17,11 +17,17 @@ constexpr uint64_t kColumnMarker = 1;  // In a position list, a column number fo
 // Both modules store longer terms, which no query is expected to have. Front coding would make
 // their total size quadratic in that of a leaf.
 constexpr size_t kMaxTermBytes = 64;
+// These bound the memory for a malformed index. Further tokens of one term in one row, and further
+// segments, are ignored. FTS5 allows 2,000 segments.
+constexpr size_t kMaxRowTokenCount = 65'536;
+constexpr size_t kMaxFts3SegmentCount = 4096;
+constexpr size_t kMaxFts5StructureBytes = 64 * kKiB;
 
 using RecordConsumer = std::function<void(int64_t rowid, std::string_view record)>;
 
-// Passes the rows of `tree` to `consume_record` in rowid order.
+// Passes the rows of `tree` to `consume_record` in rowid order, until `consumer` is full.
 Status VisitRecords(PageSource& pages, uint32_t usable_size, const SourceTree& tree,
+                    uint64_t max_record_bytes, const DoclistConsumer& consumer,
                     const RecordConsumer& consume_record) {
   const size_t batch_leaf_count = kSegmentBatchBytes / pages.GetPageSize();
   for (size_t begin = 0; begin < tree.leaves.size(); begin += batch_leaf_count) {
@@ -43,6 +49,11 @@ Status VisitRecords(PageSource& pages, uint32_t usable_size, const SourceTree& t
     pages.PrefetchPages(last_overflow_pages);
     for (const LeafCells& leaf : leaves) {
       for (const Cell& cell : leaf.cells) {
+        if (consumer.IsFull()) return {};
+        if (cell.payload_size > max_record_bytes) {
+          return MakeError(StatusCode::kCorrupt, "row {} exceeds max_record_bytes={}", cell.rowid,
+                           max_record_bytes);
+        }
         ASSIGN_OR_RETURN(const std::string record, ReadPayload(pages, usable_size, cell));
         consume_record(cell.rowid, record);
       }
@@ -58,6 +69,10 @@ Value ReadColumnValue(std::string_view record, size_t column) {
 void ReplaceTermSuffix(std::string& term, uint64_t shared_size, std::string_view suffix) {
   term.resize(std::min<uint64_t>(shared_size, term.size()));
   term += suffix.substr(0, kMaxTermBytes - term.size());
+}
+
+void AddToken(std::vector<uint32_t>& columns, uint32_t column) {
+  if (columns.size() < kMaxRowTokenCount) columns.push_back(column);
 }
 
 uint64_t ConsumeSqliteVarint(std::string_view& bytes) {
@@ -89,7 +104,9 @@ class Fts5SegmentDecoder {
   // The structure record precedes the leaves, and those of one segment are consecutive.
   void AddRecord(int64_t rowid, std::string_view record) {
     const std::string_view block = ReadColumnValue(record, 1).bytes;
-    if (rowid == Fts5Structure::kRowid) return ListSegments(ParseFts5Structure(block));
+    if (rowid == Fts5Structure::kRowid) {
+      return ListSegments(ParseFts5Structure(block.substr(0, kMaxFts5StructureBytes)));
+    }
     const auto entry = segments_.lower_bound(rowid);
     if (entry == segments_.end() || rowid < entry->second.first_rowid) return;
     if (rowid == entry->second.first_rowid) {
@@ -173,13 +190,13 @@ class Fts5SegmentDecoder {
     while (!positions.empty()) {
       const uint64_t value = ConsumeSqliteVarint(positions);
       if (!has_positions_) {
-        columns_.push_back(column_ += static_cast<uint32_t>(value - 2));
+        AddToken(columns_, column_ += static_cast<uint32_t>(value - 2));
       } else if (std::exchange(expects_column_, false)) {
         column_ = static_cast<uint32_t>(value);
       } else if (value == kColumnMarker) {
         expects_column_ = true;
       } else {
-        columns_.push_back(column_);
+        AddToken(columns_, column_);
       }
     }
     if (remaining_position_bytes_ == 0) consumer_.AddRow(rowid_, columns_);
@@ -215,6 +232,7 @@ class Fts3SegmentDecoder {
     if (level < 0 || level >= kFts3LevelsPerIndex) return;
     const auto age = static_cast<uint32_t>(level << 16 | (0xffff - (read_integer(1) & 0xffff)));
     if (read_integer(2) == 0) return DecodeLeaf(ReadColumnValue(record, 5).bytes, age);
+    if (segments_.size() == kMaxFts3SegmentCount) return;
     segments_[read_integer(3)] = {read_integer(2), age};
   }
 
@@ -255,7 +273,7 @@ class Fts3SegmentDecoder {
         if (value == kColumnMarker) {
           column = static_cast<uint32_t>(reader.ReadVarint());
         } else {
-          columns_.push_back(column);
+          AddToken(columns_, column);
         }
       }
       consumer_.AddRow(static_cast<int64_t>(rowid), columns_);
@@ -272,17 +290,19 @@ class Fts3SegmentDecoder {
 
 Status ReadFullTextSegments(PageSource& pages, uint32_t usable_size, const FullTextSource& source,
                             DoclistConsumer& consumer) {
+  const auto visit_records = [&](const SourceTree& tree, const RecordConsumer& consume_record) {
+    return VisitRecords(pages, usable_size, tree, source.max_record_bytes, consumer,
+                        consume_record);
+  };
   if (source.segment_directory == nullptr) {
     Fts5SegmentDecoder decoder(source.definition, consumer);
-    return VisitRecords(pages, usable_size, *source.blocks,
-                        std::bind_front(&Fts5SegmentDecoder::AddRecord, &decoder));
+    return visit_records(*source.blocks, std::bind_front(&Fts5SegmentDecoder::AddRecord, &decoder));
   }
   Fts3SegmentDecoder decoder(source.definition, consumer);
-  RETURN_IF_ERROR(VisitRecords(
-      pages, usable_size, *source.segment_directory,
+  RETURN_IF_ERROR(visit_records(
+      *source.segment_directory,
       [&](int64_t /*rowid*/, std::string_view record) { decoder.AddSegment(record); }));
-  return VisitRecords(pages, usable_size, *source.blocks,
-                      std::bind_front(&Fts3SegmentDecoder::AddBlock, &decoder));
+  return visit_records(*source.blocks, std::bind_front(&Fts3SegmentDecoder::AddBlock, &decoder));
 }
 
 }  // namespace coldpage
