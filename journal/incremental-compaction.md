@@ -47,6 +47,14 @@ The budget now has a margin of a quarter while no tree is planned again. Copying
 With 64 writers for 300 s, on a machine with a load average of 55 to 70 on 32 cores, 13 compactions ran beside 55,815 commits. The longest pause was 0.49 s, p50 337 ms and p99 588 ms.
 A commit takes up to three requests of 40 to 150 ms in sequence: its pages, the manifest write in flight, and its own. Each uploaded 68 kB and downloaded 34 kB.
 
+## Failures
+
+Sizes alone did not tell outdated sections from current ones. An `UPDATE` of a foreign key in a tenth of the rows left 15 or all 16 objects of its
+section at their sizes, since the values are bit-packed. After a restore, or a fork of the earlier version, `coldpage compact` could then keep the later
+version's sections. A join downloads 7.2 MB with those, instead of 1.5 MB. Both commands have the two directories, so they now delete the sections that differ.
+The cost is that a second restore, which undoes the first, also needs a compaction. Modification times were rejected: a fork copies sections and objects
+concurrently. `tests/cli/test_section_repair.py` has both cases.
+
 ## Limits
 
 - A process without the parts still downloads all of them, and the CPU time follows the page count.

@@ -16,6 +16,7 @@ constexpr uint64_t kMaxDownloadedSectionBytes = 4 * kMiB;
 // A request for a section has a short timeout, and its failure costs a read of the whole tree.
 constexpr uint64_t kMaxSectionRoundBytes = 16 * kMiB;
 constexpr int kMaxSectionAttemptCount = 3;
+constexpr size_t kDeleteConcurrency = 64;
 
 // Downloads a section when it is first needed, with the following ones of its tree. Thread-safe
 // after the calls of AddTree.
@@ -56,6 +57,12 @@ class BlockingSectionSource final : public SectionSource {
   std::map<std::string, std::span<const SectionInfo>> following_objects_;  // By the first's name.
 };
 
+bool IsCheckedBySizes(std::span<const SectionInfo> objects) {
+  uint64_t byte_count = 0;
+  for (const SectionInfo& object : objects) byte_count += object.is_embedded ? 0 : object.size;
+  return byte_count > kMaxDownloadedSectionBytes;
+}
+
 Result<std::map<std::string, uint64_t>> ListSectionSizes(const DatabaseAccess& access,
                                                          const FetchContext& context) {
   const std::string prefix = GetSectionKey(access.database_name, "");
@@ -77,10 +84,8 @@ Result<IntactHints> CheckStoredHints(const PageStores& stores, Snapshot& snapsho
                                      const FetchContext& context) {
   const ContentView& view = snapshot.GetView();
   std::vector<SectionInfo> objects = snapshot.OpenJoinIndex()->ListSections();
-  uint64_t byte_count = 0;
-  for (const SectionInfo& object : objects) byte_count += object.is_embedded ? 0 : object.size;
   std::optional<std::map<std::string, uint64_t>> sizes;
-  if (byte_count > kMaxDownloadedSectionBytes) {
+  if (IsCheckedBySizes(objects)) {
     ASSIGN_OR_RETURN(sizes, ListSectionSizes(*stores.access, context));
   } else if (!snapshot.FetchSections(objects, context).WaitForValue().ok()) {
     return IntactHints();
@@ -106,6 +111,33 @@ Result<IntactHints> CheckStoredHints(const PageStores& stores, Snapshot& snapsho
   }
   auto join_index = JoinIndexReader::Create(intact_trees, view.GetJoinIndexPatches(), *source);
   return IntactHints{std::move(source), std::move(join_index), !has_damage};
+}
+
+Status DeleteReplacedSections(FetchScheduler& scheduler, const std::string& database_name,
+                              SnapshotLoader& loader, Snapshot& earlier, const Content& latest) {
+  if (IsSameSegment(earlier.GetContent().boot(), latest.boot())) return {};
+  const FetchContext context{.priority = Priority::kLarge, .reason = "replaced sections"};
+  RETURN_IF_ERROR(earlier.LoadBootParts(context));
+  std::vector<SectionInfo> objects = earlier.OpenJoinIndex()->ListSections();
+  if (!IsCheckedBySizes(objects)) return {};
+  ASSIGN_OR_RETURN(const auto latest_snapshot, loader.LoadSnapshot(latest, context));
+  RETURN_IF_ERROR(latest_snapshot->LoadBootParts(context));
+  std::map<std::string, uint64_t> stored_checksums;
+  for (const SectionInfo& object : latest_snapshot->OpenJoinIndex()->ListSections()) {
+    if (!object.is_embedded) stored_checksums[object.name] = object.checksum;
+  }
+  std::erase_if(objects, [&](const SectionInfo& object) {
+    const auto stored = stored_checksums.find(object.name);
+    return stored == stored_checksums.end() || stored->second == object.checksum;
+  });
+  return RunInParallel(scheduler.GetRuntime(), objects.size(), kDeleteConcurrency,
+                       [&](size_t index) {
+                         return scheduler
+                             .Execute({.method = StoreMethod::kDelete,
+                                       .key = GetSectionKey(database_name, objects[index].name)},
+                                      {.context = context, .tenant = database_name})
+                             .status();
+                       });
 }
 
 }  // namespace coldpage

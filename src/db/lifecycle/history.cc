@@ -10,6 +10,7 @@
 #include "db/manifest/version_history.h"
 #include "db/manifest/version_selector.h"
 #include "pack/restore.h"
+#include "snapshot/hint_check.h"
 
 namespace coldpage {
 namespace {
@@ -156,6 +157,9 @@ Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& databas
       !IsSameSegment(latest->manifest.content().boot(), (*snapshot)->GetContent().boot())) {
     LogHintError(*database, reader.GetLoader().StoreBootPartHints(**snapshot));
     LogHintError(*database, reader.GetLoader().UpdateSectionBundle(**snapshot));
+    LogHintError(*database,
+                 DeleteReplacedSections(engine.GetScheduler(), database_name, reader.GetLoader(),
+                                        **snapshot, latest->manifest.content()));
   }
   if (snapshot.ok()) RecordSizeClass(*database, GetSizeClass(**snapshot), true);
   CompactReplayedLog(*database);

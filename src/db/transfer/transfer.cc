@@ -16,6 +16,7 @@
 #include "db/manifest/references.h"
 #include "format/keys.h"
 #include "pack/export_file.h"
+#include "snapshot/hint_check.h"
 #include "snapshot/hydration_copy.h"
 
 namespace coldpage {
@@ -282,7 +283,13 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
         return content;
       }));
   RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
-  if (!options.version_selector.empty()) CompactReplayedLog(*database);
+  if (options.version_selector.empty()) return {};
+  VersionReader& reader = source->GetReader();
+  const ManifestPointer latest = reader.GetTracker().GetLatest();
+  LogHintError(*database,
+               DeleteReplacedSections(engine.GetScheduler(), database_name, reader.GetLoader(),
+                                      *snapshot, latest->manifest.content()));
+  CompactReplayedLog(*database);
   return {};
 }
 
