@@ -45,6 +45,16 @@ void BootPartStore::PrefetchParts(const ContentView& view, const FetchContext& c
   if (missing_parts.any()) std::ignore = RequestParts(view, missing_parts, context);
 }
 
+void BootPartStore::CallWhenPartsArrive(const ContentView& view, Task callback) {
+  std::vector<std::shared_ptr<SharedRequest>> requests =
+      sections_->ListRequestsInFlight(ListBootParts(view));
+  MutexLock lock(mutex_);
+  for (const auto& [position, request] : in_flight_) requests.push_back(request);
+  lock.unlock();
+  SharedRequest::CallWhenFinished(requests,
+                                  [callback = std::move(callback)](const Status&) { callback(); });
+}
+
 TableBucketSet BootPartStore::ListBucketsInFlight(const ContentView& view) {
   const BootParts* parts = view.GetBootParts();
   if (parts == nullptr) return {};

@@ -20,6 +20,9 @@ class BootPartStore : public std::enable_shared_from_this<BootPartStore> {
   BootPartSet InstallCachedParts(const ContentView& view, const TableBucketSet& buckets);
   // Starts to read the missing parts that are neither cached nor in flight. Does not block.
   void PrefetchParts(const ContentView& view, const FetchContext& context);
+  // Calls `callback` once, when the present requests for the parts of `view` have ended, also with
+  // an error. It can run inside this call or on a transfer thread, and must not block.
+  void CallWhenPartsArrive(const ContentView& view, Task callback);
   // Blocks until the parts of `buckets` are installed.
   Status LoadParts(const ContentView& view, const TableBucketSet& buckets,
                    const FetchContext& context);

@@ -126,9 +126,7 @@ Status CachedSnapshot::LoadMoreParts(const FetchContext& context) {
 }
 
 void CachedSnapshot::Hydrate(bool is_transaction_end) {
-  stores_.frames->Hydrate(*view_, *stores_.sections, is_transaction_end, [&] {
-    stores_.boot_parts->PrefetchParts(*view_, {.priority = Priority::kLarge});
-  });
+  stores_.frames->Hydrate({view_, stores_.sections, stores_.boot_parts}, is_transaction_end);
 }
 
 Result<std::optional<FrameLocation>> CachedSnapshot::LocatePage(PageNumber page_number) const {

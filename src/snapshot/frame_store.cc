@@ -44,10 +44,9 @@ void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
   cache_.InsertFrame(location, std::move(stored_bytes), retention);
 }
 
-void FrameStore::Hydrate(const ContentView& view, SectionStore& sections, bool is_transaction_end,
-                         const Task& prefetch_boot_parts) {
+void FrameStore::Hydrate(const HydrationSource& source, bool is_transaction_end) {
   if (is_transaction_end) hydrator_->RecordTransactionEnd();
-  hydrator_->HydrateIfDue(view, sections, scan_range_count_ > 0, prefetch_boot_parts);
+  hydrator_->HydrateIfDue(source, scan_range_count_ > 0);
 }
 
 bool FrameStore::HasRecentMisses() const {

@@ -42,8 +42,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
                              const FetchContext& context, bool is_last_round);
 
   // See Snapshot::Hydrate.
-  void Hydrate(const ContentView& view, SectionStore& sections, bool is_transaction_end,
-               const Task& prefetch_boot_parts);
+  void Hydrate(const HydrationSource& source, bool is_transaction_end);
   Hydrator& GetHydrator() { return *hydrator_; }
 
   // Adds to the memory cache. `stored_bytes` must not be a slice of a larger buffer.

@@ -31,6 +31,7 @@ ObjectRange ToObjectRange(const FrameLocation& location) {
 void Hydrator::Stop() {
   const MutexLock lock(mutex_);
   is_stopped_ = true;
+  deferred_source_.reset();
   if (timer_) runtime_.CancelTimer(*timer_);
   for (const auto& [request_number, request] : requests_) {
     access_.scheduler.Cancel(request.fetch_id);
@@ -103,31 +104,56 @@ void Hydrator::RecordTransactionEnd() {
   StartTimerIfDue();
 }
 
-void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, bool has_wide_round,
-                            const Task& prefetch_boot_parts) {
+bool Hydrator::IsPlanDue() const {
+  return next_plan_time_ != kNoDeadline && runtime_.GetTime() >= next_plan_time_ &&
+         access_.scheduler.AllowsOptionalWork();
+}
+
+void Hydrator::HydrateIfDue(const HydrationSource& source, bool has_wide_round) {
   if (!is_enabled_) return;
   const MutexLock lock(mutex_);
-  if (next_plan_time_ == kNoDeadline || runtime_.GetTime() < next_plan_time_ ||
-      !access_.scheduler.AllowsOptionalWork() ||
-      (has_wide_round && first_transaction_end_time_ == kNoDeadline)) {
-    return;
-  }
+  if (!IsPlanDue() || (has_wide_round && first_transaction_end_time_ == kNoDeadline)) return;
+  if (RequestBlocks(source) || std::exchange(deferred_source_, source)) return;
+  // The next call can be a round away, because a page's second statement waits for the manifest.
+  source.boot_parts->CallWhenPartsArrive(*source.view,
+                                         [hydrator = weak_from_this(), &runtime = runtime_] {
+                                           runtime.StartTimer(Duration::zero(), [hydrator] {
+                                             if (const auto self = hydrator.lock())
+                                               self->ResumeDeferredPlan();
+                                           });
+                                         });
+}
+
+void Hydrator::ResumeDeferredPlan() {
+  const MutexLock lock(mutex_);
+  const std::optional<HydrationSource> source = std::exchange(deferred_source_, std::nullopt);
+  if (source && IsPlanDue()) RequestBlocks(*source);
+}
+
+bool Hydrator::RequestBlocks(const HydrationSource& source) {
+  const ContentView& view = *source.view;
+  const auto prefetch_boot_parts = [&] {
+    source.boot_parts->PrefetchParts(view, {.priority = Priority::kLarge});
+  };
   const bool has_later_miss = next_credit_time_ != TimePoint::min();
   // Its joins miss anyway, and take a second round without their sections. Those take dozens of
   // requests, which a wake with one statement must not pay for.
   if (is_too_large_ && has_later_miss && !std::exchange(has_hydrated_sections_, true)) {
     const double bytes_per_round =
         HydrationPolicy::GetBytesPerRound(access_.scheduler.GetCostModel());
-    policy_.AddCredit(-(sections.HydrateUsedSections(view, bytes_per_round) / bytes_per_round));
+    policy_.AddCredit(
+        -(source.sections->HydrateUsedSections(view, bytes_per_round) / bytes_per_round));
   }
   // The blocks that a partial copy omits do not wait for it.
   std::vector<ObjectRange> copied_ranges;
   if (ExpectsBlocks()) {
-    if (requests_.rbegin()->second.object_identity || !IsCopyPartial(view.GetContent())) return;
+    if (requests_.rbegin()->second.object_identity || !IsCopyPartial(view.GetContent()))
+      return true;
     const uint64_t checksum = ComputeCopiedObjectsChecksum(view.GetContent());
-    if (copy_checksum_.value_or(checksum) != checksum) return;
+    if (copy_checksum_.value_or(checksum) != checksum) return true;
     prefetch_boot_parts();  // The ranges depend on all trees.
-    if (view.GetBootParts() != nullptr && view.GetBootParts()->ListMissingParts().any()) return;
+    if (view.GetBootParts() != nullptr && view.GetBootParts()->ListMissingParts().any())
+      return false;
     copied_ranges = ListCopiedRanges(view);
   }
   const auto is_missing = [&](const ObjectRange& block) NO_THREAD_SAFETY_ANALYSIS {
@@ -139,7 +165,8 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
   };
   next_plan_time_ = kNoDeadline;
   last_use_time_ = runtime_.GetTime();
-  if (!has_later_miss && access_.cache->GetHydrationPause().SkipsAttempt(last_use_time_)) return;
+  if (!has_later_miss && access_.cache->GetHydrationPause().SkipsAttempt(last_use_time_))
+    return true;
   prefetch_boot_parts();
   const Content& content = view.GetContent();
   const uint64_t max_bytes = access_.cache->GetMaxHydratedDatabaseBytes();
@@ -168,6 +195,7 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
       std::round(requested_bytes_ / std::max<double>(std::min(object_bytes, max_bytes), 1));
   misses_per_credit_ = static_cast<int>(
       std::clamp(std::pow(kRefetchBackoffFactor, pass_count - 1), 1.0, kMaxMissesPerCredit));
+  return true;
 }
 
 bool Hydrator::IsInUnhydratedPage() {

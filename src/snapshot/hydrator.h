@@ -2,11 +2,19 @@
 
 #include <map>
 
+#include "snapshot/boot_part_store.h"
 #include "snapshot/hydrated_blocks.h"
 #include "snapshot/hydration_policy.h"
 #include "snapshot/section_store.h"
 
 namespace coldpage {
+
+// The version that hydration fetches, and the stores of its metadata.
+struct HydrationSource {
+  std::shared_ptr<const ContentView> view;
+  std::shared_ptr<SectionStore> sections;
+  std::shared_ptr<BootPartStore> boot_parts;
+};
 
 // Fetches the objects of one database, as stored, before statements need them (docs/hydration.md).
 // Its bytes are unverified: FrameCache checks each frame that it takes from them. Thread-safe. No
@@ -31,8 +39,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   void RecordTransactionEnd();
   // Requests the blocks and sections of `view` that are worth their cost. The first transaction's
   // wide round keeps the bandwidth: with `has_wide_round`, hydration starts after it.
-  void HydrateIfDue(const ContentView& view, SectionStore& sections, bool has_wide_round,
-                    const Task& prefetch_boot_parts);
+  void HydrateIfDue(const HydrationSource& source, bool has_wide_round);
   // Returns whether the database is too large to hydrate whole, and the page that woke it
   // is probably still loading. Each miss then delays that page.
   bool IsInUnhydratedPage();
@@ -62,6 +69,11 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
     std::function<void(Bytes)> callback;
   };
 
+  bool IsPlanDue() const REQUIRES(mutex_);
+  // Returns false if the plan needs parts of the boot segment that have not arrived.
+  bool RequestBlocks(const HydrationSource& source) REQUIRES(mutex_);
+  // Calls RequestBlocks once more, for `deferred_source_`.
+  void ResumeDeferredPlan();
   // Returns false if the copy is not worth its cost.
   bool SendCopyRequests(size_t stripe_count);
   // Returns false if the memory for the reply is not available.
@@ -88,6 +100,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   std::map<uint64_t, Request> requests_ GUARDED_BY(mutex_);  // In flight, by request number.
   uint64_t next_request_number_ GUARDED_BY(mutex_) = 0;
   std::vector<Listener> listeners_ GUARDED_BY(mutex_);
+  std::optional<HydrationSource> deferred_source_ GUARDED_BY(mutex_);  // Its parts are in flight.
   std::optional<TimerId> timer_ GUARDED_BY(mutex_);
   TimePoint first_transaction_end_time_ GUARDED_BY(mutex_) = kNoDeadline;
   TimePoint last_use_time_ GUARDED_BY(mutex_) = runtime_.GetTime();

@@ -106,14 +106,19 @@ bool SectionStore::IsSectionInFlight(const SectionInfo& section) {
   return in_flight_.contains(section.name);
 }
 
-Future<Status> SectionStore::JoinSectionsInFlight(std::span<const SectionInfo> sections) {
+std::vector<std::shared_ptr<SharedRequest>> SectionStore::ListRequestsInFlight(
+    std::span<const SectionInfo> sections) {
   std::vector<std::shared_ptr<SharedRequest>> requests;
   for (const SectionInfo& section : sections) {
     const MutexLock lock(mutex_);
     const auto found = in_flight_.find(section.name);
     if (found != in_flight_.end()) requests.push_back(found->second);
   }
-  return SharedRequest::JoinAll(access_->GetRuntime(), requests);
+  return requests;
+}
+
+Future<Status> SectionStore::JoinSectionsInFlight(std::span<const SectionInfo> sections) {
+  return SharedRequest::JoinAll(access_->GetRuntime(), ListRequestsInFlight(sections));
 }
 
 Future<Status> SectionStore::FetchSections(std::span<const SectionEstimate> sections,
@@ -132,19 +137,20 @@ void SectionStore::RequestSections(std::span<const SectionEstimate> sections,
     if (is_new) entry->second = std::make_shared<SharedRequest>(access_->GetRuntime());
     requests.push_back(entry->second);
     lock.unlock();
-    if (is_new) StartSectionRead(section, options);
+    if (is_new) StartSectionRead(section, requests.back(), options);
   }
 }
 
-void SectionStore::StartSectionRead(const SectionEstimate& section, FetchOptions options) {
+void SectionStore::StartSectionRead(const SectionEstimate& section,
+                                    std::shared_ptr<SharedRequest> request, FetchOptions options) {
   options.context.reason = "section " + section.name;
   options.timeout = kHintTimeout;
   StartStripedRead(
       access_->scheduler,
       {.key = GetSectionKey(access_->database_name, section.name), .expected_bytes = section.size},
-      std::move(options), [self = shared_from_this(), name = section.name](Result<Bytes> bytes) {
-        self->FinishSection(name, std::move(bytes));
-      });
+      std::move(options),
+      std::bind_front(&SectionStore::FinishSection, shared_from_this(), section.name,
+                      std::move(request)));
 }
 
 Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> sections,
@@ -214,6 +220,15 @@ uint64_t SectionStore::HydrateUsedSections(const ContentView& view, uint64_t max
 }
 
 std::function<void(Result<Bytes>)> SectionStore::ExpectSection(const SectionInfo& section) {
+  if (const auto requests = ListRequestsInFlight({&section, 1}); !requests.empty()) {
+    // The reply from the section's own key alone decides whether that key is damaged.
+    return [self = shared_from_this(), request = requests.front(), name = section.name,
+            key = access_->MakeSectionKey(section.checksum)](Result<Bytes> bytes) {
+      if (!bytes.ok()) return;
+      self->access_->cache->InsertMetadataInMemory(key, *bytes);
+      self->FinishRequest(name, request, std::move(bytes));
+    };
+  }
   if (IsSectionRequested(section)) return nullptr;
   const auto request = std::make_shared<SharedRequest>(access_->GetRuntime());
   const MutexLock lock(mutex_);
@@ -221,9 +236,9 @@ std::function<void(Result<Bytes>)> SectionStore::ExpectSection(const SectionInfo
   return [self = shared_from_this(), request, name = section.name,
           size = section.size](Result<Bytes> bytes) {
     if (bytes.ok() || !request->HasListeners() || IsBootPartName(name)) {
-      return self->FinishSection(name, std::move(bytes));
+      return self->FinishSection(name, request, std::move(bytes));
     }
-    self->StartSectionRead({name, size},
+    self->StartSectionRead({name, size}, request,
                            self->access_->MakeRoundOptions({}, GetStripeCount(size), size, false));
   };
 }
@@ -258,15 +273,26 @@ bool SectionStore::IsRecentlyMismatched(const SectionInfo& section) const {
          access_->GetRuntime().GetTime() < found->second.time + kObservationLifetime;
 }
 
-void SectionStore::FinishSection(const std::string& section_name, Result<Bytes> bytes) {
+void SectionStore::FinishSection(const std::string& section_name,
+                                 const std::shared_ptr<SharedRequest>& request,
+                                 Result<Bytes> bytes) {
   const uint64_t checksum = bytes.ok() ? ComputeChecksum(bytes->view()) : 0;
   if (bytes.ok()) access_->cache->InsertMetadata(access_->MakeSectionKey(checksum), *bytes);
   MutexLock lock(mutex_);
   if (bytes.ok() || bytes.status().code() == StatusCode::kNotFound) {
     observations_[section_name] = {checksum, access_->GetRuntime().GetTime()};
   }
-  const std::shared_ptr<SharedRequest> request =
-      std::move(in_flight_.extract(section_name).mapped());
+  lock.unlock();
+  FinishRequest(section_name, request, std::move(bytes));
+}
+
+void SectionStore::FinishRequest(const std::string& section_name,
+                                 const std::shared_ptr<SharedRequest>& request,
+                                 Result<Bytes> bytes) {
+  MutexLock lock(mutex_);
+  const auto found = in_flight_.find(section_name);
+  if (found == in_flight_.end() || found->second != request) return;
+  in_flight_.erase(found);
   lock.unlock();
   request->Finish(std::move(bytes));
 }

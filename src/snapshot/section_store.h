@@ -30,6 +30,8 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   // Also true for a section that the store does not have, since requesting it again gains nothing.
   bool IsSectionRequested(const SectionInfo& section);
   bool IsSectionInFlight(const SectionInfo& section);
+  std::vector<std::shared_ptr<SharedRequest>> ListRequestsInFlight(
+      std::span<const SectionInfo> sections);
   // The future is set when the present requests for `sections` have ended.
   Future<Status> JoinSectionsInFlight(std::span<const SectionInfo> sections);
   // Requests each section that is not in flight. `options` applies to each request.
@@ -44,7 +46,8 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   // Treats `section` as in flight until the result is called, once, with its bytes or an error.
   // After an error, a section that a caller already waits for is read from its own key. A part of
   // the boot segment is not, since its object needs fewer requests and cannot be stale.
-  // Returns null if the section is already requested.
+  // If the section is in flight from its own key, the first bytes from either source end the wait.
+  // Returns null if the section needs no request.
   std::function<void(Result<Bytes>)> ExpectSection(const SectionInfo& section);
   // Blocks while the section is in flight.
   void WaitForSection(const std::string& section_name);
@@ -66,8 +69,14 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   // Appends the request of each section, joined or new, to `requests`.
   void RequestSections(std::span<const SectionEstimate> sections, const FetchOptions& options,
                        std::vector<std::shared_ptr<SharedRequest>>& requests);
-  void StartSectionRead(const SectionEstimate& section, FetchOptions options);
-  void FinishSection(const std::string& section_name, Result<Bytes> bytes);
+  void StartSectionRead(const SectionEstimate& section, std::shared_ptr<SharedRequest> request,
+                        FetchOptions options);
+  // Caches and records `bytes`, and calls FinishRequest.
+  void FinishSection(const std::string& section_name, const std::shared_ptr<SharedRequest>& request,
+                     Result<Bytes> bytes);
+  // Has no effect if another source has finished `request`.
+  void FinishRequest(const std::string& section_name, const std::shared_ptr<SharedRequest>& request,
+                     Result<Bytes> bytes);
   bool IsRecentlyMismatched(const SectionInfo& section) const REQUIRES(mutex_);
 
   const std::shared_ptr<const DatabaseAccess> access_;

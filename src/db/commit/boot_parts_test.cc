@@ -3,6 +3,7 @@
 
 #include "db/lifecycle/deletion.h"
 #include "snapshot/boot_part_hints.h"
+#include "snapshot/copied_blocks.h"
 #include "snapshot/section_bundle.h"
 #include "tests/support/engine_fixture.h"
 #include "tests/support/test_files.h"
@@ -18,8 +19,7 @@ class BootPartsTest : public EngineFixture {
   BootPartsTest() { ImportTables(kTableCount); }
 
   // The keys do not compress, so each table has a join index section of several kilobytes.
-  void ImportTables(int table_count) {
-    std::string sql;
+  void ImportTables(int table_count, std::string sql = "") {
     for (int index = 0; index < table_count; ++index) {
       sql += fmt::format(
           "CREATE TABLE t{0}(id INTEGER PRIMARY KEY, code UNIQUE, body);"
@@ -103,6 +103,47 @@ TEST_F(BootPartsTest, BundleHasAllParts) {
   store_.PutObject(GetSectionKey(kTenant, kBundleSectionName), "damaged");
   EXPECT_EQ(CountRoundsUntilPartArrives({.reads_section_bundle = true}, "t8"), 2);
   ExpectFileContent({.reads_section_bundle = true});
+}
+
+TEST_F(BootPartsTest, PredictedPartComesFromTheBundleIfItsOwnKeyIsSlower) {
+  ColdStartHint hint = MakeHint("t7");
+  hint.copy_stripe_count = 1;
+  const TestProcess& process = StartProcess();
+  process.store->SetDelayFunction([](const StoreRequest& request) {
+    return request.key.ends_with(GetPartName("t7")) ? 5 * kStoreDelay : kStoreDelay;
+  });
+  const TimePoint start_time = runtime_.GetTime();
+  const auto snapshot = BeginRead(process, hint);
+  ASSERT_OK(snapshot->LoadTableParts(GetBuckets("t7"), {}));
+  EXPECT_EQ((runtime_.GetTime() - start_time) / kStoreDelay, 1);
+  runtime_.SleepFor(5 * kStoreDelay);  // The reply from the part's key finds no request to finish.
+  ASSERT_OK(snapshot->LoadBootParts({}));
+  EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "/objects/"), 0);
+
+  store_.PutObject(GetSectionKey(kTenant, kBundleSectionName), "damaged");
+  EXPECT_EQ(CountRoundsUntilPartArrives(hint, "t7"), 1);
+}
+
+TEST_F(BootPartsTest, HydrationBesideAPartialCopyStartsWhenThePartsArrive) {
+  ImportTables(kTableCount,
+               "CREATE TABLE large AS WITH RECURSIVE series(n) AS "
+               "(SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 10000) "
+               "SELECT randomblob(4000) FROM series;");
+  const Content content = GetManifest().content();
+  ASSERT_TRUE(IsCopyPartial(content));
+  ColdStartHint hint = MakeHint("t7");
+  hint.copy_stripe_count = CountCopyStripes(content);
+  const TestProcess& process = StartProcess();
+  process.store->SetDelayFunction([](const StoreRequest& request) {
+    return request.key.ends_with("/frames") ? kStoreDelay + 30ms : kStoreDelay;
+  });
+  BeginRead(process, hint)->Hydrate(false);  // The bundle was requested after the manifest.
+  EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "/objects/"), 0);
+  runtime_.SleepFor(10ms);
+  EXPECT_GT(process.CountRequests(StoreMethod::kGet, "/objects/"), 0);
+  runtime_.SleepFor(2 * kStoreDelay);
+  const auto byte_count = static_cast<double>(GetObjectBytes(content));
+  EXPECT_NEAR(process.store->GetCounters().get_bytes, byte_count, 0.05 * byte_count);
 }
 
 TEST_F(BootPartsTest, StaleDamagedOrMissingHintTakesOneMoreRound) {
