@@ -55,6 +55,23 @@ TEST(SectionTest, FetchesUnpredictedSectionsOnlyIfTheySaveRounds) {
   EXPECT_THAT(hop.reasons, testing::Not(Contains("join index")));
 }
 
+TEST(SectionTest, SaturatedNodePlansOnlyAfterTheSectionsHaveArrived) {
+  const ReplayResult idle = GetLargeDatabase().Replay({{kChainSql}}, {.delays_sections = true});
+  EXPECT_GT(idle.early_section_read_count, 0U);
+  EXPECT_EQ(idle.round_count, 2) << idle;
+  const ReplayResult saturated =
+      GetLargeDatabase().Replay({{kChainSql}}, {.starts_surge = true, .delays_sections = true});
+  EXPECT_EQ(saturated.early_section_read_count, 0U);
+  EXPECT_EQ(saturated.round_count, 2) << saturated;
+  EXPECT_EQ(saturated.GetRecall(), 1) << saturated;
+}
+
+TEST(SectionTest, SaturatedNodeSpeculatesNothingAfterACancelledWaitForTheSections) {
+  const ReplayResult result = GetLargeDatabase().Replay(
+      {{kChainSql}}, {.starts_surge = true, .delays_sections = true, .cancels_wait = true});
+  EXPECT_EQ(result.requested_page_count, result.read_page_count) << result;
+}
+
 TEST(SectionTest, RecordsASeekKeyThatHasNoSection) {
   const ReplayResult result = GetShopDatabase().Replay(
       {{"SELECT c.name FROM orders o JOIN customers c ON c.email = o.body WHERE o.id = 7"}});

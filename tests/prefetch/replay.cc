@@ -5,6 +5,7 @@
 
 #include "format/keys.h"
 #include "tests/prefetch/page_trace.h"
+#include "util/cancellable_wait.h"
 
 namespace coldpage {
 namespace {
@@ -121,8 +122,10 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
       has_requests_in_flight_ = true;
       FinishRound();
     }
-    return CreateReadyFuture();
+    return section_arrival_;
   }
+
+  void DeliverSections() { section_arrival_.SetValue({}); }
 
   void FinishRound() {
     result_.round_count += std::exchange(has_requests_in_flight_, false) ? 1 : 0;
@@ -131,6 +134,10 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
  private:
   Bytes FindSection(const SectionInfo& section) override {
     if (!IsSectionRequested(section)) return {};
+    if (!section_arrival_.IsReady()) {
+      ++result_.early_section_read_count;
+      return {};
+    }
     return database_.GetStore()
         .GetObject(GetSectionKey(GetDatabaseName(), section.name))
         .value_or(Bytes());
@@ -148,6 +155,7 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
   ReplayResult& result_;
   std::unordered_map<PageNumber, int> page_rounds_;
   std::set<std::string> fetched_sections_;
+  const Future<Status> section_arrival_{GetSystemRuntime()};
   bool has_requests_in_flight_ = false;
 };
 
@@ -171,6 +179,13 @@ ReplayResult ReplayStatements(PackedDatabase& database, const std::string& path,
   const auto counter =
       std::make_shared<RoundCountingSnapshot>(database, options.has_sections, result);
   const std::shared_ptr<Snapshot> snapshot = counter;
+  if (!options.delays_sections) counter->DeliverSections();
+  // A wait polls this check.
+  const CancellationCheck is_cancelled = [&] {
+    counter->DeliverSections();
+    return options.cancels_wait;
+  };
+  const CancellationScope cancellation_scope(&is_cancelled);
   const auto known_statements =
       std::span(statements).first(options.knows_statements ? statements.size() : 0);
   FetchScheduler scheduler(

@@ -20,6 +20,9 @@ struct ReplayOptions {
   CostInputs costs = kIdleNodeCosts;
   // Replaces `costs` with those of an idle node, on which a surge starts during the first pass.
   bool starts_surge = false;
+  // The sections of round 1 arrive only when the prefetcher waits for them.
+  bool delays_sections = false;
+  bool cancels_wait = false;  // With `delays_sections`, that wait is cancelled.
 };
 
 struct ReplayResult {
@@ -27,8 +30,9 @@ struct ReplayResult {
   // Of the pages that are not embedded.
   size_t read_page_count = 0;
   size_t requested_page_count = 0;
-  size_t first_round_hit_count = 0;  // Read pages that the round after round 1 delivered.
-  size_t max_unread_page_count = 0;  // The most pages that were requested and not yet read.
+  size_t first_round_hit_count = 0;     // Read pages that the round after round 1 delivered.
+  size_t max_unread_page_count = 0;     // The most pages that were requested and not yet read.
+  size_t early_section_read_count = 0;  // Reads of sections that were still in flight.
   uint64_t requested_bytes = 0;
   size_t request_count = 0;          // If the ranges were merged.
   double planning_milliseconds = 0;  // CPU time.
