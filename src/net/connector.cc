@@ -74,10 +74,7 @@ void Connector::HandleEvent(uint64_t attempt_id) {
 void Connector::FinishAttempt(uint64_t attempt_id, const Status& status) {
   Attempt attempt = std::move(attempts_.extract(attempt_id).mapped());
   if (attempt.http) SetEvents(attempt.http->GetSocket().GetDescriptor(), 0, attempt.events, 0);
-  if (status.ok()) {
-    attempt.http->GetSocket().EnableReadAhead();
-    return pool_->FinishConnect(*attempt.address, std::move(attempt.http));
-  }
+  if (status.ok()) return pool_->FinishConnect(*attempt.address, std::move(attempt.http));
   const Address& address = route_.GetFirstHop();
   pool_->FinishConnect(*attempt.address,
                        status.AddContext(fmt::format("{} port {}", address.host, address.port)));

@@ -1,6 +1,7 @@
 #include "net/http_client.h"
 
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -136,6 +137,7 @@ TEST_F(HttpClientTest, SocketReportsTlsRecordThatItReadAhead) {
   server.SetBlocking(false);
   const auto server_context = CreateServerTlsContext(options_.ca_bundle_path, key_path);
   const auto client_context = CreateClientTlsContext(options_.ca_bundle_path);
+  SSL_CTX_set_read_ahead(GetValueOrThrow(client_context).get(), 1);  // As a Route does.
   ASSERT_TRUE(server.AcceptTls(GetValueOrThrow(server_context)).ok());
   ASSERT_TRUE(client.StartClientTls(GetValueOrThrow(client_context), {"store.test", 443}).ok());
   std::array<char, 16> buffer{};
@@ -144,7 +146,6 @@ TEST_F(HttpClientTest, SocketReportsTlsRecordThatItReadAhead) {
     std::ignore = server.Receive(buffer);
   }
   ASSERT_FALSE(client.IsInTlsHandshake() || server.IsInTlsHandshake());
-  client.EnableReadAhead();
 
   ASSERT_TRUE(server.Send("first").ok() && server.Send("unsolicited").ok());
   EXPECT_EQ(GetValueOrThrow(client.Receive(buffer)), 5);

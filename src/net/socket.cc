@@ -20,9 +20,6 @@ constexpr size_t kMaxTransferBytes = kGiB;  // OpenSSL takes an int.
 // OpenSSL's state for one connection, without and with its record and handshake buffers.
 constexpr uint64_t kIdleTlsBytes = 16 * kKiB;
 constexpr uint64_t kActiveTlsBytes = 64 * kKiB;
-// Without read-ahead, OpenSSL makes two system calls for each record of up to 16 KiB. It moves the
-// rest of the buffer after each record, so a larger buffer would cost more than it saves.
-constexpr size_t kTlsReadAheadBytes = 64 * kKiB;
 
 // SSL_get_error requires an empty error queue. ERR_clear_error visits every slot of an empty one.
 void ClearTlsErrors() {
@@ -146,12 +143,6 @@ Status Socket::ContinueTlsHandshake() {
     }
     RETURN_IF_ERROR(GetTransferError("TLS handshake", result));
   }
-}
-
-void Socket::EnableReadAhead() {
-  if (tls_ == nullptr) return;
-  SSL_set_read_ahead(tls_, 1);
-  SSL_set_default_read_buffer_len(tls_, kTlsReadAheadBytes);
 }
 
 Status Socket::AcceptTls(const TlsContext& tls_context) {

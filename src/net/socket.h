@@ -29,9 +29,6 @@ class Socket {
   Status StartClientTls(const TlsContext& tls_context, const Address& server);
   // Returns kPermissionDenied if the server's certificate is not valid for its host.
   Status ContinueTlsHandshake();
-  // Lets Receive take several TLS records from the kernel at once. Neither poll(2) nor
-  // HasBufferedInput sees those, so the caller must wait only after a Receive that found no input.
-  void EnableReadAhead();
   // Makes this the server side of a TLS connection. The first Receive runs the handshake.
   Status AcceptTls(const TlsContext& tls_context);
   // Moves an accepted connection to the result. This socket can then only be shut down and closed.

@@ -140,6 +140,27 @@ def test_tls_is_tunnelled_through_proxy(programs: Programs, network: Network, sc
     assert network.proxied_count > 0
 
 
+@pytest.mark.parametrize("tls_version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_large_replies_pass_through_https_proxy(programs: Programs, network: Network,
+                                                tls_version: ssl.TLSVersion) -> None:
+    """Both TLS layers read ahead, so each can hold input that poll(2) does not report."""
+    network.context.maximum_version = tls_version
+    digest = programs.run_python("""
+        import hashlib, random
+        value = random.Random(1).randbytes(12_000_000)
+        connect("tenant").execute("CREATE TABLE t AS SELECT ? AS value", [value])
+        print(hashlib.sha256(value).hexdigest())
+    """).stdout
+    port = network.start_relay(lambda client: network.negotiate_connect(network.accept_tls(client)))
+    programs.environment["https_proxy"] = f"https://{PROXY_CREDENTIALS}@localhost:{port}"
+    assert digest == programs.run_python("""
+        import hashlib
+        [(value,)] = connect("tenant").execute("SELECT value FROM t")
+        print(hashlib.sha256(value).hexdigest())
+    """).stdout
+    assert network.proxied_count > 0
+
+
 def test_plain_requests_are_forwarded_by_proxy(programs: Programs, network: Network) -> None:
     port = network.start_relay(lambda client: (client, network.rig_port),
                                network.convert_to_origin_form)
