@@ -187,7 +187,7 @@ The reference profile is flat, so the changes are small. Their gains are their s
 
 | Change | Share before it |
 |---|---|
-| A store connection reads 64 KiB of TLS records at once, instead of each header and body | 3.5% for all reads, and 8% in a cold page of 300 MB |
+| Reverted: a store connection reads 64 KiB of TLS records at once. It already read 96 KiB, so an export of 24 MB made 463 to 467 `read` calls instead of 352 to 361 | 3.5% for all reads, and 8% in a cold page of 300 MB |
 | A saturated node does not plan once without the join index sections and again with them | 3% |
 | An idle connection is polled before it is read | 1.2% |
 | The hash of an empty body is a constant, and `Last-Modified` no longer evicts the parsed `Date` | 0.9% |
@@ -235,4 +235,49 @@ The core is then 85 to 95% busy, and its queue sets the p99. The target needs ab
 
 In six runs beside 0.3.0, with the third of the price for requests, a CRM page at 300 MB had a median of 469 to 542 ms against 441 to 480, and a mean of 524 to 558 against 516 to 554.
 CPU time is no longer higher: 255 to 282 ms for a page of either application, against 263 to 310. A page makes 70 requests instead of 57. The cause of the higher median
-was not found. It is not that a late hydration now shows a full link: without that rule the median was 477 to 536 ms, against 473 to 595.
+is not that a late hydration now shows a full link: without that rule the median was 477 to 536 ms, against 473 to 595.
+
+A log of the store's requests, beside the slow-query log, showed the course of such a page. Later statements took no round for a part or a section.
+
+| Time, ms | Event |
+|---|---|
+| About 80 | The manifest arrives, and the takeover starts |
+| About 90 | Hydration starts, for the 64 MB that the partial copy omits |
+| About 175 | The takeover ends. Until then, each statement waits for a manifest read of its own |
+| About 265 | Hydration ends. Until then, one or two statements miss |
+| The rest | SQLite's scans, with page decoding |
+
+The cause was the start of hydration. It needs the copy's ranges, which depend on all parts of the boot segment. If the bundle with those arrived after the
+first statement's plan, nothing tried again until the second statement had ended, one round later. Now the arrival of the parts starts it. The first statement also
+takes its part from the bundle if that is faster than the part's own key.
+
+| Hydration starts, median ms | Before | After both changes | 0.3.0 |
+|---|---|---|---|
+| 14 to 16 pages, one run each | 103 | 94 | 89 |
+| 30 pages, three runs | | 89, 85, 102 | 78, 74, 80 |
+| The median page of those runs | | 491, 411, 402 | 473, 403, 416 |
+
+The pairs ran at the same time on four CPUs of a loaded machine, with one node each, and no answer was wrong. They cannot resolve a difference of 5% in the page's time.
+Six of the additional requests are three copies each of the first statement's part and of the bundle.
+
+Hydration still starts 10 to 20 ms later than in 0.3.0, because it waits for the slower of the boot hint and the bundle. Two options were not built:
+
+| Option | Estimate |
+|---|---|
+| The copy's ranges in the boot hint | Removes that delay. It needs a new stored field, which a writer without all parts cannot fill |
+| A third copy of a cold manifest read on an idle node | 9 ms for a page of 30 MB, which waits only for the manifest and the takeover, for one more request in each wake |
+
+### Sharing the analysis of a schema
+
+A profile of a `suite` herd, at 16.3 ms for a wake, shows what a cache of analyses by schema text could save.
+
+| Work | Share, percent | Depends only on the text |
+|---|---|---|
+| Reading the schema's rows, with their pages | 3.0 | No. It produces the key |
+| Filtering the schema's pages for the planner | 1.8 | No. It depends on the page layout |
+| Finding the computed indexes | 2.0 | Yes, but for the root pages |
+| Finding shadow tables, and grouping rows by table | 0.9 | Yes |
+| SQLite's parse; closing connections | 14.0; 3.7 | SQLite cannot share a parsed schema between files |
+
+So it would save under 3%, less the comparison of 96 kB, and it was not built. Root pages and page layouts are equal only among the forks of a benchmark.
+Closing the oldest idle connection on another thread would take 0.6 ms from a reply while the pool is full, and save no CPU time.
