@@ -133,6 +133,7 @@ class RoutedQuery {
                  .history = std::move(history)} {
     if (is_forwarded_) {
       entry_process_name_ = exchange.GetHead().FindField(kEntryProcessField);
+      query.is_offloaded = !exchange.GetHead().FindField(kOffloadedField).empty();
     } else if (IsNativeLibsqlClient(exchange.GetHead())) {
       entry_process_name_ = node.router.GetProcessName();
     }
@@ -272,7 +273,7 @@ class RoutedQuery {
     request_.may_take_lock = effect == PipelineEffect::kLocks ||
                              (query_.allows_writes && (query_.stream_state.has_empty_transaction ||
                                                        MayLeaveTransactionOpen(query_.pipeline)));
-    if (IsOffloaded()) {
+    if (query_.is_offloaded) {
       if (node_.rebalancer.AcceptsOffloadedReads()) return RunLocally();
       return HttpResponse{.status_code = kNotServingStatusCode};
     }
@@ -326,16 +327,12 @@ class RoutedQuery {
     }
   }
 
-  bool IsOffloaded() const {
-    return is_forwarded_ && !exchange_.GetHead().FindField(kOffloadedField).empty();
-  }
-
   DatabaseTraffic::QueryDescription DescribeTraffic() const {
     if (query_.pipeline.baton) return {OwnershipUse::kHeldStream};
     if (request_.can_commit || request_.may_take_lock || MayConfigureStream(query_.pipeline)) {
       return {OwnershipUse::kNewStream};
     }
-    if (!node_.rebalancer.MayOffloadReads() || IsOffloaded() || query_.identity) return {};
+    if (!node_.rebalancer.MayOffloadReads() || query_.is_offloaded || query_.identity) return {};
     return {.read_hash = ComputeReadHash(query_)};
   }
 

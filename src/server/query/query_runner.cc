@@ -21,6 +21,8 @@ namespace {
 
 constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
 constexpr Duration kLeaseConfirmationPollInterval = std::chrono::milliseconds(10);
+// An offloaded read waits for the store or a CPU for at most this long at a time.
+constexpr Duration kMaxOffloadedReadStall = std::chrono::seconds(1);
 
 // The order of a wake depends only on its first statements.
 constexpr size_t kMaxDescribedStatementCount = 64;
@@ -77,6 +79,19 @@ bool HasError(const PipelineOutcome& outcome, StatusCode code) {
   return std::ranges::any_of(outcome.statements, [code](const StatementOutcome& statement) {
     return statement.error && statement.error->status_code == code;
   });
+}
+
+// Returns the first error that is due to this node or its store, and not to the request.
+Status FindNodeError(const PipelineOutcome& outcome) {
+  for (const StatementOutcome& statement : outcome.statements) {
+    if (!statement.error) continue;
+    const StatusCode code = statement.error->status_code;
+    if (code != StatusCode::kInvalidArgument && code != StatusCode::kLimitExceeded &&
+        code != StatusCode::kCancelled) {
+      return statement.error->ToStatus();
+    }
+  }
+  return {};
 }
 
 Status MakeDatabaseMovedError() {
@@ -218,6 +233,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   }
   if (is_cold) RecordStepCounts(query.pipeline, outcome, engine_.GetFleetState());
   RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
+  if (query.is_offloaded) RETURN_IF_ERROR(FindNodeError(outcome));
   query.has_store_error =
       HasError(outcome, StatusCode::kUnavailable) || HasError(outcome, StatusCode::kCommitUnknown);
   // The commit queue returns kOverloaded for a commit whose key has a record.
@@ -495,7 +511,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                                              RequestCopy* copy) {
   Runtime& runtime = GetSystemRuntime();
   const TimePoint deadline = query.start_time + options_.query_timeout;
-  TimePoint next_check_time = query.start_time + kYieldInterval;
+  std::atomic<TimePoint> next_check_time = query.start_time + kYieldInterval;
   RunningQueries::Entry entry(running_queries_, query.database_name, query.pipeline,
                               query.start_time);
   // An index repair continues without its client, or else every retry would start it again.
@@ -510,10 +526,18 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
     if (ownership.IsPreempted() && session.HoldsWriterLock()) was_preempted = true;
     return was_preempted.load();
   };
+  std::atomic<bool> was_stalled = false;
+  const auto is_stalled = [&] {
+    if (query.is_offloaded && runtime.GetTime() > next_check_time.load() + kMaxOffloadedReadStall) {
+      was_stalled = true;
+    }
+    return was_stalled.load();
+  };
   const auto has_outlasted_drain = [&] { return query.start_time < min_start_time_.load(); };
   const auto check_progress = [&](bool is_stepping) -> Status {
     if (entry.IsCancelled()) return {StatusCode::kCancelled, "an operator cancelled the query"};
-    if (runtime.GetTime() < next_check_time) return {};
+    if (is_stalled()) return {StatusCode::kUnavailable, "the offloaded read has stalled"};
+    if (runtime.GetTime() < next_check_time.load()) return {};
     if (is_preempted()) return MakePreemptionError();
     if (has_outlasted_drain()) {
       return {StatusCode::kUnavailable,
@@ -540,7 +564,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   };
   const StatementWatch watch([&] {
     return GetSystemRuntime().GetTime() > deadline || entry.IsCancelled() || is_cancelled() ||
-           is_preempted() || has_outlasted_drain();
+           is_preempted() || has_outlasted_drain() || is_stalled();
   });
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,

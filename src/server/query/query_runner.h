@@ -47,6 +47,8 @@ struct Query {
   bool may_have_committed = false;   // Set by RunQuery, also if it throws.
   bool has_local_stream = false;     // Set by RunQuery if this node holds the stream afterwards.
   bool is_forwarded = false;
+  // A read that its sender can run too. RunQuery returns an error if this node fails or stalls.
+  bool is_offloaded = false;
   bool can_leave_queue = false;      // See QueryRunner::SetReroutesWaiters.
   bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
   Duration upgrade_lock_timeout{0};  // Set by RunQuery. See RequestOptions.
