@@ -51,6 +51,18 @@ a delay that began 5 s ago. When all nodes were paused for 150 ms of every 200 m
 did not help, since it uses the same reports. Now only the seven newest reports count, and none of the 32 becomes slow. A maximum age was
 rejected, because timeouts can delay a node's probes, and it would then have no report at all.
 
+## A read node that cannot fetch
+
+The owner first accepted every reply with status 200, and waited while heartbeats arrived. With faults of one peer's object reads, a read that the
+owner had cached got that peer's `CORRUPT_OBJECT` as a statement error, or no reply within 60 s. The read node now turns such an error into an HTTP
+error, and stops a read that has made no step for 1 s. The slowest read then took 1.3 s, and none failed. A timeout of the whole read at the owner was
+rejected, since it would repeat long reads that make progress.
+
+## Repeated keys
+
+Only a resent copy asked other members for its reply. A client that repeated its key across a handover got `PARTIALLY_SAVED` instead of its rows,
+4 to 6 times in each run with two handovers of such databases. It now asks too, once its token has been checked.
+
 ## Routing cycles
 
 Members learn at different times that a node is slow. If the slow node passed a peer's request to the next rank, that member could return it.

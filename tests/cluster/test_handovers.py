@@ -133,6 +133,8 @@ def test_new_node_receives_active_databases(deployment: Deployment, clients: Cli
     deployment.rig.set_profile("reference")
     held_stream = old_node.open_stream(held_name)
     held_stream.run_sql("CREATE TEMP TABLE notes(text)")
+    keyed_rows = old_node.run_sql(busy_name, "CREATE TABLE keyed(id)", "SELECT random()",
+                                  idempotency_key="key")
     with closing(open_socket_stream(old_node, socket_name)) as socket:
         writers = {
             busy_name: [clients.start_client(increment_in_transaction, old_node, busy_name)
@@ -149,6 +151,8 @@ def test_new_node_receives_active_databases(deployment: Deployment, clients: Cli
         held_stream.run_sql({"type": "close"})
         wait_until(lambda: old_node.read_metric("coldpage_sent_handovers_total") == 3)
         clients.stop_clients()
+    assert new_node.run_sql(busy_name, "CREATE TABLE keyed(id)", "SELECT random()",
+                            idempotency_key="key") == keyed_rows
     for name, futures in writers.items():
         assert is_owner(new_node, name)
         assert old_node.run_sql(name, READ_SQL) == [(sum(future.result() for future in futures),)]
@@ -196,6 +200,29 @@ def test_other_nodes_run_expensive_reads(deployment: Deployment, clients: Client
     clients.stop_clients()
     assert owner.run_sql(name, READ_SQL) == [(sum(future.result() for future in writers),)]
     assert sum(node.read_metric("coldpage_validated_reads_total") for node in peers) >= 50
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("action", ["damaged_body", "blackhole"])
+def test_owner_runs_the_reads_that_another_node_cannot_fetch(
+        deployment: Deployment, clients: Clients, action: str) -> None:
+    owner, peer = deployment.start_nodes(2, "--threads", "1")
+    name = owner.find_placed_name()
+    owner.create_database(name, f"""{SCHEMA_SQL};
+        CREATE TABLE files AS SELECT randomblob(2000000) AS data""")
+    sql = f"{EXPENSIVE_READ_SQL}, files WHERE length(hex(data)) = 4000000"
+    assert owner.run_sql(name, sql) == [(0, 200000)]
+
+    def read_file() -> None:
+        reply = owner.send_sql(name, sql, timeout_seconds=20)
+        assert reply.error_code == "OVERLOADED" or reply.get_rows() == [(0, 200000)]
+
+    deployment.rig.add_fault(action, method="GET", key=f"*{name}/objects/*",
+                             user_agent=f"coldpage/{peer.node_id}")
+    for _ in range(8):
+        clients.start_client(read_file)
+    wait_until(lambda: deployment.rig.call_api("GET", "faults")["faults"][0]["hit_count"] > 0)
+    clients.stop_clients()
 
 
 @pytest.mark.slow

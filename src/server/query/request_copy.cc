@@ -94,8 +94,10 @@ Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpRespons
         {*response, GetBodyHash(request_.identity), GetIssueTime(query_), HashSqlLimits(query_)});
   }
   lock->reset();  // Two nodes can ask each other for the reply.
-  if (!has_results && response.status().code() != StatusCode::kFenced &&
-      request_.identity.is_resent && request_.lookup.kind == RequestLookup::Kind::kCommitted &&
+  // A client's repetition has passed CheckToken only if `response` reports the record.
+  const bool may_get_reply =
+      request_.identity.is_resent ? response.status().code() != StatusCode::kFenced : response.ok();
+  if (!has_results && may_get_reply && request_.lookup.kind == RequestLookup::Kind::kCommitted &&
       query_.fetch_remote_reply) {
     if (std::optional<HttpResponse> reply = query_.fetch_remote_reply()) return *std::move(reply);
   }
