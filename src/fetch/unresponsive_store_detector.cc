@@ -1,5 +1,6 @@
 #include "fetch/unresponsive_store_detector.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace coldpage {
@@ -32,13 +33,16 @@ void UnresponsiveStoreDetector::RecordReply(TimePoint now) {
 void UnresponsiveStoreDetector::RecordLatency(TimePoint send_time, TimePoint now) {
   if (send_time < end_time_ && std::exchange(has_delayed_sample_, true)) return;
   latency_model_.AddSample(now - send_time);
+  recent_latencies_[sample_count_++ % recent_latencies_.size()] = now - send_time;
 }
 
 Duration UnresponsiveStoreDetector::GetUnresponsiveDuration(TimePoint now) const {
   if (unanswered_count_ < kMinUnansweredCount) return Duration::zero();
   const double min_duration_ms =
       latency_model_.HasEstimate()
-          ? kMinUnresponsiveOfP90Latency * latency_model_.GetQuantileMs(0.9)
+          ? kMinUnresponsiveOfP90Latency *
+                std::min(latency_model_.GetQuantileMs(0.9),
+                         ToMilliseconds(std::ranges::max(recent_latencies_)))
           : kMinUnresponsiveWithoutEstimateMs;
   const Duration silence = now - start_time_;
   return ToMilliseconds(silence) < min_duration_ms ? Duration::zero() : silence;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "fetch/latency_model.h"
 #include "store/object_store.h"
 
@@ -22,6 +24,9 @@ class UnresponsiveStoreDetector {
   TimePoint end_time_;  // Of the last silence.
   bool has_delayed_sample_ = false;
   LatencyModel latency_model_;
+  // An idle node needs minutes to replace the model's samples after the store has been slow.
+  std::array<Duration, 32> recent_latencies_{};
+  uint64_t sample_count_ = 0;
 };
 
 }  // namespace coldpage

@@ -52,5 +52,15 @@ TEST(UnresponsiveStoreDetectorTest, LearnsFromASlowStoreButNotFromOneOutage) {
   EXPECT_EQ(run_requests(milliseconds(500)), Duration::zero());
 }
 
+TEST(UnresponsiveStoreDetectorTest, ForgetsASlowStoreAfterFewSamples) {
+  UnresponsiveStoreDetector detector;
+  const TimePoint start_time;
+  for (int index = 0; index < 160; ++index) {
+    detector.RecordLatency(start_time, start_time + milliseconds(index < 128 ? 900 : 100));
+  }
+  for (int index = 0; index < 3; ++index) detector.RecordRequest({}, start_time);
+  EXPECT_EQ(detector.GetUnresponsiveDuration(start_time + milliseconds(200)), milliseconds(200));
+}
+
 }  // namespace
 }  // namespace coldpage
