@@ -31,7 +31,7 @@ constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(50);
 constexpr double kTenantRequestFraction = 0.75;
 // For commits and background work, once requests have taken every other thread that the system
 // allows.
-constexpr size_t kReservedThreadCount = 16;
+constexpr size_t kReservedThreadCount = 14;
 
 QueryOptions AddTemporaryBudgets(QueryOptions options, const TemporaryBudgets& budgets) {
   options.session.connection.temporary_budgets = budgets;

@@ -49,7 +49,7 @@ def start_caching_node(deployment: Deployment, *options: str) -> Node:
 def test_lists_zone_state_and_load(deployment: Deployment) -> None:
     first = deployment.start_node("--zone", "us-east-1a")
     second = deployment.start_node()
-    deployment.run_python("connect('acme', '&lease=on').execute('PRAGMA user_version = 1')")
+    deployment.create_database("acme", "PRAGMA user_version = 1")  # A command is no node.
     nodes = list_nodes(deployment)
     assert {node_id: (row["zone"], row["state"], row["url"]) for node_id, row in nodes.items()} == {
         first.node_id: ("us-east-1a", "serving", first.url),
