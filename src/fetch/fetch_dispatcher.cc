@@ -149,6 +149,14 @@ int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
   const size_t connection_count =
       traits.ready_connection_count -
       std::min(traits.ready_connection_count, budget.reserved_connection_count);
+  if (copy_count > 1 && copy_count * round.request_count > connection_count &&
+      load_monitor_.GetState() == LoadState::kIdle) {
+    // Too late for this round, but later ones keep these connections open.
+    size_t required_count = copy_count * round.request_count;
+    for (const PriorityClass& priority_class : classes_)
+      required_count += priority_class.in_flight_count;
+    store_.OpenConnections(std::min(required_count, options_.max_hedging_connection_count));
+  }
   return std::clamp<size_t>(connection_count / round.request_count, 1, copy_count);
 }
 

@@ -66,6 +66,7 @@ struct RoundDescription {
   bool is_last_round = true;  // False if another round is expected to depend on this one.
   // True if the client request has made no store request yet, so its database was already awake.
   bool is_first_traffic = false;
+  bool has_long_statement = false;  // The query is expected to read thousands of rows.
 };
 
 struct ObjectRange {
@@ -79,6 +80,8 @@ struct FetchSchedulerOptions {
   int max_copy_count = kMaxCopyCount;  // Lowers that of TrafficBudget. 1 turns hedging off.
   // Hedging decreases while the traced queries send more GETs than this on average.
   double query_request_budget = 18;
+  // Without load, the pool grows up to this size when duplicates lack connections.
+  size_t max_hedging_connection_count = 0;
   // Failed connections are retried for only this long until the store's first reply, so that a
   // wrong address is reported quickly.
   Duration first_reply_timeout = std::chrono::seconds(3);

@@ -77,6 +77,21 @@ TEST_F(FullLinkTest, OnlyLaterRoundsGetMoreThanThreeCopies) {
   EXPECT_EQ(scheduler_.ChooseCopyCount(round), 3);
 }
 
+TEST_F(FullLinkTest, FirstRoundsOfSlowQueriesGetMoreThanThreeCopiesOnlyWithoutLoad) {
+  const RoundDescription narrow_round{.request_count = 3, .is_last_round = false};
+  const RoundDescription wide_round{
+      .request_count = 26, .byte_count = 2 * kMiB, .is_last_round = false};
+  const RoundDescription long_round{
+      .request_count = 3, .is_last_round = false, .has_long_statement = true};
+  EXPECT_EQ(scheduler_.ChooseCopyCount(narrow_round), 3);
+  EXPECT_EQ(scheduler_.ChooseCopyCount({.request_count = 26}), 3);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(wide_round), 6);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(long_round), 6);
+  monitor_.ReportSurge();
+  EXPECT_EQ(scheduler_.ChooseCopyCount(wide_round), 3);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(long_round), 3);
+}
+
 TEST_F(FullLinkTest, HedgesAStragglerUpToTheCopyCountOfTheBudget) {
   store_->SetDelay(700ms);
   SubmitRead(kKiB, {.copy_count = 3});

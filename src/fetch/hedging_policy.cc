@@ -12,14 +12,18 @@ constexpr double kLastRoundQuantile = 0.95;
 // The weight of a round's mean time, relative to its time past the target.
 constexpr double kMeanTimeWeight = 0.2;
 constexpr double kMaxMeanTimeExcessRequestCount = 200;
-// All wakes of a surge send their first round at once, so they share the ready connections.
-constexpr int kMaxFirstRoundCopyCount = 3;
+// A copy of the first round saves as much time as one of a wide second round, for fewer requests.
+// Only the slowest queries get more than this, since they form the tail (journal/steady-tail.md).
+constexpr int kNarrowFirstRoundCopyCount = 3;
+constexpr size_t kFirstRoundRequestsPerExtraCopy = 8;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
 constexpr double kMaxPriceDoublingCount = 6;
 // The budget covers this mean number of distinct requests for each query. It would end hedging on a
 // process that serves mostly large databases, so each further request extends it.
 constexpr double kMaxBudgetedDistinctRequestCount = 10;
 constexpr double kExtraBudgetPerDistinctRequest = 5;
+// Without these savings, the first round of a wide query would raise the price of its second one.
+constexpr double kMaxSavedExtraBudgetCount = 4;
 constexpr double kQueryWindowDecay = 1 - 1.0 / 256;
 // More would fill the round's priority class, so duplicates would delay first copies.
 constexpr size_t kMaxHedgedRoundRequestCount = 448;
@@ -57,9 +61,8 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
                 !latency_model_.AreCopiesCorrelated());
   }
   // The misses of awake databases are most of a fleet's reads, so they get few duplicates.
-  if (round.is_first_traffic && round.is_last_round) {
-    max_copy_count = 1 + (round.request_count <= kMaxHedgedMissRequestCount);
-  }
+  const bool is_miss = round.is_first_traffic && round.is_last_round;
+  if (is_miss) max_copy_count = 1 + (round.request_count <= kMaxHedgedMissRequestCount);
   if (!latency_model_.HasEstimate()) {
     return std::min(max_copy_count, cost_model.ChooseCopyCount(size));
   }
@@ -69,14 +72,14 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
         round.request_count <= 2 && ++correlated_round_count_ % kCorrelatedRoundsPerProbe == 0;
     return is_probe ? 2 : 1;
   }
-  if (IsFirstRound(round)) max_copy_count = std::min(max_copy_count, kMaxFirstRoundCopyCount);
+  if (IsFirstRound(round) && !is_miss) max_copy_count = GetMaxFirstRoundCopyCount(round, budget);
   const double copy_price_ms = GetCopyPriceMs(size, cost_model, budget);
   const double slack_ms = GetTargetSlackMs(round);
   // The mean gets only the part of the request budget that the tail leaves. Under load it has no
   // weight, because the CPU time of its duplicates raises the tail latency.
   const bool is_idle = cost_model.GetInputs().spare_fraction == 1;
   const double unused_budget_fraction =
-      std::max(1 - excess_request_count_ / kMaxMeanTimeExcessRequestCount, 0.0);
+      std::max(1 - GetExcessRequestCount() / kMaxMeanTimeExcessRequestCount, 0.0);
   const double mean_time_weight = is_idle ? kMeanTimeWeight * unused_budget_fraction : 0;
   int best_copy_count = 1;
   double best_cost_ms = INFINITY;
@@ -97,13 +100,23 @@ int HedgingPolicy::GetUsefulCopyCount(const TrafficBudget& budget) const {
   return can_hedge ? GetMaxCopyCount(budget) : 1;
 }
 
+int HedgingPolicy::GetMaxFirstRoundCopyCount(const RoundDescription& round,
+                                             const TrafficBudget& budget) const {
+  const size_t max_copy_count =
+      std::min(options_.max_copy_count, budget.max_first_round_copy_count);
+  if (round.has_long_statement) return max_copy_count;
+  const size_t extra_count =
+      round.is_last_round ? 0 : round.request_count / kFirstRoundRequestsPerExtraCopy;
+  return std::min(max_copy_count, kNarrowFirstRoundCopyCount + extra_count);
+}
+
 double HedgingPolicy::GetCopyPriceMs(FetchSize size, const CostModel& cost_model,
                                      const TrafficBudget& budget) const {
   if (size.byte_count / size.request_count > budget.max_drain_bytes) {
     size.byte_count = size.request_count * budget.max_drain_bytes;
   }
   // The request budget limits the store's fees, to which a herd adds little.
-  const double excess_count = budget.saves_bytes ? 0 : excess_request_count_;
+  const double excess_count = budget.saves_bytes ? 0 : GetExcessRequestCount();
   return budget.duplicate_price_fraction * ToMilliseconds(cost_model.GetPrice(size)) *
          std::exp2(excess_count / kExcessRequestsPerPriceDoubling);
 }
@@ -173,9 +186,10 @@ void HedgingPolicy::RecordQuery() {
   recent_distinct_request_count_ *= kQueryWindowDecay;
   const double unbudgeted_count = std::max(
       recent_distinct_request_count_ / recent_query_count_ - kMaxBudgetedDistinctRequestCount, 0.0);
-  const double budget =
-      options_.query_request_budget + kExtraBudgetPerDistinctRequest * unbudgeted_count;
-  excess_request_count_ = std::max(excess_request_count_ - budget, 0.0);
+  const double extra_budget = kExtraBudgetPerDistinctRequest * unbudgeted_count;
+  excess_request_count_ =
+      std::max(excess_request_count_ - options_.query_request_budget - extra_budget,
+               -kMaxSavedExtraBudgetCount * extra_budget);
 }
 
 void HedgingPolicy::RecordRequest(bool is_query_request, bool is_duplicate) {

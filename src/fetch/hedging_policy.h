@@ -36,8 +36,10 @@ class HedgingPolicy {
   void RecordRequest(bool is_query_request, bool is_duplicate);
 
  private:
+  int GetMaxFirstRoundCopyCount(const RoundDescription& round, const TrafficBudget& budget) const;
   double GetCopyPriceMs(FetchSize size, const CostModel& cost_model,
                         const TrafficBudget& budget) const;
+  double GetExcessRequestCount() const { return std::max(excess_request_count_, 0.0); }
   bool IsLateWithoutBacklog(const RoundDescription& round) const;
   bool IsFirstRound(const RoundDescription& round) const;
   double GetTargetSlackMs(const RoundDescription& round) const;
@@ -46,7 +48,8 @@ class HedgingPolicy {
 
   const LatencyModel& latency_model_;
   const FetchSchedulerOptions options_;
-  double excess_request_count_ = 0;  // Requests above the budget that are not yet compensated.
+  // Requests above the budget that are not yet compensated. Savings make it negative.
+  double excess_request_count_ = 0;
   // Sums that decay exponentially with each query.
   double recent_query_count_ = 0;
   double recent_distinct_request_count_ = 0;

@@ -1,6 +1,10 @@
 // Runs two-round queries through a FetchScheduler on virtual time, for several latency profiles.
 
+#include "fetch/hedging_policy.h"
+
 #include <gtest/gtest.h>
+
+#include <utility>
 
 #include "fetch/fetch_scheduler.h"
 #include "tests/support/manual_runtime.h"
@@ -118,6 +122,11 @@ class PooledStore final : public ObjectStore {
   StoreTraits GetTraits() const override {
     return {.is_remote = true, .ready_connection_count = 8};
   }
+  void OpenConnections(size_t request_count) override { requested_count_ = request_count; }
+  size_t TakeRequestedConnectionCount() { return std::exchange(requested_count_, 0); }
+
+ private:
+  size_t requested_count_ = 0;
 };
 
 TEST(HedgingPolicyTest, CutsUniformTailWithinRequestBudget) {
@@ -142,6 +151,39 @@ TEST(HedgingPolicyTest, SendsDuplicatesOnlyOnReadyConnections) {
   EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 2}), 3);
   EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 4}), 2);
   EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 9}), 1);
+}
+
+TEST(HedgingPolicyTest, OpensConnectionsForOmittedDuplicatesOnlyWithoutLoad) {
+  const auto store = std::make_shared<PooledStore>();
+  ManualRuntime runtime;
+  const FetchScheduler scheduler(runtime, store, {.max_hedging_connection_count = 16});
+  const auto count_requested_connections = [&](size_t request_count) {
+    scheduler.ChooseCopyCount({.request_count = request_count});
+    return store->TakeRequestedConnectionCount();
+  };
+  EXPECT_EQ(count_requested_connections(2), 0);
+  EXPECT_EQ(count_requested_connections(4), 12);
+  EXPECT_EQ(count_requested_connections(9), 16);
+  scheduler.GetLoadMonitor().ReportLoad(LoadState::kBusy, Bottleneck::kLink);
+  EXPECT_EQ(count_requested_connections(4), 0);
+  runtime.SleepFor(2s);
+}
+
+TEST(HedgingPolicyTest, FirstRoundOfAWideQueryDoesNotRaiseThePriceOfItsSecond) {
+  LatencyModel latency_model;
+  for (int index = 0; index < 128; ++index) latency_model.AddSample(40ms + index * 41 % 111 * 1ms);
+  HedgingPolicy policy(latency_model, {});
+  const auto record_query = [&](int distinct_count, int copy_count) {
+    policy.RecordQuery();
+    for (int index = 0; index < distinct_count * copy_count; ++index) {
+      policy.RecordRequest(true, index >= distinct_count);
+    }
+  };
+  for (int index = 0; index < 100; ++index) record_query(45, 3);
+  record_query(40, 6);
+  EXPECT_EQ(policy.ChooseCopyCount({.request_count = 80, .byte_count = kMiB, .elapsed_time = 135ms},
+                                   CostModel(), kIdleBudget),
+            3);
 }
 
 TEST(HedgingPolicyTest, CutsHeavyTail) {

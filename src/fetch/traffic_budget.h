@@ -7,8 +7,7 @@ namespace coldpage {
 inline constexpr int kMaxCopyCount = 6;
 
 // What a process may spend on store traffic at its current load. LoadMonitor selects it. Gaps,
-// speculation, duplicates and the share of scans all follow from it (journal/full-link.md). The
-// defaults are those of an idle process.
+// speculation, duplicates and the share of scans all follow from it (journal/full-link.md).
 struct TrafficBudget {
   // Set the prices of bytes and of requests. See CostInputs.
   double spare_fraction = 1;
@@ -20,8 +19,10 @@ struct TrafficBudget {
   // join would otherwise wait with the scans of a surge.
   uint64_t max_interactive_bytes = 0;
 
-  // Copies of one GET. A query's first round gets at most three.
+  // Copies of one GET, after a query's first round.
   int max_copy_count = 3;
+  // In the first round of a slow query. The wakes of a surge share the ready connections.
+  int max_first_round_copy_count = 3;
   // Of the price of a first copy. A duplicate is not decoded, and a large one is cancelled.
   double duplicate_price_fraction = 0.9;
   // When one copy of a larger reply starts, the others are cancelled. Each costs its connection.
@@ -30,7 +31,7 @@ struct TrafficBudget {
   size_t reserved_connection_count = 0;
 };
 
-inline constexpr TrafficBudget kIdleBudget{};
+inline constexpr TrafficBudget kIdleBudget{.max_first_round_copy_count = kMaxCopyCount};
 inline constexpr TrafficBudget kBusyBudget{.spare_fraction = 2.0 / 3};
 // Bytes are too expensive for speculation, and a request costs about as much as a gap of 16 KiB.
 // Duplicates add few bytes, so the ready connections limit them.

@@ -20,6 +20,8 @@ constexpr size_t kSizeShardCount = 64;
 // Every node reads the shard of each new statement, and an ORM can generate thousands of those.
 constexpr size_t kStatementShardCount = 16;
 constexpr size_t kStoreConcurrency = 32;
+// Statements of this many bytecode steps are most of the slowest wakes (journal/steady-tail.md).
+constexpr double kMinLongStepCount = 16'384;
 constexpr size_t kMaxPredictedStatementCount = 64;
 constexpr size_t kMaxViewTableCount = 128;  // Of one statement, through all its views.
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
@@ -187,15 +189,19 @@ class StoredFleetState final : public FleetState {
     ObjectSizes objects;
     TableBucketSet buckets;
     GuessedSections guessed_sections;
+    double step_count = 0;
     for (const StatementKeys& statement :
          statements.first(std::min(statements.size(), kMaxPredictedStatementCount))) {
-      if (!PredictObjects(statement, entry.database_size, objects, buckets)) {
+      const uint64_t fingerprint = ComputeStatementFingerprint(statement.sql_text);
+      step_count += PredictStepCount(fingerprint).value_or(0);
+      if (!PredictObjects(fingerprint, statement.keys, entry.database_size, objects, buckets)) {
         guessed_sections.merge(GuessSections(statement, entry.database_size, buckets));
       }
     }
     if (!guessed_sections.empty())
       AddGuessedObjects(guessed_sections, scheduler_.GetCostModel(), objects);
-    ColdStartHint hint{.copy_stripe_count = stripe_count};
+    ColdStartHint hint{.copy_stripe_count = stripe_count,
+                       .has_long_statement = step_count >= kMinLongStepCount};
     if (IsPacked(entry)) {
       hint.copy_stripe_count = entry.boot_segment_size & kMaxPackedStripeCount;
       hint.boot_part_count =
@@ -353,16 +359,15 @@ class StoredFleetState final : public FleetState {
   }
 
   // Returns false if the statement is unknown.
-  bool PredictObjects(const StatementKeys& statement, SizeCode database_size, ObjectSizes& objects,
-                      TableBucketSet& buckets) const {
-    const uint64_t fingerprint = ComputeStatementFingerprint(statement.sql_text);
+  bool PredictObjects(uint64_t fingerprint, const std::vector<std::string>& keys,
+                      SizeCode database_size, ObjectSizes& objects, TableBucketSet& buckets) const {
     const MutexLock lock(mutex_);
     const auto sections = FindSectionUses(fingerprint, database_size);
     if (!sections) return false;
     for (const auto& [name, access] : *sections) {
       AddUsedBucket(name, buckets);
       sections_.table.PredictObjects(name, database_size, access.key_tree_id,
-                                     access.SelectKeys(statement.keys), objects);
+                                     access.SelectKeys(keys), objects);
     }
     return true;
   }

@@ -76,6 +76,17 @@ TEST_F(FleetStateTest, NewNodePredictsStepCountsThatOthersObserved) {
   EXPECT_THAT(node->ListUsedSections(), testing::ElementsAre("orders-customer"));
 }
 
+TEST_F(FleetStateTest, PredictsALongStatementFromItsStepCount) {
+  for (const uint32_t step_count : {1000, 100'000}) {
+    const auto node = StartNode();
+    node->RecordSizeClass("large", kLargeSize);
+    RecordSection(*node, 8 * kMiB, true);
+    node->RecordStepCount(ComputeStatementFingerprint(kQuery), step_count);
+    EXPECT_EQ(Predict(*node, "large").has_long_statement, step_count > 1000);
+    EXPECT_FALSE(Predict(*node, "unlisted").has_long_statement);
+  }
+}
+
 TEST_F(FleetStateTest, NewNodeScalesSectionsThatAnotherObservedOnASmallTenant) {
   const auto first = StartNode();
   first->RecordSizeClass("large", kLargeSize);

@@ -61,9 +61,10 @@ class Presence {
       for (const uint8_t page_index : bytes_) page_numbers.push_back(first_page + page_index);
       return;
     }
-    for (uint32_t page_index = 0; page_index < kBlockPageCount; ++page_index) {
-      if (entry_count_ == kBlockPageCount || ReadPacked(bytes_, page_index, 1) != 0) {
-        page_numbers.push_back(first_page + page_index);
+    for (size_t offset = 0; offset < kPresenceBitmapBytes; offset += sizeof(uint64_t)) {
+      uint64_t bits = entry_count_ == kBlockPageCount ? UINT64_MAX : LoadWord(bytes_, offset);
+      for (; bits != 0; bits &= bits - 1) {
+        page_numbers.push_back(first_page + 8 * offset + std::countr_zero(bits));
       }
     }
   }

@@ -56,14 +56,15 @@ Bytes DetachSlice(const Bytes& slice, const Bytes& buffer) {
 
 FetchOptions MakeFirstRoundOptions(const DatabaseAccess& access,
                                    const std::vector<SectionEstimate>& sections,
-                                   const FetchContext& context) {
+                                   const ColdStartHint& hint, const FetchContext& context) {
   size_t request_count = 1;
   uint64_t byte_count = kExpectedHintBytes;
   for (const SectionEstimate& section : sections) {
     request_count += GetStripeCount(section.size);
     byte_count += section.size;
   }
-  return access.MakeRoundOptions(context, request_count, byte_count, false);
+  return access.MakeRoundOptions(context, request_count, byte_count, false,
+                                 {.has_long_statement = hint.has_long_statement});
 }
 
 }  // namespace
@@ -109,7 +110,7 @@ bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
   // Those beside the bundle are guesses, which must not cost the boot hint its duplicates.
   if (!cached_content && !hint.reads_section_bundle)
     sections.insert(sections.end(), hint.sections.begin(), hint.sections.end());
-  const FetchOptions round_options = MakeFirstRoundOptions(access, sections, context);
+  const FetchOptions round_options = MakeFirstRoundOptions(access, sections, hint, context);
   FetchOptions options = round_options;
   options.context.reason = "boot hint";
   options.expected_bytes = kExpectedHintBytes;
@@ -138,8 +139,8 @@ bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
 
 void BootHintStore::ExtendColdLoad(const ColdStartHint& hint, const FetchContext& context) {
   if (hint.sections.empty()) return;
-  stores_.sections->FetchSections(hint.sections,
-                                  MakeFirstRoundOptions(*stores_.access, hint.sections, context));
+  stores_.sections->FetchSections(
+      hint.sections, MakeFirstRoundOptions(*stores_.access, hint.sections, hint, context));
 }
 
 void BootHintStore::WaitForColdLoad() {

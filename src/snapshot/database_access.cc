@@ -4,7 +4,7 @@ namespace coldpage {
 
 FetchOptions DatabaseAccess::MakeRoundOptions(const FetchContext& context, size_t request_count,
                                               uint64_t byte_count, bool is_last_round,
-                                              bool continues_wake) const {
+                                              QueryTraits query) const {
   // A planner sends a wide round in parts. Priced alone, each part would be worth its duplicates.
   if (context.trace && context.priority >= Priority::kLarge) {
     byte_count += context.trace->GetPendingBytes();
@@ -16,7 +16,8 @@ FetchOptions DatabaseAccess::MakeRoundOptions(const FetchContext& context, size_
       .elapsed_time =
           context.trace ? GetRuntime().GetTime() - context.trace->GetStartTime() : Duration(0),
       .is_last_round = is_last_round,
-      .is_first_traffic = !continues_wake && context.trace && context.trace->IsEmpty()};
+      .is_first_traffic = !query.continues_wake && context.trace && context.trace->IsEmpty(),
+      .has_long_statement = query.has_long_statement};
   return {.context = context,
           .tenant = database_name,
           .copy_count = context.is_read_ahead ? 1 : scheduler.ChooseCopyCount(round)};

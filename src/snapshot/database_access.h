@@ -6,6 +6,12 @@
 
 namespace coldpage {
 
+// What the sender of a round knows about its query.
+struct QueryTraits {
+  bool continues_wake = false;      // Otherwise, the miss of an awake database gets few duplicates.
+  bool has_long_statement = false;  // See RoundDescription.
+};
+
 // What the parts of one database's loader share. Immutable.
 struct DatabaseAccess {
   std::string database_name;
@@ -26,11 +32,10 @@ struct DatabaseAccess {
     return {database_id, EntryKind::kSection, checksum};
   }
 
-  // Returns the options for each GET of a round that has `request_count` requests. A
-  // request's first round gets few duplicates, unless it `continues_wake`.
+  // Returns the options for each GET of a round that has `request_count` requests.
   FetchOptions MakeRoundOptions(const FetchContext& context, size_t request_count,
                                 uint64_t byte_count, bool is_last_round,
-                                bool continues_wake = false) const;
+                                QueryTraits query = {}) const;
   FetchOptions MakeBackgroundOptions(std::string reason) const;
 
   // Returns the error to report for the failed read `status` of an immutable object. Blocks.

@@ -195,7 +195,7 @@ void FrameStore::StartRound(std::span<const RangePointer> ranges, const FetchCon
   for (const RangePointer& range : ranges) byte_count += range->range.range.length;
   FetchOptions& options = ranges.front()->round->options;
   options = access_->MakeRoundOptions(context, ranges.size(), byte_count, is_last_round,
-                                      hydrator_->IsInUnhydratedPage());
+                                      {.continues_wake = hydrator_->IsInUnhydratedPage()});
   options.context.scope.reset();  // The scope's destructor cancels the round.
   // The bodies of duplicates take memory too.
   const bool is_scan = IsScanPriority(context.priority);

@@ -50,6 +50,7 @@ struct ColdStartHint {
   bool reads_section_bundle = false;  // See section_bundle.h.
   size_t copy_stripe_count = 0;       // See hydration_copy.h.
   size_t boot_part_count = 0;         // `sections` has the parts that the statements need.
+  bool has_long_statement = false;    // See RoundDescription.
 };
 
 // What fleet-wide state records for a database.
