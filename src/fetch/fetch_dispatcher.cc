@@ -510,6 +510,10 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
   if (request_budget_.RecordReply(fetch, code, attempt.start_time, runtime_.GetTime())) {
     load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kRequestRate);
   }
+  if (code == StatusCode::kThrottled && !fetch.IsWrite() &&
+      request_budget_.HasThrottledReads(runtime_.GetTime())) {
+    load_monitor_.ReportThrottledReads();
+  }
   if (result.ok() && result->store_time) {
     clock_.RecordReply(*result->store_time, attempt.start_time);
   }

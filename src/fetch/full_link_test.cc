@@ -92,6 +92,26 @@ TEST_F(FullLinkTest, FirstRoundsOfSlowQueriesGetMoreThanThreeCopiesOnlyWithoutLo
   EXPECT_EQ(scheduler_.ChooseCopyCount(long_round), 3);
 }
 
+TEST_F(FullLinkTest, SavesRequestsForAMinuteAfterSeveralThrottledReads) {
+  store_->SetFaultHook(
+      [](const StoreRequest&) { return StoreFault::Fail(StatusCode::kThrottled); });
+  const auto throttle_read = [&] {
+    EXPECT_FALSE(scheduler_.Execute({.key = "object"}, {.should_retry = false}).ok());
+  };
+  const auto choose_copy_count_in_surge = [&] {
+    monitor_.ReportSurge();
+    return scheduler_.ChooseCopyCount({.request_count = 4, .is_last_round = false});
+  };
+  throttle_read();
+  EXPECT_EQ(choose_copy_count_in_surge(), 3);
+  throttle_read();
+  throttle_read();
+  runtime_.SleepFor(50s);
+  EXPECT_EQ(choose_copy_count_in_surge(), 1);
+  runtime_.SleepFor(11s);
+  EXPECT_EQ(choose_copy_count_in_surge(), 3);
+}
+
 TEST_F(FullLinkTest, HedgesAStragglerUpToTheCopyCountOfTheBudget) {
   store_->SetDelay(700ms);
   SubmitRead(kKiB, {.copy_count = 3});

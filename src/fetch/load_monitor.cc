@@ -19,7 +19,9 @@ Bottleneck LoadMonitor::GetBottleneck() const {
 const TrafficBudget& LoadMonitor::GetBudget() const {
   switch (GetBottleneck()) {
     case Bottleneck::kLink:
-      return kFullLinkBudget;
+      // Small gaps and duplicates quadruple the requests of a herd.
+      return runtime_.GetTime() < request_saving_end_time_.load() ? kThrottledBudget
+                                                                  : kFullLinkBudget;
     case Bottleneck::kCpu:
       return kFullCpuBudget;
     case Bottleneck::kRequestRate:
@@ -38,6 +40,10 @@ void LoadMonitor::ReportLoad(LoadState state, Bottleneck bottleneck) {
     saturated_end_times_.at(static_cast<size_t>(bottleneck) - 1) = end_time;
   }
   if (busy_end_time_.exchange(end_time) <= now) on_load_start_();
+}
+
+void LoadMonitor::ReportThrottledReads() {
+  request_saving_end_time_ = runtime_.GetTime() + std::chrono::minutes(1);
 }
 
 void LoadMonitor::ReportSurge() {

@@ -45,6 +45,8 @@ class LoadMonitor {
   // Returns the time of the last ReportSurge that found the process unsaturated.
   TimePoint GetSurgeStartTime() const { return surge_start_time_; }
   void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // Reports that the store is at its request limit. For a minute, a full link saves requests too.
+  void ReportThrottledReads();
 
  private:
   Runtime& runtime_;
@@ -54,6 +56,7 @@ class LoadMonitor {
   std::array<std::atomic<TimePoint>, 3> saturated_end_times_ = {TimePoint::min(), TimePoint::min(),
                                                                 TimePoint::min()};
   std::atomic<TimePoint> surge_start_time_ = TimePoint::min();
+  std::atomic<TimePoint> request_saving_end_time_ = TimePoint::min();
   std::atomic<bool> is_throttled_ = false;
 };
 

@@ -196,6 +196,10 @@ bool RequestBudget::RecordReply(const Fetch& fetch, StatusCode code, TimePoint s
   return is_lowered;
 }
 
+bool RequestBudget::HasThrottledReads(TimePoint now) const {
+  return deferrable_limit_.GetRate(now) != kUnlimitedRate;
+}
+
 bool RequestBudget::IsReadBacklogLong(size_t tenant_count, TimePoint now) const {
   return tenant_count > GetBucketTokenCount(limits_[0].GetRate(now));
 }

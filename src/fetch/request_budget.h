@@ -89,6 +89,8 @@ class RequestBudget {
   void RecordAttempt(const Fetch& fetch, TimePoint now);
   // Returns whether the reply lowered the rate of the reads of queries.
   bool RecordReply(const Fetch& fetch, StatusCode code, TimePoint send_time, TimePoint now);
+  // Returns whether the store has recently throttled several percent of the reads.
+  bool HasThrottledReads(TimePoint now) const;
   // Returns whether one read for each of `tenant_count` tenants exceeds a full bucket.
   bool IsReadBacklogLong(size_t tenant_count, TimePoint now) const;
 
