@@ -17,6 +17,7 @@ describes the present.
 - [hydration-copy.md](hydration-copy.md): The hydration copy of large databases
 - [extension-cold-path.md](extension-cold-path.md): The extension's cold path
 - [cold-path-cpu.md](cold-path-cpu.md): CPU of a cold wake
+- [steady-tail.md](steady-tail.md): The tail of wakes on a node without load
 - [wide-reads.md](wide-reads.md): Statements that read thousands of pages
 
 ## Prefetch

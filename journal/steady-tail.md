@@ -1,0 +1,64 @@
+# The tail of wakes on a node without load
+
+## Problem
+
+Tenants of 2 GB had a p99 of 306 to 335 ms, with a target of 270. Recorded statements of two applications had 333 to 398, with a target of 280.
+A log of every store request showed what the slowest wakes waited for:
+
+| Wakes | Round 1 | Round 2 | Other time |
+|---|---|---|---|
+| Joins at 2 GB | 26 or 40 requests of 2.4 or 5.3 MB, in three copies: 125 ms at the median | 50 to 140 ranges of 1.4 MB, often in one copy: 148 ms | 4 ms |
+| Scans of 20 to 30 MB | 2 or 3 requests in three copies | About 32 ranges of 1 MB in one copy: 160 ms | 45 ms or more, of CPU time |
+
+## Floor
+
+These are random draws of the reference delays, with 90 MB/s for each connection and unlimited connections.
+
+| Copies in round 1; round 2 | 2 GB, p99 ms | Requests of the feed join | Scan, p50 and p90 ms |
+|---|---|---|---|
+| 3; 1 | 303 | 165 | 282, 314 |
+| 3; 2 | 295 | 252 | 268, 302 |
+| 3; 3 | 286 | 339 | 254, 289 |
+| 6; 1 | 280 | 243 | 265, 289 |
+| 6; 2 | 272 | 330 | 253, 277 |
+| 6; 3 | 262 | 417 | 239, 264 |
+
+Each copy saves about 8 ms in either round. It takes 26 requests in round 1 and 87 in round 2, or for a scan 0.3 MB against 30.
+
+## Decision
+
+- Without load, a first round gets a further copy for each 8 requests, up to six. A statement gets six if the fleet's table expects
+  16,384 bytecode steps. Statements above that count were a quarter of the applications' wakes, and 31 of the 34 that took over 270 ms.
+- When duplicates lack connections, the pool grows to twice `--store-connections`. Otherwise one wake's round 2 left a concurrent round 1 with single copies.
+- The extension of the request budget for large databases can be saved for four queries. The requests of round 1 had raised the price of round 2 by 70%.
+
+An earlier [fourth copy](application-tail.md#not-kept) was rejected because it needs independent delays. The policy sends no duplicates if they are correlated.
+
+## Measurements
+
+Each row is one run over TLS, on 6 CPUs that nodes, store and client shared. The load average was 20 to 120, so a p99 varies by 15 ms or more.
+
+| 300 tenants of 2 GB | p95 | p99 | Requests | Round 1 of joins, p50 and p90 |
+|---|---|---|---|---|
+| Before, three runs | 301, 309, 297 | 311, 335, 306 | 113 | 125, 139 |
+| More copies in round 1 | 291 | 323 | 138 | 108, 151 |
+| And wide rounds at 0.4 of their price; not kept | 275 | 307 | 149 | 103, 136 |
+| At 0.5, with `--store-connections 768`; not kept | 272 | 282 | 159 | 102, 124 |
+| **More copies, the growing pool and the saved budget**, two runs | 280, 286 | 292, 307 | 163, 155 | |
+
+The pool's growth and the saved budget were not measured separately. The last row includes the handshakes of that growth.
+
+| Other cases, before and after | |
+|---|---|
+| 400 statements of the applications, with the copies alone | Round 1 of wide scans 79 and 61 ms at the median, 103 and 84 at p90. The p99 of 398 and 310 also reflects a lower load average |
+| 600 steady wakes | p99 268 and 236 ms, for 30.9 and 31.3 requests |
+| Reference herd, two runs each | p99 290, 290 and 301, 282 ms |
+
+Both targets are still missed. Fewer requests need a new layout: 16 to 32 of those of round 1 are the parts of one or two whole sections.
+A table's extents in round 1 need an object with a fixed name for each table, which was not built.
+
+## A herd on a throttled store
+
+The budget for a [full link](full-link.md) sends 27 to 30 requests for a wake, and 0.3.0 sent 7. With a limit of 50 requests a second for each node, the
+slowest of 54 wakes took 2,964 ms, against 478 in 0.3.0. Now three throttled replies in about 35 make a full link save requests for a minute,
+which gave 1,073 ms in the first herd and 630 in the second. A herd that meets the limit is therefore still slower than in 0.3.0.
