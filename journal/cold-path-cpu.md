@@ -258,6 +258,8 @@ takes its part from the bundle if that is faster than the part's own key.
 | The median page of those runs | | 491, 411, 402 | 473, 403, 416 |
 
 The pairs ran at the same time on four CPUs of a loaded machine, with one node each, and no answer was wrong. They cannot resolve a difference of 5% in the page's time.
+Three alternating runs of the whole scenario, on two nodes, had medians of 490, 419 and 423 ms at 300 MB, against 458, 510 and 446 for 0.3.0.
+At 30 MB, they had 277, 276 and 249 against 248, 269 and 272.
 Six of the additional requests are three copies each of the first statement's part and of the bundle.
 
 Hydration still starts 10 to 20 ms later than in 0.3.0, because it waits for the slower of the boot hint and the bundle. Two options were not built:
