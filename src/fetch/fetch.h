@@ -49,6 +49,8 @@ struct Fetch {
   bool are_copies_drained = true;
   int failure_count = 0;
   int stall_count = 0;
+  // Only one outage resets it. Otherwise prompt replies for other keys could starve a slow one.
+  bool has_reset_stall_count = false;
   Status last_error;
 
   TimePoint deadline = kNoDeadline;

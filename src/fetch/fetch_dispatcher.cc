@@ -480,7 +480,8 @@ void FetchDispatcher::RecordStoreActivity(const Fetch& fetch, const Attempt& att
   if (!ends_outage) return;
   // The stall timeouts that the outage has doubled would outlast it.
   for (const auto& [id, other] : fetches_) {
-    if (other->state != Fetch::State::kActive || other->has_first_byte || other->stall_count == 0) {
+    if (other->state != Fetch::State::kActive || other->has_first_byte || other->stall_count == 0 ||
+        std::exchange(other->has_reset_stall_count, true)) {
       continue;
     }
     const TimePoint stall_time = other->state_end_time;
