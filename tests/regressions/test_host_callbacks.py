@@ -55,6 +55,32 @@ def test_profile_callback_runs_sql(deployment: Deployment, is_attached: bool, is
     assert deployment.run_sql("acme", "SELECT count(*) FROM t; PRAGMA integrity_check") == "2\nok"
 
 
+@pytest.mark.parametrize("has_own_clock", [False, True], ids=["unix_clock", "own_clock"])
+def test_profile_callback_fails_write_beside_vfs_clock(deployment: Deployment,
+                                                       has_own_clock: bool) -> None:
+    assert deployment.run_python(PRELUDE + f"""
+        class Vfs(ctypes.Structure):
+            _fields_ = [("integers", ctypes.c_int * 3), ("pNext", ctypes.c_void_p),
+                        ("zName", ctypes.c_char_p), ("pointers", ctypes.c_void_p * 13),
+                        ("xCurrentTimeInt64", ctypes.c_void_p), ("hooks", ctypes.c_void_p * 3)]
+        @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.POINTER(ctypes.c_int64))
+        def get_current_time(_, julian_milliseconds):
+            julian_milliseconds[0] = 212_000_000_000_000
+            return 0
+        library.sqlite3_vfs_find.restype = ctypes.POINTER(Vfs)
+        vfs = Vfs.from_buffer_copy(library.sqlite3_vfs_find(b"unix").contents)
+        vfs.zName = b"custom"
+        if {has_own_clock}:
+            vfs.xCurrentTimeInt64 = ctypes.cast(get_current_time, ctypes.c_void_p)
+        assert library.sqlite3_vfs_register(ctypes.byref(vfs), 0) == 0
+        open_database(b"file:{deployment.work_directory}/main.db?vfs=custom")
+        assert run_sql("ATTACH 'file:acme?vfs=coldpage' AS acme") == 0
+        def run_callback_sql():
+            run_sql("INSERT INTO log VALUES (1)")
+        enable_profiling()
+        print(run_sql("INSERT INTO t VALUES (1)"))""").stdout == "0\n"
+
+
 def run_profiled_write(deployment: Deployment, is_attached: bool, is_prepared: bool,
                        write_sql: str, callback_sql: str) -> int:
     """Returns the result code of the write, after which the connection must be usable."""
