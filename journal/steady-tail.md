@@ -40,21 +40,25 @@ Each row is one run over TLS, on 6 CPUs that nodes, store and client shared. The
 
 | 300 tenants of 2 GB | p95 | p99 | Requests | Round 1 of joins, p50 and p90 |
 |---|---|---|---|---|
-| Before, three runs | 301, 309, 297 | 311, 335, 306 | 113 | 125, 139 |
+| Before, four runs | 301, 309, 297, 286 | 311, 335, 306, 299 | 113 | 125, 139 |
 | More copies in round 1 | 291 | 323 | 138 | 108, 151 |
 | And wide rounds at 0.4 of their price; not kept | 275 | 307 | 149 | 103, 136 |
 | At 0.5, with `--store-connections 768`; not kept | 272 | 282 | 159 | 102, 124 |
-| **More copies, the growing pool and the saved budget**, two runs | 280, 286 | 292, 307 | 163, 155 | |
+| **More copies, the growing pool and the saved budget**, three runs | 280, 286, 264 | 292, 307, 285 | 163, 155, 161 | |
 
-The pool's growth and the saved budget were not measured separately. The last row includes the handshakes of that growth.
+The pool's growth and the saved budget were not measured separately. The last row includes the handshakes of that growth,
+and has 85 to 87 ms of CPU time for a wake, against 68 to 83.
 
 | Other cases, before and after | |
 |---|---|
 | 400 statements of the applications, with the copies alone | Round 1 of wide scans 79 and 61 ms at the median, 103 and 84 at p90. The p99 of 398 and 310 also reflects a lower load average |
+| The same with all changes, in adjacent runs | p99 309 and 321 ms, so no gain shows there. A further run beside a build had 395 |
+| 500 preloaded wakes | p99 161 and 154 ms, for 24.3 and 24.7 requests. 0.3.0 had 161 and 23.5 |
 | 600 steady wakes | p99 268 and 236 ms, for 30.9 and 31.3 requests |
 | Reference herd, two runs each | p99 290, 290 and 301, 282 ms |
 
-Both targets are still missed. Fewer requests need a new layout: 16 to 32 of those of round 1 are the parts of one or two whole sections.
+Both targets are still missed. The slowest scans spend 40 to 100 ms after their last reply on these shared CPUs.
+Fewer requests need a new layout: 16 to 32 of those of round 1 are the parts of one or two whole sections.
 A table's extents in round 1 need an object with a fixed name for each table, which was not built.
 
 ## A herd on a throttled store
