@@ -43,6 +43,7 @@ A model that tested it as a user found these. The tests are in `test_token_limit
 | Two tokens with the same `iat` shared the cached reply of an idempotency key, with the rows of an unlisted table. | A reply also needs the same limits |
 | A `data` token could store rows that violate a `CHECK`, and create the statistics tables through `pragma_optimize`. | The authorizer refuses both |
 | An insert with `AUTOINCREMENT` could read `sqlite_sequence` through a view, and was refused if it had that name as a string. | The bytecode decides, not the text |
+| `PRAGMA defer_foreign_keys = ON` before `BEGIN` had no effect, because SQLite resets it at the end of `EXPLAIN BEGIN`. | `BEGIN` and `SAVEPOINT` are not checked |
 | An admin token was accepted with a `COLDPAGE_TOKEN` of under 32 bytes. | A short secret verifies no token |
 | A WebSocket's `hello` left no record if its token was revoked or for another database. | The routes record both |
 | With a named pipe without a reader as the audit log, a refused token blocked the thread that routed its request. | The file is opened without blocking |

@@ -140,7 +140,7 @@ Status TableLimitChecker::UpdateTables(sqlite3_stmt* statement, StatementTables&
   std::optional<TableUses> uses;
   if (cached_tables.schema_generation < 0) {
     ASSIGN_OR_RETURN(uses, ListStatementUses(statement));
-    // The probe must not start the snapshot of a transaction for a statement such as SAVEPOINT.
+    // The probe must not start the snapshot of a transaction for a statement such as SELECT 1.
     if (!uses->verifies_schema && uses->trees.empty() && uses->virtual_tables.empty()) return {};
   }
   if (sqlite3_step(schema_probe_.get()) != SQLITE_ROW) return make_sqlite_error();
@@ -180,6 +180,9 @@ Status TableLimitChecker::UpdateTables(sqlite3_stmt* statement, StatementTables&
 Status TableLimitChecker::CheckStatement(sqlite3_stmt* statement, const SqlLimits& limits,
                                          StatementTables& cached_tables) {
   if (!limits.tables || sqlite3_stmt_isexplain(statement) != 0) return {};
+  // These use no table, and their EXPLAIN would reset PRAGMA defer_foreign_keys in autocommit mode.
+  const SqlToken keyword = TokenizeFirstStatement(sqlite3_sql(statement)).PeekToken();
+  if (keyword.MatchesAny({"BEGIN", "SAVEPOINT"})) return {};
   RETURN_IF_ERROR(UpdateTables(statement, cached_tables));
   // The reads of a request all select the same version.
   if (sqlite3_stmt_readonly(statement) != 0) ReleaseVersion();

@@ -131,6 +131,18 @@ def test_cached_statement_is_checked_again(nodes: list[Node]) -> None:
     assert nodes[0].run_sql("settings", "UPDATE children SET parent = 1 RETURNING 1") == [(1,)]
 
 
+@pytest.mark.parametrize("begin_sql", ["BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT a"])
+def test_check_keeps_deferred_foreign_keys(nodes: list[Node], begin_sql: str) -> None:
+    """SQLite resets the pragma when a reader ends in autocommit mode, as EXPLAIN BEGIN does."""
+    name = "deferred-" + begin_sql.replace(" ", "-").lower()
+    nodes[0].create_database(name, SCHEMA_SQL)
+    for parent_id, token in ((2, None), (3, sign_table_token(name, "parents", "children"))):
+        nodes[0].run_sql(name, "SELECT * FROM parents", "PRAGMA defer_foreign_keys = ON", begin_sql,
+                         f"INSERT INTO children VALUES ({parent_id})",
+                         f"INSERT INTO parents VALUES ({parent_id})", "COMMIT", token=token)
+    assert nodes[0].run_sql(name, "SELECT parent FROM children") == [(1,), (2,), (3,)]
+
+
 def test_failed_write_ends_its_transaction(nodes: list[Node]) -> None:
     nodes[0].create_database("full", SCHEMA_SQL)
     nodes[0].call_admin("POST", "full/settings?max_bytes=1000000")
