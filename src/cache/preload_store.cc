@@ -156,7 +156,7 @@ PreloadStore::PreloadStore(std::filesystem::path directory) : directory_(std::mo
     if (path.extension() == ".coldpage-preload") {
       std::filesystem::rename(path, GetPath(ParseDatabaseId(path)), error);
     }
-    if (path.extension() == ".new") unlink(path.c_str());
+    if (path.filename() == fmt::format("{:016x}.new", ParseDatabaseId(path))) unlink(path.c_str());
   }
   rmdir(previous_directory.c_str());
   for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;

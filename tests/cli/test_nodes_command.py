@@ -95,6 +95,18 @@ def test_node_that_left_fails_no_purge(deployment: Deployment) -> None:
     assert list_nodes(deployment) == {}
 
 
+def test_node_keeps_other_files_in_cache_directory(deployment: Deployment) -> None:
+    other_paths = ["notes.txt", "preload/app.conf.new", "preload/cafe.new",
+                   "temporary/transfer-2026.csv", "temporary/transfer-quarterly-report/notes.txt"]
+    stale_paths = ["preload/00000000000000ab.new", "temporary/transfer-00000000000000ab/upload"]
+    directory = deployment.write_files("shared", dict.fromkeys(other_paths + stale_paths, "text"))
+    (deployment.work_directory / "node-0").symlink_to(directory)
+    assert start_caching_node(deployment).terminate() == 0
+    assert not list(directory.glob("*.coldpage-cache"))
+    assert [path for path in other_paths + stale_paths
+            if (directory / path).exists()] == other_paths
+
+
 def test_node_preloads_again_after_it_erased_its_cache(deployment: Deployment) -> None:
     node = start_caching_node(deployment)
     node.terminate()

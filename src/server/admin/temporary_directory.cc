@@ -14,6 +14,12 @@ constexpr double kTemporaryTenantFraction = 0.5;
 // The rest is for the file system's metadata, and for other programs until the next update.
 constexpr double kUsableDiskFraction = 0.9;
 
+// Other programs can have files in the same directory.
+bool IsTransferName(std::string_view name) {
+  return name.starts_with(kTransferPrefix) && name.size() == kTransferPrefix.size() + 16 &&
+         name.find_first_not_of("0123456789abcdef", kTransferPrefix.size()) == std::string::npos;
+}
+
 }  // namespace
 
 NodeTemporaryDirectory::NodeTemporaryDirectory(std::string path, ResourceBudget& memory_budget,
@@ -31,9 +37,7 @@ Status NodeTemporaryDirectory::Prepare() const {
   if (fs::create_directory(path_, error)) fs::permissions(path_, fs::perms::owner_all, error);
   for (fs::directory_iterator entry(path_, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (entry->path().filename().string().starts_with(kTransferPrefix)) {
-      fs::remove_all(entry->path(), error);
-    }
+    if (IsTransferName(entry->path().filename().string())) fs::remove_all(entry->path(), error);
   }
   if (!error) return {};
   return MakeError(StatusCode::kIoError, "prepare directory {}: {}", path_, error.message());
