@@ -92,8 +92,10 @@ class LocalRun:
             injector.run_isolated_faults(arguments.isolated_rounds)
             self.print_phase("lasting store faults")
             injector.run_lasting_store_faults()
-            self.print_phase("a slow node, and handovers")
-            handover_violations = run_handovers(injector)
+            # Until the upgrade, the nodes run a release without handovers.
+            if not arguments.previous_build_directory:
+                self.print_phase("a slow node, and handovers")
+                handover_violations = run_handovers(injector)
         self.print_phase("overlapping faults")
         injector.restart_behind_proxies()
         self.start_load("--role", "lifecycle", f"--retention={' '.join(RETENTION_ARGUMENTS)}")
