@@ -11,8 +11,10 @@ import math
 import os
 import subprocess
 import sys
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +31,14 @@ WORKLOADS = {
     "peak": "--tenants 1200 --wakes-per-minute 600",
     "large": "--tenants 300 --size-mb 2000 --wakes-per-minute 750",
     "capacity": "--tenants 3900 --wakes-per-minute 7800 --max-size-mb 200",
+    # The share of 12 nodes in 4,500 wakes a minute on 200 nodes. The trace uses the first tenants.
+    "new-fleet": "--tenants 9000 --wakes-per-minute 270 --max-size-mb 200",
+    "fleet": "--tenants 1",
+}
+# Arguments of tools/workload/schedule.py, which replaces the trace of these workloads.
+SCHEDULES = {
+    # The share of 45 nodes in the same wakes, beside Zipf traffic.
+    "fleet": "--warm-up-reads 1 active:zipf:450:20:50 wakes:steady:844:20:50",
 }
 
 
@@ -40,10 +50,40 @@ class Scenario:
     cpu_count: int = 6
 
 
+def format_rule(action: str, **fields: Any) -> str:
+    """Returns a fault rule of the rig, without spaces."""
+    return json.dumps({"action": action, **fields}, separators=(",", ":"))
+
+
+def format_partition_limits(node_count: int) -> str:
+    """Returns the options that give `node_count` of 200 nodes their share of one S3 partition."""
+    return " ".join(
+        "--fault=" + format_rule("slow_down", method=method, prefix_length=1,
+                                 requests_per_second=rate * node_count / 200)
+        for method, rate in (("GET", 5500), ("PUT", 3500)))
+
+
 HERD = "--node-arg=--threads=2"
 STEADY = "--nodes 4 --warm-up 100 --settle-s 2"
 ONE_CORE = "--nodes 1 --node-cpus 1 --settle-s 1"
+FAILURE_TIME_S = 40
+FAILURE_WINDOW_S = 15
+FLEET = (f"--nodes 45 --fail-at-s {FAILURE_TIME_S} --window-s {FAILURE_WINDOW_S} {HERD} "
+         "--exclude-class scan_deals --node-arg=--cache-size=32MiB --node-arg=--memory-limit=1GiB")
 SCENARIOS = {
+    "third-killed": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 15 --failure kill"),
+    "third-paused": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 15 --failure pause"),
+    "third-cut-off": Scenario("node-loss", "fleet",
+                              f"{FLEET} --failed-nodes 15 --failure store-partition"),
+    "tenth-paused": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 5 --failure pause"),
+    "store-outage": Scenario("node-loss", "fleet",
+                             f"{FLEET} --failed-nodes 0 {format_partition_limits(45)} "
+                             f"--window-fault={format_rule('error')}"),
+    "store-errors": Scenario("replay", "first",
+                             f"{STEADY} --fault={format_rule('error', probability=0.1)}"),
+    "new-fleet": Scenario("replay", "new-fleet",
+                          "--nodes 12 --wakes 400 --warm-up 100 --settle-s 2 "
+                          f"{HERD} --preloading {format_partition_limits(12)}"),
     "herd": Scenario("herd", "herd", HERD),
     "herd-1s": Scenario("herd", "herd", f"{HERD} --spread-s 1"),
     "herd-5s": Scenario("herd", "herd", f"{HERD} --spread-s 5"),
@@ -83,12 +123,56 @@ def generate_workload(options: argparse.Namespace, name: str) -> None:
     subprocess.run([sys.executable, REPOSITORY / "tools/workload/generate.py", output_directory,
                     f"--seed={options.seed}", *WORKLOADS[name].split()],
                    check=True, stdout=subprocess.DEVNULL)
+    if name in SCHEDULES:
+        subprocess.run([sys.executable, REPOSITORY / "tools/workload/schedule.py", output_directory,
+                        f"--seed={options.seed}", *SCHEDULES[name].split()], check=True)
+
+
+def format_ms(value: float | None) -> str:
+    return "inf" if value is None else f"{value:.0f}"
+
+
+def get_latency_ms(sample: dict[str, Any]) -> float:
+    return sample["latency_ms"] if sample["verdict"] in ("correct", "unchecked") else math.inf
+
+
+def format_latencies(latencies: list[float]) -> str:
+    """Returns "P50/P99", or "-" if `latencies` is empty."""
+    return "/".join(format_ms(sorted(latencies)[math.ceil(quantile * len(latencies)) - 1])
+                    for quantile in (0.5, 0.99)) if latencies else "-"
+
+
+def format_failure_report(report: dict[str, Any]) -> str:
+    """Returns p50/p99 for the first requests of each period, and for the failed nodes' writes.
+
+    `recovery_s` is the time from the window's end to the last request that failed or took over 1 s.
+    """
+    samples = report["samples"]
+    line = ""
+    for name, pattern in (("before", "1.*first requests"), ("window", "2.*failed*first requests"),
+                          ("after", "3.*failed*first requests"), ("writes", "2.*failed*writes"),
+                          ("others", "*other tenants: first requests")):
+        line += f"{name}=" + format_latencies([get_latency_ms(sample) for sample in samples
+                                               if fnmatch(sample["series"], pattern)]) + " "
+    verdicts = Counter(sample["verdict"] for sample in samples)
+    last_time_ms = max((sample["start_ms"] for sample in samples if get_latency_ms(sample) > 1000),
+                       default=0)
+    recovery_s = max(last_time_ms / 1000 - FAILURE_TIME_S - FAILURE_WINDOW_S, 0)
+    return (f"{line}errors={verdicts['error'] + verdicts['refused']} wrong={verdicts['wrong']} "
+            f"recovery_s={recovery_s:.1f}")
+
+
+def format_page_times(samples: list[dict[str, Any]]) -> str:
+    """Returns p50/p99 for the pages of each template. A page ends with its tenant's last reply."""
+    times: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+    for sample in samples:
+        pages, name = times[sample["template_name"]], sample["database_name"]
+        pages[name] = max(pages[name], get_latency_ms(sample))
+    return "".join(f" {template_name}={format_latencies(list(pages.values()))}"
+                   for template_name, pages in sorted(times.items()))
 
 
 def format_report(report: dict[str, Any]) -> str:
-    def format_ms(value: float | None) -> str:
-        return "inf" if value is None else f"{value:.0f}"
-
     total, *groups = report["summaries"]
     failure_count = sum(sample["verdict"] != "correct" for sample in report["samples"])
     figures = report["figures"]
@@ -104,6 +188,8 @@ def format_report(report: dict[str, Any]) -> str:
     for group in groups:
         if (group["series"], group["grouping"]) == ("scans", "all"):
             line += f" slowest_scan={format_ms(group['max_ms'])}"
+    if "preload: loaded databases" in figures:
+        line += f" preloaded={figures['preload: loaded databases']:.0f}"
     return line
 
 
@@ -129,9 +215,16 @@ def run_lane(options: argparse.Namespace, names: list[str], cpus: list[int]) -> 
             command += ["--bin-dir", options.bin_dir]
         with open(output_directory / "output.txt", "w") as output:
             exit_code = subprocess.run(command, stdout=output, stderr=output).returncode
-        succeeded &= exit_code == 0
+        # A failure can leave a commit with an unknown outcome, and an outage refuses requests.
+        succeeded &= exit_code == 0 or (scenario.subcommand == "node-loss" and report_path.exists()
+                                        and '"verdict":"wrong"' not in report_path.read_text())
         if report_path.exists():
-            print(name, format_report(json.loads(report_path.read_text())), flush=True)
+            report = json.loads(report_path.read_text())
+            is_failure = scenario.subcommand == "node-loss"
+            line = format_failure_report(report) if is_failure else format_report(report)
+            if name.endswith("-pages"):
+                line += format_page_times(report["samples"])
+            print(name, line, flush=True)
         else:
             print(name, "failed:", (output_directory / "output.txt").read_text()[-300:], flush=True)
     return succeeded

@@ -159,6 +159,9 @@ class CommandLine {
     }
     prepare.get_option("--node")->required();
 
+    replay
+        .add_flag("--preloading", replay_.is_preloading, "Start the index preload with the trace")
+        ->excludes("--preloaded");
     replay.add_option("--baselines", replay_.baseline_query_count,
                       "Run both baselines on N queries");
     replay.add_option("--age-commits", replay_.aging_commit_count, "Commits before the first wake")
@@ -205,6 +208,8 @@ class CommandLine {
         ->transform(CLI::CheckedTransformer(failures).description(""))
         ->type_name("TEXT")
         ->default_str("pause");
+    command.add_option("--window-fault", node_loss_.window_fault_rule,
+                       "JSON fault rule for the rig, during the window after the failure");
     command.add_option("--failed-nodes", node_loss_.failed_node_count, "Of --nodes");
     command
         .add_option("--fail-at-s", node_loss_.failure_time_s, "Time of the failure in the trace")

@@ -46,10 +46,15 @@ Status RunNodeLoss(Benchmark& benchmark, const ReplayOptions& replay_options,
                    entry_urls.begin() + static_cast<ptrdiff_t>(options.failed_node_count));
   const WallTime start_time = std::chrono::system_clock::now() + kTraceStartDelay;
   load_options.start_time = start_time;
-  auto failure = std::async(std::launch::async, [&] {
+  auto failure = std::async(std::launch::async, [&]() -> Result<std::set<std::string>> {
     std::this_thread::sleep_until(start_time +
                                   rig::FromMilliseconds(1000 * options.failure_time_s));
-    return testbed.FailNodes(options.failed_node_count, options.failure);
+    auto node_ids = testbed.FailNodes(options.failed_node_count, options.failure);
+    if (!options.window_fault_rule.empty()) {
+      RETURN_IF_ERROR(testbed.InjectFault(options.window_fault_rule,
+                                          rig::FromMilliseconds(1000 * options.window_s)));
+    }
+    return node_ids;
   });
   const Result<Measurement> measurement = benchmark.Measure(sessions, load_options);
   const Result<std::set<std::string>> failed_node_ids = failure.get();

@@ -11,6 +11,7 @@ struct NodeLossOptions {
   size_t failed_node_count = 3;
   double failure_time_s = 30;  // In the trace.
   double window_s = 15;
+  std::string window_fault_rule;  // Optional. A rule of the rig, for the window after the failure.
 };
 
 // Reports the window before the failure, the window after it and the remaining time. Each has the

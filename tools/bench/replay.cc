@@ -51,7 +51,7 @@ Status Replay::CreateTenants() {
     }
   }
   // Tenants without a request are part of the fleet too.
-  if (trace_.size() == workload.trace.size()) {
+  if (trace_.size() == workload.trace.size() || options_.is_preloading) {
     for (const auto& [tenant, template_name] : workload.tenant_templates) {
       if (!workload.templates.contains(template_name)) continue;
       template_names[benchmark_.GetDatabaseName(tenant)] = template_name;
@@ -163,6 +163,11 @@ Status Replay::PreloadIndexes() {
   benchmark_.AddFigure("preload: store requests", usage.total.request_count);
   benchmark_.AddFigure("preload: MB from the store", usage.total.sent_bytes / 1e6);
   benchmark_.AddFigure("preload: ms of node CPU time", usage.node_cpu_ms);
+  AddPreloadCounts(replies);
+  return {};
+}
+
+void Replay::AddPreloadCounts(const std::vector<nlohmann::json>& replies) {
   uint64_t placed_count = 0;
   uint64_t loaded_count = 0;
   for (const nlohmann::json& reply : replies) {
@@ -172,11 +177,10 @@ Status Replay::PreloadIndexes() {
   benchmark_.AddFigure("preload: placed databases", placed_count);
   benchmark_.AddFigure("preload: loaded databases", loaded_count);
   std::string summary = fmt::format("{} of {} databases", loaded_count, placed_count);
-  if (loaded_count < placed_count) {
+  if (options_.is_preloaded && loaded_count < placed_count) {
     summary += "; the others wake cold. Raise the nodes' --cache-size (see --node-arg)";
   }
   benchmark_.GetReport().settings.emplace_back("preloaded", summary);
-  return {};
 }
 
 Status Replay::AdoptPreparedTenants() {
@@ -198,11 +202,16 @@ Status Replay::MeasureTrace() {
   }
   // Dropping the caches finishes the background work that the wakes caused, so that it counts. A
   // replay must not do that while others run, which a start time implies.
-  const auto finish_background_work = [&] {
+  const auto finish_background_work = [&]() -> Status {
+    if (options_.is_preloading) {
+      ASSIGN_OR_RETURN(const auto replies, benchmark_.GetTestbed().ReadPreloadStates());
+      AddPreloadCounts(replies);
+    }
     const bool runs_alone = options_.shard_count == 1 && options_.start_unix_time == 0;
     return runs_alone ? benchmark_.GetTestbed().DropCaches(false) : Status();
   };
   ASSIGN_OR_RETURN(const auto membership, benchmark_.GetTestbed().ReadMembership());
+  if (options_.is_preloading) RETURN_IF_ERROR(benchmark_.GetTestbed().StartPreload());
   ASSIGN_OR_RETURN(const Measurement measurement,
                    benchmark_.Measure(sessions, load_options, finish_background_work));
   ReportSessions(sessions, measurement);

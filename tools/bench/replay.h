@@ -15,7 +15,8 @@ struct ReplayOptions {
   bool repeats_first_requests = false;  // Whether they also run once as history.
   bool keeps_disk_cache = false;
   bool omits_reference_costs = false;
-  bool is_preloaded = false;  // Whether the index preload finishes before the measurement.
+  bool is_preloaded = false;   // Whether the index preload finishes before the measurement.
+  bool is_preloading = false;  // Whether it starts with the measurement.
 
   size_t aging_commit_count = 0;
   std::string aging_workload_directory;  // The source of those commits. Default: the workload.
@@ -47,6 +48,8 @@ class Replay {
  private:
   Status AgeTemplates();
   Status PreloadIndexes();
+  // `replies` are those of each node's /admin/preload.
+  void AddPreloadCounts(const std::vector<nlohmann::json>& replies);
   std::vector<Session> BuildSessions(const QueryList& queries, double speed) const;
   std::vector<Session> BuildWarmUpSessions() const;
   void ReportSessions(const std::vector<Session>& sessions, const Measurement& measurement);

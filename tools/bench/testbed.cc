@@ -190,6 +190,12 @@ Status Testbed::AddFault(const std::string& rule) const {
   return CallRig("POST", "faults", rule).status();
 }
 
+Status Testbed::InjectFault(const std::string& rule, Duration duration) const {
+  ASSIGN_OR_RETURN(const Json reply, CallRig("POST", "faults", rule));
+  std::this_thread::sleep_for(duration);
+  return CallRig("DELETE", fmt::format("faults/{}", reply.at("id").dump())).status();
+}
+
 Status Testbed::StartNodes(size_t node_count) {
   if (!owns_nodes_) return {};
   StopNodes();
@@ -289,6 +295,15 @@ Status Testbed::PostToPreloadEndpoint(std::string_view path) const {
 Status Testbed::StopPreload() const { return PostToPreloadEndpoint("/admin/preload/stop"); }
 
 Status Testbed::StartPreload() const { return PostToPreloadEndpoint("/admin/preload/start"); }
+
+Result<std::vector<Json>> Testbed::ReadPreloadStates() const {
+  std::vector<Json> replies;
+  for (const std::string& url : options_.node_urls) {
+    ASSIGN_OR_RETURN(Json reply, CallNode("GET", url, "/admin/preload"));
+    replies.push_back(std::move(reply));
+  }
+  return replies;
+}
 
 Result<std::vector<Json>> Testbed::WaitForPreload() const {
   std::vector<Json> replies;

@@ -83,10 +83,14 @@ class Testbed {
   Status StartPreload() const;
   // Returns the replies of the nodes to GET /admin/preload, once none has work left.
   Result<std::vector<nlohmann::json>> WaitForPreload() const;
+  // As WaitForPreload, without the wait.
+  Result<std::vector<nlohmann::json>> ReadPreloadStates() const;
   // Returns the cluster as the first node sees it.
   Result<std::unique_ptr<Membership>> ReadMembership() const;
   Result<Usage> ReadUsage() const;
   Status AddFault(const std::string& rule) const;
+  // Adds `rule`, blocks for `duration`, and removes it.
+  Status InjectFault(const std::string& rule, Duration duration) const;
 
  private:
   Status StartRig();
