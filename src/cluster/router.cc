@@ -18,6 +18,8 @@ namespace {
 constexpr int kMaxRoutingAttemptCount = 32;
 // A store can answer reads and still refuse the lease's writes. Reads then succeed without a lease.
 constexpr Duration kMaxWaitAfterOutage = std::chrono::seconds(2);
+// The third heartbeat of a wake reports a silence of the store that began with the wake.
+constexpr Duration kMinStallDuration = 2 * kHeartbeatInterval - kAcknowledgementDelay;
 
 bool HasFailed(const RoutedRequest& request, const std::string& node_id) {
   return std::ranges::count(request.history.failed_node_ids, node_id) > 0;
@@ -183,13 +185,17 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
   const TimePoint deadline = GetSystemRuntime().GetTime() + kRoutingTimeout;
   const TimePoint outage_deadline = GetSystemRuntime().GetTime() + FetchOptions().timeout;
   int lost_connection_count = 0;
+  bool has_timed_out = false;
   Status error;
   for (int attempt = 0; attempt < kMaxRoutingAttemptCount; ++attempt) {
     if (!AcceptsRequests() ||
         (error.code() == StatusCode::kFenced && GetLocalIncarnation(engine_) == 0)) {
       AddFailedNode(request, membership_.GetLocalMember().node_id);
     }
-    const std::optional<Hop> hop = ChooseHop(request);
+    // The next member may have failed with the last one, and a read has no time for two timeouts.
+    const bool stays_here =
+        std::exchange(has_timed_out, false) && IsResendCheap(request) && AcceptsRequests();
+    const std::optional<Hop> hop = stays_here ? std::nullopt : ChooseHop(request);
     if (!hop && IsInSharedOutage()) {
       // Running it here would wake another node's database, and cost requests after the outage.
       if (error = WaitForStableStore(request, outage_deadline); !error.ok()) break;
@@ -211,6 +217,7 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
     if (error = CheckResend(request, hop->peer, reply); !error.ok()) break;
     error = MakeError(StatusCode::kUnavailable, "node {} did not finish the request: {}",
                       hop->peer.node_id, reply.error.message());
+    has_timed_out = reply.error.code() == StatusCode::kUnavailable;
     // A node acknowledges a copy that follows a failure before it runs it.
     const bool may_have_killed_node = reply.outcome == PeerOutcome::kNoReply &&
                                       reply.error.code() == StatusCode::kIoError &&
@@ -283,7 +290,10 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
                    .is_repeatable = !request.can_commit};
   if (CanResend(request)) {
     // During an outage of the store, no other node would do better.
-    copy.stops_at_stall = [this] { return IsStoreStable() || IsIsolated(engine_); };
+    copy.stops_at_stall = [this,
+                           remaining_report_count = IsResendCheap(request) ? 1 : 2]() mutable {
+      return --remaining_report_count <= 0 && (IsStoreStable() || IsIsolated(engine_));
+    };
   } else {
     // The outcome will be unknown anyway, so the client need not wait for the commit timeout.
     copy.stops_at_stall = [this, stall_time = Duration()]() mutable {
@@ -384,7 +394,7 @@ bool Router::IsStoreFaultShared() const {
 
 bool Router::IsStalled() const {
   return engine_.IsCutOffFromStore() ||
-         engine_.GetScheduler().GetUnresponsiveDuration() >= kInactivityTimeout;
+         engine_.GetScheduler().GetUnresponsiveDuration() >= kMinStallDuration;
 }
 
 HttpResponse Router::MakeProbeResponse() const {

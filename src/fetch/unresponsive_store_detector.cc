@@ -11,6 +11,9 @@ constexpr uint64_t kMinUnansweredCount = 3;
 constexpr uint64_t kMaxCountedUploadBytes = 256 * kKiB;
 // A higher quantile would follow a heavy tail, which several requests at once rarely all reach.
 constexpr double kMinUnresponsiveOfP90Latency = 1.5;
+// A wake sends at least this many. They all exceed the 90th percentile once in a million times.
+constexpr uint64_t kMinUnansweredBurstCount = 6;
+constexpr double kMinUnansweredBurstOfP90Latency = 1.1;
 constexpr double kMinUnresponsiveWithoutEstimateMs = 1000;
 
 }  // namespace
@@ -19,7 +22,9 @@ void UnresponsiveStoreDetector::RecordRequest(const StoreRequest& request, TimeP
   const bool is_counted =
       request.method == StoreMethod::kGet ||
       (request.method == StoreMethod::kPut && request.body.size() <= kMaxCountedUploadBytes);
-  if (is_counted && ++unanswered_count_ == kMinUnansweredCount) start_time_ = now;
+  if (!is_counted) return;
+  if (++unanswered_count_ == kMinUnansweredCount) start_time_ = now;
+  if (unanswered_count_ == kMinUnansweredBurstCount) burst_time_ = now;
 }
 
 void UnresponsiveStoreDetector::RecordReply(TimePoint now) {
@@ -38,14 +43,17 @@ void UnresponsiveStoreDetector::RecordLatency(TimePoint send_time, TimePoint now
 
 Duration UnresponsiveStoreDetector::GetUnresponsiveDuration(TimePoint now) const {
   if (unanswered_count_ < kMinUnansweredCount) return Duration::zero();
-  const double min_duration_ms =
-      latency_model_.HasEstimate()
-          ? kMinUnresponsiveOfP90Latency *
-                std::min(latency_model_.GetQuantileMs(0.9),
-                         ToMilliseconds(std::ranges::max(recent_latencies_)))
-          : kMinUnresponsiveWithoutEstimateMs;
   const Duration silence = now - start_time_;
-  return ToMilliseconds(silence) < min_duration_ms ? Duration::zero() : silence;
+  if (!latency_model_.HasEstimate()) {
+    return ToMilliseconds(silence) < kMinUnresponsiveWithoutEstimateMs ? Duration::zero() : silence;
+  }
+  const double p90_ms = std::min(latency_model_.GetQuantileMs(0.9),
+                                 ToMilliseconds(std::ranges::max(recent_latencies_)));
+  const bool is_unresponsive =
+      ToMilliseconds(silence) >= kMinUnresponsiveOfP90Latency * p90_ms ||
+      (unanswered_count_ >= kMinUnansweredBurstCount &&
+       ToMilliseconds(now - burst_time_) >= kMinUnansweredBurstOfP90Latency * p90_ms);
+  return is_unresponsive ? silence : Duration::zero();
 }
 
 }  // namespace coldpage

@@ -21,7 +21,8 @@ class UnresponsiveStoreDetector {
  private:
   uint64_t unanswered_count_ = 0;  // Requests that were sent since the last reply.
   TimePoint start_time_;
-  TimePoint end_time_;  // Of the last silence.
+  TimePoint burst_time_;  // When that count reached kMinUnansweredBurstCount.
+  TimePoint end_time_;    // Of the last silence.
   bool has_delayed_sample_ = false;
   LatencyModel latency_model_;
   // An idle node needs minutes to replace the model's samples after the store has been slow.

@@ -29,6 +29,20 @@ TEST(UnresponsiveStoreDetectorTest, NeedsThreeSmallRequestsAndMoreThanTheUsualLa
   EXPECT_EQ(get_silence(1700), Duration::zero());
 }
 
+TEST(UnresponsiveStoreDetectorTest, NoticesAnUnansweredBurstSooner) {
+  UnresponsiveStoreDetector detector;
+  const TimePoint start_time;
+  for (int index = 0; index < 64; ++index) {
+    detector.RecordLatency(start_time, start_time + milliseconds(100));
+  }
+  for (int index = 0; index < 5; ++index) detector.RecordRequest({}, start_time);
+  EXPECT_EQ(detector.GetUnresponsiveDuration(start_time + milliseconds(140)), Duration::zero());
+  detector.RecordRequest({}, start_time + milliseconds(20));
+  detector.RecordRequest({}, start_time + milliseconds(100));
+  EXPECT_EQ(detector.GetUnresponsiveDuration(start_time + milliseconds(125)), Duration::zero());
+  EXPECT_EQ(detector.GetUnresponsiveDuration(start_time + milliseconds(135)), milliseconds(135));
+}
+
 TEST(UnresponsiveStoreDetectorTest, LearnsFromASlowStoreButNotFromOneOutage) {
   UnresponsiveStoreDetector detector;
   TimePoint now;
