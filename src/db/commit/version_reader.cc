@@ -90,9 +90,11 @@ Status VersionReader::WaitForLeaseIfThrottled() const {
   return {};
 }
 
-int VersionReader::ChooseManifestCopyCount(const ReadOptions& options, bool is_cold_load) const {
-  const bool is_critical =
-      options.hedges_manifest_reads && engine_.runtime.GetTime() < wake_end_time_.load();
+int VersionReader::ChooseManifestCopyCount(const ReadOptions& options, bool is_cold_load,
+                                           bool starts_takeover) const {
+  // Until its takeover is saved, a node's later statements wait for the manifest too.
+  const bool is_critical = (options.hedges_manifest_reads || starts_takeover) &&
+                           engine_.runtime.GetTime() < wake_end_time_.load();
   if (!is_critical && !is_cold_load) return 1;
   const int copy_count = engine_.scheduler.ChooseCopyCount(
       {.priority = options.context.priority, .is_last_round = false});
@@ -124,7 +126,7 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options,
   const std::unique_ptr<VersionReader, decltype(end_read)> read_scope(this, end_read);
 
   if (is_cold_load) wake_end_time_ = engine_.runtime.GetTime() + kHedgedWakeDuration;
-  const int copy_count = ChooseManifestCopyCount(options, is_cold_load);
+  const int copy_count = ChooseManifestCopyCount(options, is_cold_load, on_manifest != nullptr);
   tracker_->StartRead({.context = options.context, .copy_count = copy_count},
                       [read, on_manifest = std::move(on_manifest)](Result<ManifestPointer> stored) {
                         if (stored.ok() && on_manifest) LogExceptions(on_manifest);

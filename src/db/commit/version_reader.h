@@ -85,7 +85,8 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   // If the preload file has another boot segment than `stored`, reads the hints in one round.
   void ReplaceStalePreload(const ReadOptions& options, const StoredManifest& preloaded,
                            const StoredManifest& stored);
-  int ChooseManifestCopyCount(const ReadOptions& options, bool is_cold_load) const;
+  int ChooseManifestCopyCount(const ReadOptions& options, bool is_cold_load,
+                              bool starts_takeover) const;
 
   EngineContext& engine_;
   const std::string database_name_;
