@@ -13,6 +13,7 @@ constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
 // The CPU slowdown is a mean over about this much work. One preempted thread must not dominate it.
 constexpr Duration kCpuSlowdownWindow = std::chrono::milliseconds(20);
 constexpr double kMaxCpuSlowdown = 8;
+constexpr int kRetryCopyCount = 3;
 
 uint64_t EstimateBytes(const StoreRequest& request, const FetchOptions& options) {
   if (request.method != StoreMethod::kGet) return request.body.size();
@@ -242,7 +243,10 @@ void FetchDispatcher::HandleTimer(const FetchPointer& fetch, uint64_t timer_gene
     }
     return EnqueueFetch(fetch);
   }
-  if (now >= fetch->hedge_time) HedgeStraggler(fetch, now);
+  if (now >= fetch->hedge_time) {
+    fetch->hedge_time =
+        TrySendLateHedge(fetch, now) ? now + hedging_policy_.GetLateHedgeDelay() : kNoDeadline;
+  }
   ScheduleTimer(fetch);
 }
 
@@ -314,13 +318,11 @@ bool FetchDispatcher::CanHedge(const Fetch& fetch) const {
          store_.GetTraits().is_remote;
 }
 
-void FetchDispatcher::HedgeStraggler(const FetchPointer& fetch, TimePoint now) {
-  fetch->hedge_time = kNoDeadline;
-  if (CanHedge(*fetch) && !load_monitor_.GetBudget().saves_requests && HasToken(*fetch, now) &&
-      hedging_policy_.AdmitLateHedge()) {
-    SendAttempt(fetch);
-    fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
-  }
+bool FetchDispatcher::TrySendLateHedge(const FetchPointer& fetch, TimePoint now) {
+  const bool is_admitted = CanHedge(*fetch) && !load_monitor_.GetBudget().saves_requests &&
+                           HasToken(*fetch, now) && hedging_policy_.AdmitLateHedge();
+  if (is_admitted) SendAttempt(fetch);
+  return is_admitted;
 }
 
 void FetchDispatcher::EnqueueFetch(const FetchPointer& fetch) {
@@ -403,6 +405,10 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
         can_copy ? std::min(fetch->options.copy_count, options_.max_copy_count) : 1;
     while (std::ssize(fetch->attempts) < copy_count && HasToken(*fetch, now)) SendAttempt(fetch);
     fetch->initial_copy_count = fetch->attempts.size();
+  } else if (fetch->failure_count > 0 && fetch->options.context.trace) {
+    // Its query is a round late already, and each further failure would cost it another one.
+    for (int count = 1; count < kRetryCopyCount && TrySendLateHedge(fetch, now); ++count) {
+    }
   }
   if (CanHedge(*fetch)) fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
   StartStallTimeout(*fetch, fetch->request.body.size());

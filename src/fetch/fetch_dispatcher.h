@@ -49,7 +49,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   bool HasFreeSlot(const PriorityClass& priority_class) REQUIRES(mutex_);
   bool HasToken(const Fetch& fetch, TimePoint now) const REQUIRES(mutex_);
   TimePoint GetEarliestStartTime(const Fetch& fetch) REQUIRES(mutex_);
-  void HedgeStraggler(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
+  bool TrySendLateHedge(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
   void EnqueueFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void DispatchQueuedFetches() REQUIRES(mutex_);
   void ScheduleDispatch(TimePoint now, Duration delay) REQUIRES(mutex_);

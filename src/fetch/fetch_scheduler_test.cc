@@ -161,6 +161,21 @@ TEST_F(FetchSchedulerTest, WaitsForOtherCopyWhenOneFails) {
   EXPECT_OK(scheduler_.Execute({.key = "small"}, {.copy_count = 2, .should_retry = false}));
 }
 
+TEST_F(FetchSchedulerTest, HedgesRetryOfAQueryWithinTheBudgetForStragglers) {
+  const FetchOptions options{.context = {.trace = std::make_shared<QueryTrace>(start_time_)}};
+  InjectFaults({StoreFault::Fail(), StoreFault::Fail(), StoreFault::Fail()});
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, options));
+  EXPECT_EQ(scheduler_.GetStats().retry_count, 1);
+  EXPECT_EQ(CountRequests(), 4);
+
+  store_->SetFaultHook([](const StoreRequest&) { return StoreFault::Fail(); });
+  for (int index = 0; index < 100; ++index) {
+    scheduler_.Submit({.key = "small"}, options, [](const Result<StoreResponse>&) {});
+  }
+  runtime_.SleepFor(10s);
+  EXPECT_LT(scheduler_.GetStats().hedged_request_count, 16 + CountRequests() / 10);
+}
+
 TEST_F(FetchSchedulerTest, HedgesStragglerWithAtMostThreeCopies) {
   SubmitReads(32, Priority::kInteractive, "a");
   runtime_.SleepFor(1s);

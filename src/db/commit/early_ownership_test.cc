@@ -78,6 +78,23 @@ TEST_F(EarlyOwnershipTest, TakeoverCompletesManifestReadInFlight) {
   EXPECT_LT(runtime_.GetTime() - start_time, 500ms + 3 * kStoreDelay);
 }
 
+TEST_F(EarlyOwnershipTest, SecondReadOfAWakeIsHedgedUntilTheTakeoverIsSaved) {
+  options_.fetch.max_copy_count = kMaxCopyCount;
+  TestProcess& node = StartNode("hedging-node");
+  node.store->SetFaultHook([](const StoreRequest& request) {
+    return IsManifestWrite(request) ? StoreFault::HoldRequest() : StoreFault();
+  });
+  const auto count_manifest_reads = [&] {
+    const size_t initial_count = node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant));
+    EXPECT_VALUE(node.Read(), 1);
+    return node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)) - initial_count;
+  };
+  EXPECT_GT(count_manifest_reads(), 1);
+  EXPECT_GT(count_manifest_reads(), 1);
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(count_manifest_reads(), 1);
+}
+
 TEST_F(EarlyOwnershipTest, ConcurrentColdReadsPrefetchFromOneBootHint) {
   ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
   node_.store->SetFaultHook([](const StoreRequest& request) {
