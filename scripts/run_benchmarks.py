@@ -32,7 +32,7 @@ WORKLOADS = {
     "large": "--tenants 300 --size-mb 2000 --wakes-per-minute 750",
     "capacity": "--tenants 3900 --wakes-per-minute 7800 --max-size-mb 200",
     # The share of 12 nodes in 4,500 wakes a minute on 200 nodes. The trace uses the first tenants.
-    "new-fleet": "--tenants 9000 --wakes-per-minute 270 --max-size-mb 200",
+    "new-fleet": "--tenants 4000 --wakes-per-minute 270 --max-size-mb 200",
     "fleet": "--tenants 1",
 }
 # Arguments of tools/workload/schedule.py, which replaces the trace of these workloads.
