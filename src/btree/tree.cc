@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <unordered_map>
 
 #include "btree/record.h"
@@ -200,7 +199,7 @@ Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t u
   ASSIGN_OR_RETURN(const BtreePage root, ReadBtreePage(pages, usable_size, root_page, image));
   if (!root.IsTable() || is_marked[root_page]) return std::vector{root_page};
   ASSIGN_OR_RETURN(size_t height, ReadTreeHeight(pages, usable_size, root_page));
-  std::set<PageNumber> subtrees;
+  std::map<PageNumber, int64_t> rowids_by_subtree;
   std::map<PageNumber, std::vector<int64_t>> rowids_by_page;
   rowids_by_page[root_page].assign(rowids.begin(), rowids.end());
   for (; height > 0; --height) {
@@ -211,14 +210,17 @@ Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t u
         const PageNumber child = page.GetChild(page.FindRowidLowerBound(rowid));
         RETURN_IF_ERROR(CheckPageNumber(pages, child));
         if (is_marked[child]) {
-          subtrees.insert(child);
+          rowids_by_subtree[child] = rowid;
         } else {
           rowids_by_page[child].push_back(rowid);
         }
       }
     }
   }
-  return std::vector(subtrees.begin(), subtrees.end());
+  std::vector<PageNumber> subtrees;
+  for (const auto& entry : rowids_by_subtree) subtrees.push_back(entry.first);
+  std::ranges::sort(subtrees, {}, [&](PageNumber page) { return rowids_by_subtree[page]; });
+  return subtrees;
 }
 
 Result<std::vector<PageNumber>> ListOverflowPages(PageSource& pages, const Cell& cell) {

@@ -36,8 +36,8 @@ Result<std::vector<PageNumber>> ListRecordPages(PageSource& pages, uint32_t usab
                                                 PageNumber root_page);
 
 // Returns each page of a table B-tree that has `is_marked`, has no marked ancestor, and is on the
-// path to one of `rowids`. Returns only `root_page` for an index B-tree. Reads the first
-// leaf, and the interior pages above those.
+// path to one of `rowids`, in key order. Returns only `root_page` for an index B-tree. Reads the
+// first leaf, and the interior pages above those.
 Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t usable_size,
                                                    PageNumber root_page,
                                                    std::span<const int64_t> rowids,
@@ -54,6 +54,8 @@ Result<std::string> ReadPayload(PageSource& pages, uint32_t usable_size, const C
 
 // One row of sqlite_schema, in UTF-8.
 struct SchemaEntry {
+  bool operator==(const SchemaEntry&) const = default;
+
   std::string type;  // "table", "index", "view" or "trigger".
   std::string name;
   std::string table_name;

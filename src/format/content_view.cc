@@ -58,13 +58,13 @@ class LayeredView final : public ContentView {
 
   Result<std::shared_ptr<const ContentView>> Extend(
       Content commit, const std::vector<std::shared_ptr<const Segment>>& segments,
-      PageSource& changed_pages) const override {
+      PageSource* changed_pages) const override {
     COLDPAGE_CHECK(commit.commit_number() == content_.commit_number() + commit.log_size());
     COLDPAGE_CHECK(segments.size() == ListSegments(commit).size());
     auto view = std::make_shared<LayeredView>(
         std::make_shared<SharedContent>(*content_owner_, std::move(commit)));
     view->state_ = state_;
-    RETURN_IF_ERROR(view->ApplyRecords(content_.log_size(), segments, &changed_pages));
+    RETURN_IF_ERROR(view->ApplyRecords(content_.log_size(), segments, changed_pages));
     return view;
   }
 

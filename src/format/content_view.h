@@ -70,10 +70,10 @@ class ContentView {
 
   // Returns this version after `commit`, a result of EncodeCommit, without copying the log.
   // `segments` corresponds to ListSegments(commit). The view takes the images of inline pages from
-  // `changed_pages`, so that the next commit does not have to apply their diffs.
+  // `changed_pages`, if any, so that the next commit does not have to apply their diffs.
   virtual Result<std::shared_ptr<const ContentView>> Extend(
       Content commit, const std::vector<std::shared_ptr<const Segment>>& segments,
-      PageSource& changed_pages) const = 0;
+      PageSource* changed_pages) const = 0;
 
   virtual const Content& GetContent() const = 0;
   virtual LogSize GetLogSize() const = 0;

@@ -92,7 +92,7 @@ class CachingSnapshotLoader final : public SnapshotLoader,
   }
 
   Result<std::shared_ptr<Snapshot>> ExtendSnapshot(Snapshot& base, Content commit,
-                                                   PageSource& changed_pages,
+                                                   PageSource* changed_pages,
                                                    const FetchContext& context) override {
     ASSIGN_OR_RETURN(const std::vector<LoadedSegment> new_segments,
                      LoadSegments(commit, nullptr, context));

@@ -112,10 +112,10 @@ class SnapshotLoader {
   // load in flight, and reads the immutable objects if the hints do not match.
   virtual Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
                                                          const FetchContext& context) = 0;
-  // Returns `base`, a snapshot of this loader, after `commit`, which EncodeCommit made from
-  // `changed_pages`. It shares the log with `base`.
+  // Returns `base`, a snapshot of this loader, after `commit`. It shares the log with `base`.
+  // `changed_pages` is optional, and has the pages from which EncodeCommit made `commit`.
   virtual Result<std::shared_ptr<Snapshot>> ExtendSnapshot(Snapshot& base, Content commit,
-                                                           PageSource& changed_pages,
+                                                           PageSource* changed_pages,
                                                            const FetchContext& context) = 0;
 
   // Adds bytes that this process produced, so that they are not fetched back.

@@ -5,28 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "btree/tree_diff.h"
 #include "sqlite_compat/index_check.h"
 
 namespace coldpage {
-
-// The pages that a connection has last read or written.
-//
-// An UPDATE that keeps the size of a row can write only an overflow page, and nothing in that page
-// names its row. The row's B-tree page is usually among these.
-class RecentPages {
- public:
-  void AddPage(PageNumber page_number) {
-    if (page_numbers_.size() == kMaxPageCount)
-      page_numbers_.erase(page_numbers_.begin(), page_numbers_.begin() + kMaxPageCount / 2);
-    page_numbers_.push_back(page_number);
-  }
-  std::span<const PageNumber> GetPages() const { return page_numbers_; }
-
- private:
-  static constexpr size_t kMaxPageCount = 8192;
-
-  std::vector<PageNumber> page_numbers_;
-};
 
 // A database before or after a transaction.
 struct IndexedPages {

@@ -60,7 +60,7 @@ void PackedDatabase::ImportPages(PageSource& pages) {
 
 void PackedDatabase::Commit(PageChanges& changes, const PackLimits& limits) {
   Content commit = GetValueOrThrow(EncodeCommit(*snapshot_, changes, limits, context_));
-  snapshot_ = GetValueOrThrow(loader_->ExtendSnapshot(*snapshot_, std::move(commit), changes, {}));
+  snapshot_ = GetValueOrThrow(loader_->ExtendSnapshot(*snapshot_, std::move(commit), &changes, {}));
 }
 
 void PackedDatabase::Rewrite(RewriteKind kind) {

@@ -194,7 +194,7 @@ Result<std::shared_ptr<Snapshot>> QueuedTransaction::BuildSnapshot(PageChanges& 
   ASSIGN_OR_RETURN(Content commit,
                    EncodeCommit(*base_.version.snapshot, changes, limits,
                                 {engine.runtime, uploads, loader, memory.concurrency}));
-  return loader.ExtendSnapshot(*base_.version.snapshot, std::move(commit), changes, context);
+  return loader.ExtendSnapshot(*base_.version.snapshot, std::move(commit), &changes, context);
 }
 
 }  // namespace coldpage
