@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "btree/page_source_connection.h"
+#include "btree/pragma_reader.h"
 #include "btree/tree.h"
 #include "btree/virtual_table_definition.h"
 #include "sql/cpu_limit.h"
@@ -16,13 +17,8 @@
 namespace coldpage {
 namespace {
 
-// Each index repeats the primary key's columns, so pragmas can return far more than the schema
-// holds.
-constexpr uint64_t kMaxPragmaBytes = 8 * kMaxSchemaBytes;
 // Each foreign key is compared with the columns of two tables.
 constexpr size_t kMaxForeignKeysPerTable = 256;
-
-using PragmaRow = std::vector<std::string>;
 
 struct ForeignKey {
   std::string column;
@@ -53,39 +49,6 @@ struct DeclaredTable {
 };
 
 using TableMap = std::map<std::string, DeclaredTable>;  // By lower-case name.
-
-class PragmaReader {
- public:
-  explicit PragmaReader(sqlite3* connection) : connection_(connection) {}
-
-  // The statement form, unlike the table-valued function, cannot be shadowed by a user's view.
-  std::vector<PragmaRow> QueryRows(const char* pragma, const std::string& name) {
-    const std::string sql = fmt::format("PRAGMA main.{}({})", pragma, QuoteIdentifier(name));
-    sqlite3_stmt* statement = nullptr;
-    if (!has_failed_) sqlite3_prepare_v2(connection_, sql.c_str(), -1, &statement, nullptr);
-    const StatementHandle handle(statement);
-    std::vector<PragmaRow> rows;
-    int code = SQLITE_ERROR;
-    while (handle && byte_count_ <= kMaxPragmaBytes &&
-           (code = sqlite3_step(statement)) == SQLITE_ROW) {
-      PragmaRow& row = rows.emplace_back();
-      for (int index = 0; index < sqlite3_column_count(statement); ++index) {
-        const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, index));
-        byte_count_ += sizeof(std::string) + row.emplace_back(text != nullptr ? text : "").size();
-      }
-    }
-    has_failed_ = code != SQLITE_DONE;
-    if (has_failed_) rows.clear();
-    return rows;
-  }
-
-  bool HasFailed() const { return has_failed_; }
-
- private:
-  sqlite3* const connection_;
-  uint64_t byte_count_ = 0;
-  bool has_failed_ = false;
-};
 
 DeclaredIndex ReadDeclaredIndex(PragmaReader& pragmas, const PragmaRow& row) {
   DeclaredIndex index{.name = row[1], .is_unique = row[2] == "1", .is_primary_key = row[3] == "pk"};

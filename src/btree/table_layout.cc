@@ -1,0 +1,179 @@
+#include "btree/table_layout.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "btree/error_recording_source.h"
+#include "btree/page_source_connection.h"
+#include "btree/pragma_reader.h"
+#include "btree/record.h"
+#include "btree/text_encoding.h"
+#include "sql/cpu_limit.h"
+#include "sql/tokenizer.h"
+
+namespace coldpage {
+namespace {
+
+// Table options follow the last parenthesis.
+bool IsStrictTable(std::string_view sql) {
+  bool is_strict = false;
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    is_strict = !token.Matches(")") && (is_strict || token.Matches("STRICT"));
+  }
+  return is_strict;
+}
+
+// The rules of section 3.1 of SQLite's "Datatypes", in their order.
+std::string_view GetAffinityName(const std::string& declared_type, bool is_strict) {
+  const std::string type = ConvertToLowerCase(declared_type);
+  const auto contains = [&](const char* part) { return type.find(part) != std::string::npos; };
+  if (contains("int")) return "INTEGER";
+  if (contains("char") || contains("clob") || contains("text")) return "TEXT";
+  if (contains("blob") || type.empty() || (is_strict && type == "any")) return "BLOB";
+  return contains("real") || contains("floa") || contains("doub") ? "REAL" : "NUMERIC";
+}
+
+// Lets SQLite read the default `expression` from a record that lacks its column. The value stays
+// NULL if SQLite refuses to add the column, as it does for a default that is not constant.
+Status EvaluateDefault(std::string_view affinity, const std::string& expression,
+                       TextEncoding encoding, TableLayout::Column& column) {
+  SqlTokenizer tokenizer(expression);
+  const bool is_one_token = tokenizer.ReadToken() && !tokenizer.ReadToken();
+  const std::string alteration =
+      fmt::format("ALTER TABLE sample ADD COLUMN added {} DEFAULT {}", affinity,
+                  is_one_token ? expression : "(" + expression + "\n)");
+  sqlite3* raw_connection = nullptr;
+  int code = sqlite3_open_v2(":memory:", &raw_connection, SQLITE_OPEN_READWRITE, nullptr);
+  const SqliteHandle connection(raw_connection);
+  StatementHandle statement;
+  for (const char* sql :
+       {"CREATE TABLE sample AS SELECT 1", alteration.c_str(), "SELECT added FROM sample"}) {
+    if (code != SQLITE_OK && code != SQLITE_DONE) break;
+    sqlite3_stmt* raw_statement = nullptr;
+    code = sqlite3_prepare_v2(raw_connection, sql, -1, &raw_statement, nullptr);
+    statement.reset(raw_statement);
+    if (code == SQLITE_OK) code = sqlite3_step(raw_statement);
+  }
+  if (code == SQLITE_ERROR) return {};
+  if (code != SQLITE_ROW) {
+    return MakeError(StatusCode::kUnavailable, "cannot evaluate the default of column {:?}: {}",
+                     column.name, sqlite3_errstr(code));
+  }
+  const int type = sqlite3_column_type(statement.get(), 0);
+  if (type == SQLITE_INTEGER) {
+    column.default_value = Value::CreateInteger(sqlite3_column_int64(statement.get(), 0));
+  } else if (type == SQLITE_FLOAT) {
+    column.default_value = Value::CreateReal(sqlite3_column_double(statement.get(), 0));
+  } else if (type != SQLITE_NULL) {
+    const auto* const data = static_cast<const char*>(sqlite3_column_blob(statement.get(), 0));
+    const std::string_view bytes(data, sqlite3_column_bytes(statement.get(), 0));
+    column.default_value.type = type == SQLITE_TEXT ? ValueType::kText : ValueType::kBlob;
+    column.default_bytes = type == SQLITE_TEXT ? ConvertFromUtf8(bytes, encoding) : bytes;
+  }
+  return {};
+}
+
+Result<TableLayout> QueryTableLayout(PragmaReader& pragmas, const SchemaEntry& table,
+                                     TextEncoding encoding) {
+  TableLayout layout;
+  std::map<int, size_t> column_indexes_by_id;
+  const bool is_strict = IsStrictTable(table.sql);
+  // Its columns are cid, name, type, notnull, dflt_value, pk and hidden.
+  for (const PragmaRow& row : pragmas.QueryRows("table_xinfo", table.name)) {
+    if (row[6] == "2") continue;
+    const size_t column_index = layout.columns.size();
+    const std::string_view affinity = GetAffinityName(row[2], is_strict);
+    layout.columns.push_back({row[1], affinity == "REAL", Value::CreateNull()});
+    if (!row[4].empty()) {
+      RETURN_IF_ERROR(EvaluateDefault(affinity, row[4], encoding, layout.columns.back()));
+    }
+    column_indexes_by_id[std::stoi(row[0])] = column_index;
+    layout.record_column_indexes.push_back(column_index);
+    if (row[5] != "0") layout.primary_key = {{column_index}};
+  }
+  // Every other primary key has an index.
+  layout.has_rowid_alias = !layout.primary_key.empty();
+  for (const PragmaRow& index : pragmas.QueryRows("index_list", table.name)) {
+    if (index[3] != "pk") continue;
+    layout.has_rowid_alias = false;
+    layout.is_without_rowid = true;
+    layout.primary_key.clear();
+    std::vector<size_t> index_columns;
+    // Its columns are seqno, cid, name, desc, coll and key. The rowid has the cid -1.
+    for (const PragmaRow& row : pragmas.QueryRows("index_xinfo", index[1])) {
+      const auto column = column_indexes_by_id.find(std::stoi(row[1]));
+      if (column == column_indexes_by_id.end()) {
+        layout.is_without_rowid = false;
+        continue;
+      }
+      index_columns.push_back(column->second);
+      if (row[5] == "1") {
+        layout.primary_key.push_back({column->second, ParseCollation(row[4]), row[3] == "1"});
+      }
+    }
+    if (layout.is_without_rowid) layout.record_column_indexes = std::move(index_columns);
+  }
+  if (layout.columns.empty() || pragmas.HasFailed()) {
+    return MakeError(StatusCode::kUnsupported, "SQLite cannot load the definition of table {:?}",
+                     table.name);
+  }
+  return layout;
+}
+
+template <typename Element>
+bool StartsWith(const std::vector<Element>& elements, const std::vector<Element>& prefix) {
+  return std::ranges::mismatch(prefix, elements).in1 == prefix.end();
+}
+
+}  // namespace
+
+bool TableLayout::IsExtensionOf(const TableLayout& earlier) const {
+  return is_without_rowid == earlier.is_without_rowid &&
+         has_rowid_alias == earlier.has_rowid_alias && primary_key == earlier.primary_key &&
+         StartsWith(columns, earlier.columns) &&
+         StartsWith(record_column_indexes, earlier.record_column_indexes);
+}
+
+Status TableLayout::DecodeRecord(std::string_view record, int64_t rowid,
+                                 std::vector<Value>& values) const {
+  values.assign(columns.size(), Value::CreateNull());
+  RecordReader reader(record);
+  for (const size_t column_index : record_column_indexes) {
+    const Column& column = columns[column_index];
+    Value& value = values[column_index];
+    if (reader.HasNext()) {
+      value = reader.ReadNext();
+    } else {
+      value = column.default_value;
+      value.bytes = column.default_bytes;
+    }
+    if (!value.IsExact() || reader.IsHeaderIncomplete()) {
+      return MakeError(StatusCode::kCorrupt, "a record has a malformed column {:?}", column.name);
+    }
+    if (value.type == ValueType::kInteger && column.has_real_affinity) {
+      value = Value::CreateReal(static_cast<double>(value.integer));
+    } else if (value.type == ValueType::kReal && std::isnan(value.real)) {
+      value = Value::CreateNull();
+    }
+  }
+  if (has_rowid_alias) values[primary_key[0].column_index] = Value::CreateInteger(rowid);
+  return {};
+}
+
+Result<TableLayout> ReadTableLayout(PageSource& pages, TextEncoding encoding,
+                                    const SchemaEntry& table) {
+  ErrorRecordingSource recording_pages(pages);
+  const auto read_layout = [&]() -> Result<TableLayout> {
+    ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(recording_pages));
+    PragmaReader pragmas(connection.get());
+    return QueryTableLayout(pragmas, table, encoding);
+  };
+  Result<TableLayout> layout = TableLayout();
+  RETURN_IF_ERROR(RunWithSqliteCpuLimit(kMaxSchemaCpuTime, [&] { layout = read_layout(); }));
+  RETURN_IF_ERROR(recording_pages.GetReadStatus());
+  return layout;
+}
+
+}  // namespace coldpage

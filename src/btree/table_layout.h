@@ -1,0 +1,49 @@
+#pragma once
+
+// Maps the records of a table to its columns.
+
+#include <string>
+#include <vector>
+
+#include "btree/compare.h"
+#include "btree/tree.h"
+
+namespace coldpage {
+
+struct TableLayout {
+  struct Column {
+    bool operator==(const Column&) const = default;
+
+    std::string name;
+    bool has_real_affinity = false;
+    // The value in a record that was written before the column was added.
+    Value default_value;  // Without its bytes.
+    std::string default_bytes;
+  };
+
+  struct KeyColumn {
+    bool operator==(const KeyColumn&) const = default;
+
+    size_t column_index = 0;
+    Collation collation = Collation::kBinary;
+    bool is_descending = false;
+  };
+
+  // Returns whether every record of a table with the layout `earlier` means the same with this one,
+  // in which it gets the defaults of the added columns.
+  bool IsExtensionOf(const TableLayout& earlier) const;
+  // Sets `values` to what SQLite reads for each of `columns`. They point into `record` and this.
+  Status DecodeRecord(std::string_view record, int64_t rowid, std::vector<Value>& values) const;
+
+  std::vector<Column> columns;  // In declaration order, without VIRTUAL generated columns.
+  std::vector<size_t> record_column_indexes;
+  std::vector<KeyColumn> primary_key;  // Empty if the table declares none.
+  bool is_without_rowid = false;
+  bool has_rowid_alias = false;  // The primary key is an INTEGER PRIMARY KEY.
+};
+
+// `table` is an ordinary table of the schema in `pages`. SQLite parses that whole schema.
+Result<TableLayout> ReadTableLayout(PageSource& pages, TextEncoding encoding,
+                                    const SchemaEntry& table);
+
+}  // namespace coldpage
