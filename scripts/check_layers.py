@@ -12,10 +12,11 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "src"
 LAYERS = """
     version util sql net store btree format sqlite_file sqlite_compat execution join_index
     cache fetch snapshot fleet pack
-    db/base db/manifest db/lease db/commit db/engine db/lifecycle db/transfer
+    db/base db/manifest db/lease db/commit db/engine db/lifecycle db/transfer db/history
     prefetch vfs/files vfs/checks vfs vfs/application vfs/extension sqlite_guard cluster
     server/admission server/api server/auth server/monitoring server/http server/audit server/usage
-    server/sessions server/streams server/query server/hrana server/admin server explain cli
+    server/sessions server/streams server/query server/hrana server/changes server/admin
+    server explain cli
 """.split()
 
 # (including file, included header). Do not add entries: move the shared code to an earlier layer.

@@ -34,10 +34,6 @@ void RecordRemovedLabels(const Manifest& base, Manifest& next) {
 }
 
 // Returns the version that created the live database of `manifest`, or zero if that is unknown.
-uint64_t GetCreationVersion(const Manifest& manifest) {
-  return manifest.creation_lineage_id() == manifest.lineage_id() ? manifest.creation_version() : 0;
-}
-
 void RecordCreationVersions(const Manifest& base, Manifest& next) {
   for (DeletedDatabase& deleted : *next.mutable_deleted_databases()) {
     if (deleted.version() > base.version()) deleted.set_creation_version(GetCreationVersion(base));
@@ -78,6 +74,10 @@ bool HasOtherEpochStart(const Manifest& earlier, const Manifest& later) {
 }
 
 }  // namespace
+
+uint64_t GetCreationVersion(const Manifest& manifest) {
+  return manifest.creation_lineage_id() == manifest.lineage_id() ? manifest.creation_version() : 0;
+}
 
 void RecordEpochStart(const Manifest& base, int history_epoch_count, Manifest& next) {
   next.clear_history();

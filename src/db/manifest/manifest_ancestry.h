@@ -7,6 +7,9 @@
 
 namespace coldpage {
 
+// Returns the version that created the live database, or zero if that is unknown.
+uint64_t GetCreationVersion(const Manifest& manifest);
+
 // Records that `next`, which has its ids, starts the epoch after that of `base`.
 void RecordEpochStart(const Manifest& base, int history_epoch_count, Manifest& next);
 

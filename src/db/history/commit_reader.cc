@@ -1,0 +1,186 @@
+#include "db/history/commit_reader.h"
+
+#include <algorithm>
+
+#include "db/manifest/manifest_ancestry.h"
+#include "db/manifest/version_history.h"
+#include "format/commit_log.h"
+#include "format/shared_content.h"
+
+namespace coldpage {
+namespace {
+
+// A commit continues a version only if the log that holds that version also holds the commit. A
+// restore or an import starts a new log, although its commit number can be the next one.
+std::optional<Content> FindNextCommit(const Content& content, uint64_t commit_number) {
+  const uint64_t later_count = content.commit_number() - commit_number;
+  if (later_count == 0 || later_count > static_cast<uint64_t>(content.log_size())) {
+    return std::nullopt;
+  }
+  const CommitRecord& record = content.log(content.log_size() - static_cast<int>(later_count));
+  Content commit;
+  commit.set_commit_number(commit_number + 1);
+  commit.set_page_size(record.page_size());
+  commit.set_page_count(record.page_count());
+  *commit.add_log() = record;
+  for (const ObjectRef& object : content.objects()) {
+    if (std::ranges::count(record.object_identities(), object.identity()) > 0) {
+      *commit.add_objects() = object;
+    }
+  }
+  return commit;
+}
+
+class CommitReader {
+ public:
+  CommitReader(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
+               const FetchContext& context,
+               const std::function<Status(const VersionChange&)>& visit)
+      : scheduler_(database.GetEngine().scheduler),
+        loader_(database.GetReader().GetLoader()),
+        manifest_(manifest),
+        since_version_(since_version),
+        context_(context),
+        visit_(visit) {}
+
+  Status VisitAllLogs() {
+    using Action = ArchiveReader::Action;
+    RETURN_IF_ERROR(
+        ArchiveReader(scheduler_, context_)
+            .VisitEntries(
+                manifest_,
+                [this](const ArchiveEntry& entry) {
+                  if (HasExpired(manifest_, entry)) return Action::kSkip;
+                  return entry.last_version() < since_version_ ? Action::kList : Action::kRead;
+                },
+                [this](const ArchiveEntry& entry, const Manifest* node) -> Status {
+                  has_earlier_version_ |= node == nullptr;
+                  if (node == nullptr || entry.level() > 0) return {};
+                  std::vector<RetainedVersion> versions = ListLeafVersions(entry, *node);
+                  std::erase_if(versions, [this](const RetainedVersion& version) {
+                    return !IsLoggedVersion(version) || HasExpired(manifest_, version);
+                  });
+                  return VisitLog(node->content(), versions, entry);
+                }));
+    std::vector<RetainedVersion> versions;
+    std::ranges::copy_if(manifest_.retained(), std::back_inserter(versions), IsLoggedVersion);
+    versions.push_back(DescribeCurrentVersion(manifest_));
+    return VisitLog(manifest_.content(), versions, std::nullopt);
+  }
+
+ private:
+  // `versions` are prefixes of the log of `content`, which is that of `leaf` or of the manifest.
+  Status VisitLog(const Content& content, std::span<const RetainedVersion> versions,
+                  const std::optional<ArchiveEntry>& leaf) {
+    bool is_first = true;
+    for (const RetainedVersion& version : versions) {
+      if (version.last_version() != 0 && version.last_version() < since_version_) {
+        has_earlier_version_ = true;
+        continue;
+      }
+      const bool is_continued =
+          next_commit_ && next_commit_->commit_number() == version.commit_number();
+      if (is_continued) {
+        RETURN_IF_ERROR(VisitNextCommit(version));
+      } else if (!snapshot_ && version.version() > since_version_) {
+        RETURN_IF_ERROR(CheckMissingVersion(version));
+      }
+      // Cleanup deletes the objects of one replay chain together, so a snapshot uses only one.
+      if (!is_continued || (is_first && (!leaf || IsBase(*leaf)))) {
+        ArchiveReader reader(scheduler_, context_);
+        ASSIGN_OR_RETURN(const Content pages,
+                         ReadVersionContent(reader, manifest_, {version, leaf}));
+        ASSIGN_OR_RETURN(snapshot_, loader_.LoadSnapshot(pages, context_));
+      }
+      if (!is_continued && version.version() > since_version_) {
+        RETURN_IF_ERROR(
+            visit_({version.version(), ToWallTime(version.time()), nullptr, snapshot_}));
+      }
+      if (std::exchange(is_first, false)) {
+        RETURN_IF_ERROR(PrefetchLoggedPages(content, version.commit_number()));
+      }
+      next_commit_ = FindNextCommit(content, version.commit_number());
+    }
+    return {};
+  }
+
+  Status VisitNextCommit(const RetainedVersion& version) {
+    VersionChange change{version.version(), ToWallTime(version.time()), snapshot_};
+    ASSIGN_OR_RETURN(
+        snapshot_, loader_.ExtendSnapshot(*snapshot_, *std::move(next_commit_), nullptr, context_));
+    ASSIGN_OR_RETURN(ChangeSummary summary,
+                     snapshot_->GetView().SummarizeLog(1, change.base->GetPageSize()));
+    change.pages = snapshot_;
+    change.changed_pages = std::move(summary.page_numbers);
+    std::erase_if(change.changed_pages,
+                  [this](PageNumber page) { return page > snapshot_->GetPageCount(); });
+    return visit_(change);
+  }
+
+  // `first` is the oldest retained version after `since_version_`, which is not retained itself.
+  Status CheckMissingVersion(const RetainedVersion& first) const {
+    const uint64_t creation_version = GetCreationVersion(manifest_);
+    if (since_version_ == 0 || since_version_ < creation_version || has_earlier_version_) return {};
+    return MakeError(
+        StatusCode::kSnapshotExpired,
+        "database {:?} no longer retains version {}, and its oldest is {}; discard the "
+        "copy, and start again with since=0, or load a dump of a retained version and "
+        "continue from that",
+        manifest_.database_name(), since_version_, first.version());
+  }
+
+  // Fetches the earlier images of all pages that the log changes in one round, and not in one for
+  // each commit.
+  Status PrefetchLoggedPages(const Content& content, uint64_t commit_number) {
+    LogIndex logged_pages;
+    for (const CommitRecord& record : content.log()) {
+      if (record.commit_number() <= commit_number) continue;
+      RETURN_IF_ERROR(logged_pages.AddPageDiffs(record.page_diffs(), record.page_count()));
+    }
+    logged_pages.MergeQueuedPages(nullptr);
+    std::vector<PageNumber> page_numbers;
+    for (const LogIndex::Entry& entry : logged_pages.GetEntries()) {
+      if (entry.page_number <= snapshot_->GetPageCount()) page_numbers.push_back(entry.page_number);
+    }
+    CreatePageSource(snapshot_, context_)->PrefetchPages(page_numbers);
+    return {};
+  }
+
+  FetchScheduler& scheduler_;
+  SnapshotLoader& loader_;
+  const Manifest& manifest_;
+  const uint64_t since_version_;
+  const FetchContext& context_;
+  const std::function<Status(const VersionChange&)>& visit_;
+  bool has_earlier_version_ = false;    // A retained one ends before `since_version_`.
+  std::shared_ptr<Snapshot> snapshot_;  // Of the last version that was read.
+  std::optional<Content> next_commit_;  // The one that continues `snapshot_`.
+};
+
+}  // namespace
+
+Result<ManifestPointer> ReadCurrentManifest(DatabaseHandle& database, const FetchContext& context) {
+  database.RecordUse();
+  ManifestTracker& tracker = database.GetReader().GetTracker();
+  ManifestPointer stored = database.CanReadUnderLease() ? tracker.GetLatest() : nullptr;
+  if (!stored) {
+    ASSIGN_OR_RETURN(stored, tracker.Refresh(context));
+  }
+  RETURN_IF_ERROR(CheckIsLive(stored->manifest));
+  return stored;
+}
+
+Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
+                    const FetchContext& context,
+                    const std::function<Status(const VersionChange&)>& visit) {
+  if (since_version > manifest.version()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "database {:?} has version {}, and has not reached version {}; if its store "
+                     "was replaced, discard the copy, and start again with since=0",
+                     manifest.database_name(), manifest.version(), since_version);
+  }
+  if (since_version >= manifest.state_version()) return {};
+  return CommitReader(database, manifest, since_version, context, visit).VisitAllLogs();
+}
+
+}  // namespace coldpage

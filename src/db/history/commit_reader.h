@@ -1,0 +1,29 @@
+#pragma once
+
+// Reads the retained history of a database, one commit at a time.
+
+#include "db/commit/database_handle.h"
+
+namespace coldpage {
+
+// The change from one version to the next. It is valid during the call that receives it.
+struct VersionChange {
+  uint64_t version = 0;
+  WallTime time;
+  // Null if `pages` do not continue the previous version, as after a restore or a forced import.
+  std::shared_ptr<Snapshot> base;
+  std::shared_ptr<Snapshot> pages;
+  std::vector<PageNumber> changed_pages;  // Sorted. Empty without `base`.
+};
+
+// Returns a manifest that includes every commit acknowledged before this call. Blocks.
+Result<ManifestPointer> ReadCurrentManifest(DatabaseHandle& database, const FetchContext& context);
+
+// Visits each version of `manifest` after `since_version`, oldest first. The first one has no base
+// if `since_version` is zero, or was a version of another database of this name. Returns
+// kSnapshotExpired before any visit if that version is no longer retained. Blocks.
+Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
+                    const FetchContext& context,
+                    const std::function<Status(const VersionChange&)>& visit);
+
+}  // namespace coldpage
