@@ -19,6 +19,7 @@ void AddMaintenanceCommands(CommandLine& command_line);
 void AddSettingsCommands(CommandLine& command_line);
 // usage, queries
 void AddActivityCommands(CommandLine& command_line);
+void AddChangesCommand(CommandLine& command_line);
 void AddNodesCommand(CommandLine& command_line);
 void AddBackupCommand(CommandLine& command_line);
 void AddUpgradeCommand(CommandLine& command_line);

@@ -37,6 +37,7 @@ int main(int argc, char** argv) {
   coldpage::AddExplainCommand(command_line);
   coldpage::AddInspectionCommands(command_line);
   coldpage::AddHistoryCommands(command_line);
+  coldpage::AddChangesCommand(command_line);
   coldpage::AddMaintenanceCommands(command_line);
   coldpage::AddSettingsCommands(command_line);
   coldpage::AddActivityCommands(command_line);

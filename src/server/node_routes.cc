@@ -8,6 +8,7 @@
 #include "db/lifecycle/deletion.h"
 #include "format/keys.h"
 #include "server/admin/endpoint_permissions.h"
+#include "server/admin/fleet_feed_routes.h"
 #include "server/admin/report_json.h"
 #include "server/audit/audit_log.h"
 #include "server/hrana/single_request.h"
@@ -288,6 +289,7 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   const bool is_get = exchange.GetHead().method == "GET";
   const bool is_post = exchange.GetHead().method == "POST";
   if (auto response = activity_endpoint_.HandleRequest(exchange)) return *std::move(response);
+  if (auto response = HandleFleetFeedRequest(*engine_, exchange)) return *std::move(response);
   if (path.starts_with(AdminEndpoint::kPathPrefix)) {
     ++admin_request_count_;
     const std::shared_ptr<void> registration(this,

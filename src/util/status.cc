@@ -51,6 +51,8 @@ std::string_view GetStatusCodeName(StatusCode code) {
       return "REQUEST_QUARANTINED";
     case StatusCode::kSnapshotExpired:
       return "SNAPSHOT_EXPIRED";
+    case StatusCode::kCursorExpired:
+      return "CURSOR_EXPIRED";
     case StatusCode::kCorrupt:
       return "CORRUPT_OBJECT";
     case StatusCode::kUnsupported:

@@ -32,6 +32,7 @@ enum class StatusCode {
   kCommitNotAllowed,
   kQuarantined,  // The request was not run, because it has crashed nodes.
   kSnapshotExpired,
+  kCursorExpired,  // A change feed cannot continue without a gap.
   kCorrupt,
   kUnsupported,
   kLimitExceeded,

@@ -3,6 +3,7 @@
 
 #include "btree/tree.h"
 #include "cache/cache_file.h"
+#include "db/base/feed_objects.h"
 #include "fleet/join_column_table.h"
 #include "fleet/section_table.h"
 #include "fleet/size_table.h"
@@ -261,6 +262,29 @@ bool FuzzCacheFile(std::string_view input) {
          }) > 0;
 }
 
+Inputs CreateFeedObjects() {
+  const std::vector<DatabaseChange> changes = {{"a", 3, ChangeKind::kCommit, 1000},
+                                               {"b", 1, ChangeKind::kDelete, 900}};
+  const FeedSegment segment{0, 1000, std::vector(FeedHead::kSegmentEntryCount, changes[0])};
+  return {EncodeFeedRecord({2000, {"a", "b"}, changes}), EncodeFeedSegment(segment),
+          EncodeFeedHead({1, 0, 0, {5, 6}, {FeedHead::kSegmentEntryCount, 1000, changes}}),
+          FormatFeedRecordKey({1, 2, 2000, true, false})};
+}
+
+bool FuzzFeedObjects(std::string_view input) {
+  const auto check_round_trip = [input](const auto& decode, const auto& encode) {
+    const auto object = decode(input);
+    COLDPAGE_CHECK(!object || decode(encode(*object)) == object);
+    return object.has_value() ? 1 : 0;
+  };
+  if (auto record = DecodeFeedRecord(input)) MergeCommits(record->changes);
+  return check_round_trip(DecodeFeedRecord, EncodeFeedRecord) +
+             check_round_trip(DecodeFeedSegment, EncodeFeedSegment) +
+             check_round_trip(DecodeFeedHead, EncodeFeedHead) +
+             check_round_trip(ParseFeedRecordKey, FormatFeedRecordKey) >
+         0;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListHintTargets() {
@@ -273,6 +297,7 @@ std::vector<FuzzTarget> ListHintTargets() {
       {"term_part", CreateTermParts, FuzzTermPart},
       {"full_text_segments", CreateFullTextFiles, FuzzFullTextSegments},
       {"fleet_tables", CreateFleetTables, FuzzFleetTables},
+      {"feed_objects", CreateFeedObjects, FuzzFeedObjects},
       {"cache_file", CreateCacheFiles, FuzzCacheFile}};
 }
 

@@ -39,6 +39,7 @@ class Client {
   Status VerifyDatabase();
   Status ReleaseDatabase();
   Status DropCaches();
+  Status ReadChangeFeed();
   Status SuspectNode();
 
   // Defined in client_history.cc. Compares the listed versions with the model, and reads some of

@@ -1,5 +1,6 @@
 #include "db/engine/engine.h"
 #include "db/lifecycle/deletion.h"
+#include "db/lifecycle/fleet_feed.h"
 #include "tests/simulator/client.h"
 
 namespace coldpage::simulator {
@@ -186,6 +187,12 @@ void Client::CheckLeaseHasEnded(uint64_t incarnation) {
       recorder.ReportViolation("P6", "p{} can read under a lease that has ended", process.GetId());
     });
   }
+}
+
+// FeedChecker checks what the collection writes.
+Status Client::ReadChangeFeed() {
+  if (environment_.config.has_previous_format) return {};
+  return ReadFleetChanges(process_.GetEngine(), "").status();
 }
 
 }  // namespace coldpage::simulator

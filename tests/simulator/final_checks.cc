@@ -1,5 +1,6 @@
 #include "tests/simulator/final_checks.h"
 
+#include "db/commit/feed_collector.h"
 #include "db/engine/engine.h"
 #include "tests/simulator/client.h"
 #include "util/checksum.h"
@@ -77,6 +78,22 @@ void CheckPreloadErasure(World& world, Cluster& cluster, DatabaseModel& model) {
   }
 }
 
+// The processes have ended, half of them by a crash.
+void CheckChangeFeed(World& world, Process& tool) {
+  if (!world.checker.GetFeedChecker().HasUnreportedChange()) return;
+  world.recorder.CountEvent("path: final collection of the change feed");
+  world.runtime.SleepFor(55s);
+  const Status status = RunInProcess(world, tool, [&]() -> Status {
+    EngineContext& engine = tool.GetEngine().GetContext();
+    ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
+    return CollectChanges(engine, std::move(stored)).status();
+  });
+  if (!status.ok() || world.checker.GetFeedChecker().HasUnreportedChange()) {
+    world.recorder.ReportViolation("change feed", "a change is unreported a minute later: {}",
+                                   status.ToString());
+  }
+}
+
 }  // namespace
 
 Status RunInProcess(World& world, Process& process, const std::function<Status()>& task) {
@@ -128,6 +145,7 @@ void CheckStoredDatabases(World& world, Cluster& cluster) {
   const bool is_thorough = world.random.DrawChance(0.2);
   Process& tool = cluster.StartTool(
       {.retention = {.restore_window = 0s, .reader_grace_period = 0s}, .is_short_lived = true});
+  CheckChangeFeed(world, tool);
   // Retention has then ended even for the writers whose wall clocks were ahead.
   world.runtime.StepWallClock(1000h);
   tool.GetRuntime().StepWallClock(1000h);

@@ -90,6 +90,7 @@ EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
                     .rewrite_publish_delay = random.DrawOneOf<Duration>({0ms, 200ms, 1s}),
                     .boot_hint_delay = random.DrawOneOf<Duration>({500ms, 3s}),
                     .idle_timeout = random.DrawOneOf<Duration>({0s, 1s, 5min}),
+                    .feed_record_lifetime = random.DrawOneOf<Duration>({500ms, 2s, 40s}),
                     .max_open_database_count = random.DrawOneOf<size_t>({1, 100}),
                     .history_epoch_count = random.DrawOneOf({1, 2, 32}),
                     .index_node_entry_count = random.DrawOneOf({2, 2, 3})};

@@ -45,6 +45,7 @@ StoreChecker::~StoreChecker() {
 }
 
 void StoreChecker::CheckWrite(ProcessId writer, const StoreRequest& request, WallTime now) {
+  feed_checker_.CheckWrite(request);
   const auto prefix = ParseDatabasePrefix(request.key.substr(0, request.key.find('/') + 1));
   if (!prefix) return;
   StoredDatabase& database = databases_.at(*prefix);

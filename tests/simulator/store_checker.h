@@ -7,6 +7,7 @@
 
 #include "format/manifest.h"
 #include "tests/simulator/database_model.h"
+#include "tests/simulator/feed_checker.h"
 #include "tests/simulator/process_runtime.h"
 #include "tests/support/memory_store.h"
 
@@ -29,6 +30,7 @@ class StoreChecker {
   // Replaces PageStates::ReadAllPages as the check of each manifest's pages.
   void SetStateReader(StateReader reader) { read_state_ = std::move(reader); }
 
+  const FeedChecker& GetFeedChecker() const { return feed_checker_; }
   const Manifest& GetManifest(const std::string& name) const {
     return databases_.at(name).manifest;
   }
@@ -65,6 +67,7 @@ class StoreChecker {
   MemoryStore& bucket_;
   StateReader read_state_;
   Recorder& recorder_;
+  FeedChecker feed_checker_{bucket_, recorder_};
   // Pages are read on a second scheduler, so that no other event comes between a write and its
   // check.
   Random random_{0};

@@ -35,6 +35,7 @@ constexpr OperationType kOptionalTypes[] = {
     {"compact", &Client::CompactDatabase, 3},
     {"gc", &Client::CollectGarbage, 12},
     {"release", &Client::ReleaseDatabase, 3},
+    {"read change feed", &Client::ReadChangeFeed, 15},
     {"drop caches", &Client::DropCaches, 4},
     {"suspect node", &Client::SuspectNode, 4},
 };

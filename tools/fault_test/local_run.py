@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_test import audit
+from fault_test.change_feed import FeedFollower
 from fault_test.handovers import run_handovers
 from fault_test.idle_phase import IdlePhase
 from fault_test.injector import Injector, LoadProcess
@@ -147,14 +148,19 @@ class LocalRun:
             node.executable = setup_cli.executable
             self.testbed.start_node(node)
         audit.create_tenants(setup_cli, self.recorder, self.tenants.get_loaded())
+        follower = self.stack.enter_context(contextlib.closing(
+            FeedFollower(self.cli, is_upgrade=bool(self.arguments.previous_build_directory))))
         violations = self.inject_faults()
         self.print_phase("cleanup")
-        executor = self.stack.enter_context(ThreadPoolExecutor(1))
+        executor = self.stack.enter_context(ThreadPoolExecutor(2))
         idle_phase = executor.submit(self.prepare_idle_phase)  # Waiting would extend the cleanup.
+        feed_check = executor.submit(follower.check_tenants, self.tenants.get_loaded())
         try:
             violations += check_storage(self.testbed, self.cli, self.tenants)
         except RequestError as error:
             violations += [Violation("storage", "", f"a command failed without a fault: {error}")]
+        violations += feed_check.result()
+        follower.close()
         violations += self.run_idle_and_overload_phases(idle_phase.result())
         self.stack.callback(self.print_phase, "check")
         self.print_phase("audit")

@@ -65,6 +65,8 @@ struct ProtocolLimits {
   Duration rewrite_publish_delay = std::chrono::seconds(1);
   Duration boot_hint_delay = std::chrono::seconds(3);  // Idle time before the hint is stored.
   Duration idle_timeout = std::chrono::minutes(15);    // Idle time before eviction.
+  // From a complete record of the change feed to its deadline. It bounds the lag after a crash.
+  Duration feed_record_lifetime = std::chrono::seconds(40);
   size_t max_open_database_count = 10'000;
   uint64_t max_open_database_bytes = kGiB;  // Manifests and views of open databases.
   int history_epoch_count = 32;

@@ -21,12 +21,14 @@ struct StoreFeatures {
   bool fences_old_releases = false;
   bool has_boot_parts = false;     // Imports and compactions can split a boot segment by table.
   bool has_term_sections = false;  // They also store a term section for each full-text index.
+  bool has_change_feed = false;    // Writers store records for the fleet's change feed.
 };
 
 constexpr StoreFeatures GetStoreFeatures(StoreFormat format) {
   return {.fences_old_releases = format >= 4,
           .has_boot_parts = format >= 4,
-          .has_term_sections = format >= 4};
+          .has_term_sections = format >= 4,
+          .has_change_feed = format >= 4};
 }
 
 // Bits in the object `format` that depend on a store's history, and not only on its format.
@@ -35,7 +37,10 @@ using StoreFlags = uint32_t;
 inline constexpr StoreFlags kHasCatalogMarkers = 1;
 // See NameShard. Set only in a new store, so that all shards of a job use one definition.
 inline constexpr StoreFlags kHasRangeShards = 2;
-inline constexpr StoreFlags kKnownStoreFlags = kHasCatalogMarkers | kHasRangeShards;
+// Excludes the builds that store no records for the change feed. Set as kHasCatalogMarkers is.
+inline constexpr StoreFlags kHasChangeFeed = 4;
+inline constexpr StoreFlags kKnownStoreFlags =
+    kHasCatalogMarkers | kHasRangeShards | kHasChangeFeed;
 
 // What a process announces about its build. The defaults describe a build that announces nothing.
 struct BuildInfo {

@@ -161,6 +161,7 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
     if (change.state_id) {
       head_.version.state_id = *change.state_id;
       head_.outcome = group.outcome;
+      group.kind = change.kind;
       queued_pages_.insert(change.changed_pages.begin(), change.changed_pages.end());
       group.page_changes.push_back(
           {engine_.runtime.GetTime(), change.snapshot
@@ -354,7 +355,7 @@ Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t c
 Result<ManifestPointer> CommitQueue::WriteAndInstallManifest(const StoredManifest& base,
                                                              Manifest next, const Group& group) {
   const TimePoint start_time = engine_.runtime.GetTime();
-  WriteOutcome outcome = WriteManifest(engine_, base, std::move(next),
+  WriteOutcome outcome = WriteManifest(engine_, base, std::move(next), group.kind,
                                        group.traces.empty() ? nullptr : group.traces.front());
   // The scheduler records the write in one trace, but every request of the group waited for it.
   for (size_t index = 1; index < group.traces.size(); ++index) {

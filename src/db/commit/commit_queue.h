@@ -38,6 +38,7 @@ struct ManifestChange {
   TrackedRequest* request = nullptr;
   // Used with `state_id`. Every transaction reads page 1, so it can stand for any other pages.
   std::vector<PageNumber> changed_pages = {1};
+  ChangeKind kind = ChangeKind::kCommit;  // Used with `state_id`, unless it leaves a tombstone.
 };
 
 // The newest state, published or not.
@@ -117,6 +118,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     std::vector<std::shared_ptr<QueryTrace>> traces;
     std::shared_ptr<Snapshot> snapshot;  // Null if the content is that of the base.
     uint64_t state_id = 0;
+    ChangeKind kind = ChangeKind::kCommit;
     bool is_requested = false;
     bool is_final = false;
     bool precedes_commit = false;  // The process expects to commit again.

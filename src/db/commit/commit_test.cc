@@ -248,10 +248,13 @@ TEST_F(CommitTest, RefusedManifestFailsEverythingBuiltOnIt) {
 
 TEST_F(CommitTest, FlushesStayWithinTheRequestBudget) {
   TestProcess& owner = StartOwner();
+  const TimePoint start_time = runtime_.GetTime();
   for (int index = 0; index < 400; ++index) ASSERT_OK(owner.Increment(1));
+  const size_t record_count = owner.CountRequests(StoreMethod::kPut, kFeedRecordPrefix);
+  EXPECT_LE(record_count, (runtime_.GetTime() - start_time) / 1s + 1);
   EXPECT_GE(owner.engine->GetStats().flush_count, 4);
   EXPECT_EQ(owner.CountRequests(StoreMethod::kPut, "/manifest"), 400);
-  EXPECT_LE(owner.store->GetCounters().put_count, 440);
+  EXPECT_LE(owner.store->GetCounters().put_count - record_count, 440);
   EXPECT_LE(owner.store->GetCounters().put_bytes, 400 * 32 * kKiB);
   EXPECT_EQ(ReadCold(), 401);
 }

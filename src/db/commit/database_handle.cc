@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kWriteIdleInterval = std::chrono::seconds(1);
 
 constexpr Duration kTakeoverRetryDelay = std::chrono::seconds(2);
+constexpr Duration kOpenNameRenewalInterval = std::chrono::seconds(5);
 constexpr Duration kMisplacedIdleTimeout = std::chrono::seconds(5);
 // The loader's tables and the members of a DatabaseHandle.
 constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
@@ -47,7 +48,20 @@ DatabaseHandle::DatabaseHandle(EngineContext& engine, std::string database_name)
       last_use_time_(engine.runtime.GetTime()) {}
 
 Result<DatabaseVersion> DatabaseHandle::BeginRead(const ReadOptions& options) {
+  // A write often follows a read, and must not wait for the feed's record then.
+  if (engine_.IsNode() && engine_.runtime.GetTime() >= next_open_time_.load() &&
+      (options.expects_commit || engine_.IsPlacementNode(name_) || reader_->ReadUnderLease())) {
+    OpenForChanges(options.expects_commit || engine_.scheduler.AllowsOptionalWork());
+  }
   return ReadCurrentVersion(options, engine_.lease && !options.expects_commit);
+}
+
+void DatabaseHandle::OpenForChanges(bool starts_record) {
+  const TimePoint now = engine_.runtime.GetTime();
+  if (now < next_open_time_.load()) return;
+  // Otherwise a write still has to start the record.
+  if (starts_record) next_open_time_ = now + kOpenNameRenewalInterval;
+  engine_.change_recorder.OpenDatabase(name_, starts_record);
 }
 
 Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& options,
@@ -101,6 +115,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
                                                                      WriterSession& session,
                                                                      Duration lock_timeout) {
   engine_.probe.Start();
+  OpenForChanges();
   const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
   if (!options.is_already_validated || !reader_->GetTracker().GetLatest()) {
     RETURN_IF_ERROR(ReadCurrentVersion(options, /*starts_takeover=*/false));
@@ -120,6 +135,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
     const DatabaseVersion& current, const FetchContext& context, WriterSession& session,
     Duration lock_timeout) {
+  OpenForChanges();
   // While a stale transaction held the writer lock, the upgrade of a current one would fail.
   if (const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
       engine_.IsNode() && queue && queue->IsOpen() && queue->GetHeadStateId() != current.state_id) {
@@ -321,6 +337,7 @@ Result<uint64_t> DatabaseHandle::ReleaseForSuccessor() {
 
 Status DatabaseHandle::TakeOverReleased(uint64_t released_epoch) {
   RecordUse();
+  OpenForChanges();
   ownership_.ClaimReservation(released_epoch);
   RETURN_IF_ERROR(reader_->GetTracker().Refresh());
   const auto check_manifest = [&](const Manifest& manifest) {

@@ -10,6 +10,7 @@ namespace coldpage {
 class DatabaseHandle final : public Database, public std::enable_shared_from_this<DatabaseHandle> {
  public:
   DatabaseHandle(EngineContext& engine, std::string database_name);
+  ~DatabaseHandle() override { engine_.change_recorder.CloseDatabase(name_); }
 
   const std::string& GetName() const override { return name_; }
   Result<DatabaseVersion> BeginRead(const ReadOptions& options) override;
@@ -33,6 +34,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Ownership& GetOwnership() { return ownership_; }
   Maintenance& GetMaintenance() { return maintenance_; }
 
+  // See ChangeRecorder::OpenDatabase. Takes no lock if it was called recently.
+  void OpenForChanges(bool starts_record = true);
   // Called after each saved commit and takeover.
   void RecordWrite();
   void RecordUse() { last_use_time_ = engine_.runtime.GetTime(); }
@@ -98,6 +101,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   std::atomic<int> waiting_rewrite_count_ = 0;
   std::atomic<TimePoint> last_write_time_ = TimePoint::min();
   std::atomic<TimePoint> idle_writer_time_ = TimePoint::min();
+  std::atomic<TimePoint> next_open_time_ = TimePoint::min();
   std::atomic<TimePoint> hint_time_ = TimePoint::min();
   std::atomic<bool> has_stored_hints_ = false;
   std::atomic<bool> has_deferred_work_ = false;

@@ -4,6 +4,7 @@
 
 #include "cache/preload_store.h"
 #include "db/base/change_log.h"
+#include "db/base/change_recorder.h"
 #include "db/base/clock_calibrator.h"
 #include "db/base/memory_pool.h"
 #include "db/base/name_log.h"
@@ -36,6 +37,8 @@ struct EngineCounters {
 struct EngineContext {
   static constexpr size_t kMaxConcurrentFlushCount = 32;
   static constexpr size_t kMaxConcurrentCompactionCount = 4;
+  // Without a lease, each transaction reads the manifest, which a new feed record overlaps.
+  static constexpr Duration kUnleasedOpenNameTimeout = std::chrono::seconds(20);
 
   EngineContext(EngineOptions engine_options, std::shared_ptr<TieredCache> shared_cache)
       : options(std::move(engine_options)), cache(std::move(shared_cache)) {
@@ -99,8 +102,13 @@ struct EngineContext {
   StopSignal shutdown{runtime};     // Ends periodic work and refuses new writers.
   StopSignal destruction{runtime};  // Also ends the resolution of manifest writes.
   StoreFormatTracker store_format{options, scheduler};
+  ChangeRecorder change_recorder{
+      scheduler, options.limits.feed_record_lifetime,
+      options.lease ? options.limits.idle_timeout : kUnleasedOpenNameTimeout,
+      [this] { return store_format.GetFeatures().has_change_feed; }};
   LeaseRevoker revoker{scheduler, tasks, shutdown};
-  StoreProbe probe{scheduler, store_format, revoker, tasks};
+  StoreProbe probe{scheduler, store_format, revoker, tasks,
+                   [this] { change_recorder.StoreIfDue(); }};
   ClockCalibrator clock_calibrator{scheduler};
   std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
   FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};

@@ -6,6 +6,7 @@
 #include "db/manifest/catalog_markers.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/manifest_transition.h"
+#include "fetch/retry_policy.h"
 #include "format/keys.h"
 #include "util/backoff.h"
 #include "util/exceptions.h"
@@ -64,6 +65,70 @@ std::optional<WriteOutcome> ResolveRefusal(EngineContext& engine, const StoredMa
   return WriteOutcome{std::make_shared<StoredManifest>(StoredManifest{sent}), *current};
 }
 
+// Returns nullopt if the feed does not report this write.
+std::optional<DatabaseChange> DescribeChange(const Manifest& base, const Manifest& next,
+                                             ChangeKind kind, const StoreRequest& request) {
+  // A process can learn of a finalization from the manifest, before it reads the store's format.
+  if (next.state_id() == base.state_id() ||
+      GetManifestFormatVersion(request.body.view()) < kNewestManifestFormatVersion) {
+    return std::nullopt;
+  }
+  return DatabaseChange{next.database_name(), next.state_version(),
+                        next.state() == Manifest::LIVE ? kind : ChangeKind::kDelete,
+                        next.state_time()};
+}
+
+// Like a manifest write, it continues until the store has given a definite reply.
+Status WaitUntilOpen(EngineContext& engine, ChangeRecorder::PendingChange& change) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = change.WaitUntilOpen(engine.options.limits.write_attempt_timeout);
+    if (status.ok()) return status;
+    if (engine.lease) engine.lease->ReportFailedWrite();
+    const Duration delay =
+        kManifestWriteBackoff.ComputeDelay(attempt_count, engine.runtime.GenerateRandom());
+    if (!IsTransientError(status.code()) || !engine.destruction.SleepFor(delay)) return status;
+  }
+}
+
+WriteOutcome SendManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
+                          const StoreRequest& request, const std::shared_ptr<QueryTrace>& trace) {
+  const Duration first_timeout = engine.options.limits.write_attempt_timeout;
+  FetchOptions options{.context = {Priority::kControl, trace, "commit"},
+                       .tenant = next.database_name(),
+                       .should_retry = false,
+                       .timeout = first_timeout};
+  bool may_have_applied = false;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<StoreResponse> response = engine.scheduler.Execute(request, options);
+    if (response.ok()) {
+      if (engine.lease) engine.lease->ReportSavedWrite();
+      if (auto key = FindUnneededCatalogMarker(base.manifest.state(), next)) {
+        StartMarkerDeletion(engine, *std::move(key));
+      }
+      return {DescribeSavedManifest(engine, std::move(next), request, *response)};
+    }
+    if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed) {
+      engine.lease->ReportFailedWrite();
+    }
+    if (response.status().code() == StatusCode::kPreconditionFailed) {
+      if (auto outcome = ResolveRefusal(engine, base, next, may_have_applied)) return *outcome;
+      may_have_applied = true;
+    } else if (MayStillApply(response.status())) {
+      may_have_applied = true;
+    } else if (!may_have_applied) {
+      return {response.status()};
+    }
+    const Duration delay =
+        kManifestWriteBackoff.ComputeDelay(attempt_count, engine.runtime.GenerateRandom());
+    if (!engine.destruction.SleepFor(delay)) {
+      return {MakeUnknownError(next, response.status().message())};
+    }
+    // An outage is no sign of a slow store, and a longer timeout would outlast it.
+    if (engine.lease && engine.lease->IsCutOff() && !engine.lease->IsStoreReplying()) continue;
+    options.timeout = std::min(2 * options.timeout, kMaxTimeoutFactor * first_timeout);
+  }
+}
+
 }  // namespace
 
 Status ResolveOutcome(const Manifest& sent, const Manifest& current) {
@@ -104,8 +169,9 @@ ManifestPointer DescribeSavedManifest(const EngineContext& engine, Manifest save
 }
 
 WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
-                           const std::shared_ptr<QueryTrace>& trace) {
+                           ChangeKind kind, const std::shared_ptr<QueryTrace>& trace) {
   std::optional<StoreRequest> request;
+  std::optional<ChangeRecorder::PendingChange> change;
   // The caller must assume that an exception has followed the send.
   Status preparation = CatchExceptions([&]() -> Status {
     if (Status status = ValidateTransition(base.manifest, next); !status.ok()) {
@@ -113,45 +179,20 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
       return status;
     }
     ASSIGN_OR_RETURN(request, CreateManifestRequest(base, next, engine.store_format.GetFeatures()));
+    if (auto description = DescribeChange(base.manifest, next, kind, *request)) {
+      change.emplace(engine.change_recorder, *std::move(description), next.write_time());
+      RETURN_IF_ERROR(WaitUntilOpen(engine, *change));
+    }
     return WriteCatalogMarker(engine.scheduler, base.manifest.state(), next,
                               {.context = {Priority::kControl, trace, "catalog marker"}});
   });
-  if (!preparation.ok()) return {std::move(preparation)};
-  const Duration first_timeout = engine.options.limits.write_attempt_timeout;
-  FetchOptions options{.context = {Priority::kControl, trace, "commit"},
-                       .tenant = next.database_name(),
-                       .should_retry = false,
-                       .timeout = first_timeout};
-  bool may_have_applied = false;
-  for (int attempt_count = 1;; ++attempt_count) {
-    const Result<StoreResponse> response = engine.scheduler.Execute(*request, options);
-    if (response.ok()) {
-      if (engine.lease) engine.lease->ReportSavedWrite();
-      if (auto key = FindUnneededCatalogMarker(base.manifest.state(), next)) {
-        StartMarkerDeletion(engine, *std::move(key));
-      }
-      return {DescribeSavedManifest(engine, std::move(next), *request, *response)};
-    }
-    if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed) {
-      engine.lease->ReportFailedWrite();
-    }
-    if (response.status().code() == StatusCode::kPreconditionFailed) {
-      if (auto outcome = ResolveRefusal(engine, base, next, may_have_applied)) return *outcome;
-      may_have_applied = true;
-    } else if (MayStillApply(response.status())) {
-      may_have_applied = true;
-    } else if (!may_have_applied) {
-      return {response.status()};
-    }
-    const Duration delay =
-        kManifestWriteBackoff.ComputeDelay(attempt_count, engine.runtime.GenerateRandom());
-    if (!engine.destruction.SleepFor(delay)) {
-      return {MakeUnknownError(next, response.status().message())};
-    }
-    // An outage is no sign of a slow store, and a longer timeout would outlast it.
-    if (engine.lease && engine.lease->IsCutOff() && !engine.lease->IsStoreReplying()) continue;
-    options.timeout = std::min(2 * options.timeout, kMaxTimeoutFactor * first_timeout);
+  WriteOutcome outcome = preparation.ok()
+                             ? SendManifest(engine, base, std::move(next), *request, trace)
+                             : WriteOutcome{std::move(preparation)};
+  if (change && outcome.saved.status().code() != StatusCode::kCommitUnknown) {
+    change->Finish(outcome.saved.ok());
   }
+  return outcome;
 }
 
 }  // namespace coldpage

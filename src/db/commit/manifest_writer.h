@@ -36,8 +36,9 @@ Result<StoreRequest> CreateManifestRequest(const StoredManifest& base, const Man
 ManifestPointer DescribeSavedManifest(const EngineContext& engine, Manifest saved,
                                       const StoreRequest& request, const StoreResponse& response);
 
-// Replaces `base` with `next`. Blocks until the outcome is known or the engine is destroyed.
+// Replaces `base` with `next`. Blocks until the outcome is known or the engine is destroyed. If the
+// pages of a live database change, the change feed gets `kind`.
 WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
-                           const std::shared_ptr<QueryTrace>& trace);
+                           ChangeKind kind, const std::shared_ptr<QueryTrace>& trace);
 
 }  // namespace coldpage

@@ -120,6 +120,11 @@ TEST_F(ReadTest, IdleDatabaseIsEvictedAndCostsNoRequests) {
   node.store->ResetCounters();
   runtime_.SleepFor(118 * 255ms);
   EXPECT_EQ(node.engine->GetStats().open_database_count, 0);
+  // One record of the change feed closes the name.
+  EXPECT_EQ(node.store->GetCounters().request_count, 119);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kPut, kFeedRecordPrefix), 1);
+  node.store->ResetCounters();
+  runtime_.SleepFor(118 * 255ms);
   // Only the lease polls remain, one every 255 ms.
   EXPECT_EQ(node.store->GetCounters().request_count, 118);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "nodes/a"), 118);

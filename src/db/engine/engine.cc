@@ -1,6 +1,7 @@
 #include "db/engine/engine.h"
 
 #include "db/commit/cleanup_markers.h"
+#include "db/commit/feed_collector.h"
 #include "db/commit/release_requests.h"
 #include "db/commit/routing_state.h"
 #include "db/lifecycle/cleanup.h"
@@ -180,6 +181,7 @@ Status Engine::Start() {
   });
   const ProtocolLimits& limits = context_.options.limits;
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
+    context_.change_recorder.StoreIfDue();
     if (preloader_) preloader_->StartPassesIfDue();
     if (context_.options.expects_later_commit) {
       for (const auto& database : registry_.ListDatabases()) {
@@ -248,9 +250,13 @@ void Engine::RunDueCleanups(bool is_background) {
     // A node, or an owner that still runs, is never this late.
     return overdue_time > 2 * interval && (is_background || ++other_count <= kMaxOtherCleanupCount);
   };
-  const Status status =
-      CleanMarkedDatabases({.is_selected = is_selected, .is_brief = !is_background});
-  if (!status.ok()) GetLogger().info("cannot list the due cleanups: {}", status.ToString());
+  std::ignore = RunInParallel(context_.runtime, 2, 2, [&](size_t index) {
+    const Status status =
+        index == 0 ? CleanMarkedDatabases({.is_selected = is_selected, .is_brief = !is_background})
+                   : MaintainNeglectedFeed(context_);
+    if (!status.ok()) GetLogger().info("cannot list the due cleanups: {}", status.ToString());
+    return Status();
+  });
 }
 
 void Engine::StartPeriodicTask(std::string_view name, Duration interval,
@@ -342,9 +348,17 @@ Status Engine::Shutdown() {
       status = std::move(lease_status);
     }
   }
-  if (const Status log_status = context_.change_log.StoreChanges(); !log_status.ok()) {
-    GetLogger().info("nodes will not preload the changed databases: {}", log_status.ToString());
-  }
+  std::ignore = RunInParallel(context_.runtime, 2, 2, [this](size_t index) {
+    const Status log_status =
+        index == 0 ? context_.change_recorder.Close() : context_.change_log.StoreChanges();
+    if (!log_status.ok()) {
+      GetLogger().info("{}: {}",
+                       index == 0 ? "the change feed will be late"
+                                  : "nodes will not preload the changed databases",
+                       log_status.ToString());
+    }
+    return Status();
+  });
   context_.marker_deletions.WaitForTasks();
   shutdown_result_.SetValue(status);
   return status;

@@ -57,6 +57,7 @@ Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
                          const std::function<Status(WriteAccess&)>& write,
                          LiveOwnerAction live_owner_action) {
   database.GetEngine().probe.Start();
+  if (starts_new_epoch) database.OpenForChanges();
   RETURN_IF_ERROR(database.GetReader().GetTracker().Refresh());
   return RunValidatedExclusiveWrite(database, starts_new_epoch, check_manifest, write,
                                     live_owner_action);
@@ -66,6 +67,7 @@ Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoc
                                   const ManifestCheck& check_manifest,
                                   const std::function<Status(WriteAccess&)>& write,
                                   LiveOwnerAction live_owner_action) {
+  if (starts_new_epoch) database.OpenForChanges();
   std::optional<uint64_t> first_lineage_id;
   for (int attempt_count = 1;; ++attempt_count) {
     const bool is_request =
@@ -125,7 +127,8 @@ std::shared_ptr<UploadBatch> StartLongUploads(DatabaseHandle& database, CommitQu
 }
 
 Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
-                                           Content content, std::shared_ptr<UploadBatch> uploads,
+                                           ChangeKind kind, Content content,
+                                           std::shared_ptr<UploadBatch> uploads,
                                            const std::optional<ImportSource>& import_source,
                                            std::optional<uint64_t> max_bytes) {
   EngineContext& engine = database.GetEngine();
@@ -161,7 +164,8 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
              RetainReplacedContent(base->manifest, *archived, engine.options, next);
            },
        .uploads = std::move(uploads),
-       .is_final = true});
+       .is_final = true,
+       .kind = kind});
 }
 
 Status RunCompaction(DatabaseHandle& database, LiveOwnerAction live_owner_action,

@@ -37,7 +37,8 @@ std::shared_ptr<UploadBatch> StartLongUploads(DatabaseHandle& database, CommitQu
 // Replaces all pages by `content`, retains the pages that it replaces, and writes `owner = none`.
 // Requires exclusive access in a new epoch.
 Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
-                                           Content content, std::shared_ptr<UploadBatch> uploads,
+                                           ChangeKind kind, Content content,
+                                           std::shared_ptr<UploadBatch> uploads,
                                            const std::optional<ImportSource>& import_source = {},
                                            std::optional<uint64_t> max_bytes = {});
 

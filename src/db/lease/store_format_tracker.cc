@@ -97,7 +97,8 @@ Result<FormatObject> InferFormatObject(FetchScheduler& scheduler) {
     if (manifest.ok()) return FormatObject();
     if (manifest.status().code() != StatusCode::kNotFound) return manifest.status();
   }
-  return FormatObject{.format = kNewestStoreFormat, .flags = kHasCatalogMarkers | kHasRangeShards};
+  return FormatObject{.format = kNewestStoreFormat,
+                      .flags = kHasCatalogMarkers | kHasRangeShards | kHasChangeFeed};
 }
 
 Result<FormatObject> ReadOrInferFormatObject(FetchScheduler& scheduler) {

@@ -12,9 +12,14 @@ namespace coldpage {
 // for a process, or again after a failure. Thread-safe.
 class StoreProbe {
  public:
+  // `on_format` is optional, and runs as soon as the store's format is known.
   StoreProbe(FetchScheduler& scheduler, StoreFormatTracker& store_format, LeaseRevoker& revoker,
-             TaskGroup& tasks)
-      : scheduler_(scheduler), store_format_(store_format), revoker_(revoker), tasks_(tasks) {}
+             TaskGroup& tasks, Task on_format = nullptr)
+      : scheduler_(scheduler),
+        store_format_(store_format),
+        revoker_(revoker),
+        tasks_(tasks),
+        on_format_(std::move(on_format)) {}
 
   // Does not block. No manifest or lease is written before the future reports success.
   Future<Status> Start() {
@@ -37,6 +42,7 @@ class StoreProbe {
     RETURN_IF_ERROR(RunInParallel(scheduler_.GetRuntime(), 3, 3, [&](size_t index) {
       if (index == 0) return ProbeConditionalWrites(scheduler_);
       if (index == 1) format_status = store_format_.PrepareForWrites();
+      if (index == 1 && format_status.ok() && on_format_) on_format_();
       if (index == 2) race_status = ProbeRacingWrites(scheduler_);
       return Status();  // If several fail, the first probe's error names the cause.
     }));
@@ -49,6 +55,7 @@ class StoreProbe {
   StoreFormatTracker& store_format_;
   LeaseRevoker& revoker_;
   TaskGroup& tasks_;
+  const Task on_format_;
   Mutex mutex_;
   std::optional<Future<Status>> result_ GUARDED_BY(mutex_);
 };

@@ -69,7 +69,7 @@ Status CreateDatabase(Engine& engine, const std::string& database_name) {
           {.method = StoreMethod::kDelete, .key = GetBootHintKey(database_name)}, {}));
       RETURN_IF_ERROR(DeleteHydrationCopy(engine.GetScheduler(), database_name));
     }
-    RETURN_IF_ERROR(PublishReplacement(*database, *access.queue, {}, nullptr));
+    RETURN_IF_ERROR(PublishReplacement(*database, *access.queue, ChangeKind::kCreate, {}, nullptr));
     database->GetEngine().change_log.RecordChange(database_name);
     return {};
   };

@@ -41,6 +41,7 @@ TEST_F(CleanupTest, ExpiredVersionsAreDeletedAndDryRunPredictsIt) {
   for (int index = 0; index < 3; ++index) RewriteAllPages(*tool_);
   EXPECT_EQ(Collect().deleted_object_count, 0);
   PassRetention();
+  runtime_.SleepFor(1min);  // The writer's last records of the change feed are stored by then.
   const std::vector<std::string> keys = store_.ListKeys();
   const CleanupReport predicted = Collect(true);
   EXPECT_EQ(store_.ListKeys(), keys);

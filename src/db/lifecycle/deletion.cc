@@ -211,7 +211,8 @@ Result<UndeleteReport> UndeleteDatabase(Engine& engine, const std::string& datab
     ASSIGN_OR_RETURN(saved, access.queue->Publish({.state_id = engine.GetRuntime().GenerateRandom(),
                                                    .edit = edit,
                                                    .uploads = uploads,
-                                                   .is_final = true}));
+                                                   .is_final = true,
+                                                   .kind = ChangeKind::kUndelete}));
     report = {DescribeDeletion(entry), saved->manifest.state_version(), revokes_tokens};
     return {};
   };

@@ -145,8 +145,9 @@ Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& databas
   const auto restore = [&](WriteAccess& access) -> Status {
     ASSIGN_OR_RETURN(content, PrepareRestore(*database, archive, access.queue->GetBase(),
                                              version_selector, report.source));
-    ASSIGN_OR_RETURN(saved, PublishReplacement(*database, *access.queue, std::move(content),
-                                               access.queue->StartUploads(context)));
+    ASSIGN_OR_RETURN(saved,
+                     PublishReplacement(*database, *access.queue, ChangeKind::kRestore,
+                                        std::move(content), access.queue->StartUploads(context)));
     return {};
   };
   RETURN_IF_ERROR(RunValidatedExclusiveWrite(*database, true, CheckIsLive, restore));

@@ -112,7 +112,10 @@ TEST_F(LifecycleTest, ForkTakesFiveRoundsAndUploadsOnlyManifests) {
   const TimePoint start_time = runtime_.GetTime();
   ASSERT_OK(ForkDatabase(engine_, "source", "second", {.stores_size_class = false}));
   EXPECT_LE(runtime_.GetTime() - start_time, 5 * kStoreDelay);
-  EXPECT_EQ(tool_->store->GetCounters().put_count, 4);
+  // One record of the change feed opens the name, and one can report the first fork.
+  const size_t record_count = tool_->CountRequests(StoreMethod::kPut, kFeedRecordPrefix);
+  EXPECT_LE(record_count, 2);
+  EXPECT_EQ(tool_->store->GetCounters().put_count - record_count, 4);
   EXPECT_EQ(tool_->CountRequests(StoreMethod::kPut, "catalog/"), 1);
   EXPECT_EQ(tool_->CountRequests(StoreMethod::kPut, "cleanup/"), 1);
   EXPECT_TRUE(store_.GetObject(GetBootHintKey("second")));

@@ -1,5 +1,6 @@
 #include "db/lifecycle/upgrade.h"
 
+#include "db/commit/feed_collector.h"
 #include "db/commit/manifest_writer.h"
 #include "db/commit/time_barrier.h"
 #include "db/lease/old_holders.h"
@@ -48,7 +49,7 @@ Status StoreNewestFormat(EngineContext& context) {
 }
 
 // Makes one attempt.
-Status TryUpgradeManifest(EngineContext& context, const std::string& database_name) {
+Status TryUpgradeManifest(EngineContext& context, const std::string& database_name, bool has_feed) {
   // A damaged manifest reads as absent here. No release can parse it.
   ASSIGN_OR_RETURN(const ManifestPointer stored,
                    ReadReplaceableManifest(context.scheduler, database_name));
@@ -56,6 +57,16 @@ Status TryUpgradeManifest(EngineContext& context, const std::string& database_na
   RETURN_IF_ERROR(WriteCatalogMarker(context.scheduler, Manifest::ABSENT, stored->manifest,
                                      MakeUpgradeFetchOptions()));
   if (stored->format_version >= kNewestManifestFormatVersion) return {};
+  // A process that had not seen the first finalization has created this database unreported.
+  std::optional<ChangeRecorder::PendingChange> change;
+  if (has_feed) {
+    const Manifest& manifest = stored->manifest;
+    change.emplace(context.change_recorder,
+                   DatabaseChange{database_name, manifest.state_version(), ChangeKind::kUnknown,
+                                  manifest.state_time()},
+                   context.GetUnixMilliseconds());
+    RETURN_IF_ERROR(change->WaitUntilOpen(context.options.limits.commit_timeout));
+  }
   // Unlike a takeover, a barrier fails no running transaction or import.
   if (stored->manifest.owner().id() != kBackupOwnerId)
     return WriteBarrier(context, *stored).status();
@@ -66,9 +77,9 @@ Status TryUpgradeManifest(EngineContext& context, const std::string& database_na
   return context.scheduler.Execute(request, MakeUpgradeFetchOptions()).status();
 }
 
-Status UpgradeManifest(EngineContext& context, const std::string& database_name) {
+Status UpgradeManifest(EngineContext& context, const std::string& database_name, bool has_feed) {
   for (int attempt_count = 1;; ++attempt_count) {
-    Status status = TryUpgradeManifest(context, database_name);
+    Status status = TryUpgradeManifest(context, database_name, has_feed);
     const bool is_conflict = status.code() == StatusCode::kPreconditionFailed;
     if (attempt_count == kMaxUpgradeAttemptCount ||
         !(is_conflict || IsTransientError(status.code()))) {
@@ -81,20 +92,22 @@ Status UpgradeManifest(EngineContext& context, const std::string& database_name)
 
 // Continues past a failed database.
 Status UpgradeManifests(Engine& engine) {
+  ASSIGN_OR_RETURN(const StoredFeedHead feed, ReadFeedHead(engine.GetContext()));
+  const bool has_feed = feed.head.start_time != FeedHead::kNotStarted;
   Mutex mutex;
   Status last_error;
   uint64_t failure_count = 0;
   RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), {}, [&](const NameBatch& batch) {
     const std::vector<std::string>& names = batch.names;
-    return RunInParallel(engine.GetRuntime(), names.size(), kManifestUpgradeConcurrency,
-                         [&](size_t index) {
-                           const Status status = UpgradeManifest(engine.GetContext(), names[index]);
-                           if (status.ok()) return Status();
-                           const MutexLock lock(mutex);
-                           ++failure_count;
-                           last_error = status.AddContext(names[index]);
-                           return Status();
-                         });
+    return RunInParallel(
+        engine.GetRuntime(), names.size(), kManifestUpgradeConcurrency, [&](size_t index) {
+          const Status status = UpgradeManifest(engine.GetContext(), names[index], has_feed);
+          if (status.ok()) return Status();
+          const MutexLock lock(mutex);
+          ++failure_count;
+          last_error = status.AddContext(names[index]);
+          return Status();
+        });
   }));
   if (failure_count == 0) return {};
   return last_error.AddContext(fmt::format("{} failed, the last of them", failure_count));
@@ -127,8 +140,11 @@ Status FinalizeUpgrade(Engine& engine) {
   // After this wait, the listing has each name that a node has created with an earlier version.
   if (!upgrade.leases.empty()) context.runtime.SleepFor(kFormatAdoptionTime);
   Status status = UpgradeManifests(engine);
-  if (status.ok())
-    status = context.store_format.RaiseFormat(kNewestStoreFormat, kHasCatalogMarkers);
+  if (status.ok()) status = StartChangeFeed(context);
+  if (status.ok()) {
+    status =
+        context.store_format.RaiseFormat(kNewestStoreFormat, kHasCatalogMarkers | kHasChangeFeed);
+  }
   if (status.ok()) status = SendMarkerRequest(context.scheduler, StoreMethod::kDelete);
   if (status.ok()) return {};
   return status.AddContext(

@@ -1,6 +1,7 @@
 #include "db/transfer/backup.h"
 
 #include "db/base/store_id.h"
+#include "db/commit/feed_collector.h"
 #include "db/commit/manifest_writer.h"
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/catalog.h"
@@ -245,6 +246,13 @@ Status Backup::Prepare() {
   ASSIGN_OR_RETURN(const StoreFormat format,
                    CopyFormatObject(stores_.source.scheduler, stores_.destination));
   destination_features_ = GetStoreFeatures(format);
+  // A copy has the times of its source, so no record of the destination's feed can cover it.
+  const Result<StoreFlags> flags =
+      StoreFormatTracker(stores_.source.options, stores_.destination).ReadStoreFlags();
+  if (flags.status().code() != StatusCode::kCorrupt) RETURN_IF_ERROR(flags);
+  if (!flags.ok() || (*flags & kHasChangeFeed) != 0) {
+    RETURN_IF_ERROR(StopChangeFeed(stores_.destination));
+  }
   return stores_.source.scheduler.ListAll(
       {.key = "fleet/"}, MakeBackupFetchOptions(), [&](const StoreResponse& page) {
         return RunInParallel(stores_.source.runtime, page.objects.size(),

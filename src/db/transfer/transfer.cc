@@ -69,8 +69,9 @@ Result<ManifestPointer> ReplaceDatabase(
       StartLongUploads(database, *access.queue, GetTransferContext());
   ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
   ASSIGN_OR_RETURN(ManifestPointer saved,
-                   PublishReplacement(database, *access.queue, std::move(content), uploads,
-                                      import_source, max_bytes));
+                   PublishReplacement(database, *access.queue,
+                                      import_source ? ChangeKind::kImport : ChangeKind::kFork,
+                                      std::move(content), uploads, import_source, max_bytes));
   if (follows_unfinished_attempt) database.GetMaintenance().ScheduleCleanup();
   StartMarkerDeletion(engine, std::move(marker_key));
   return saved;

@@ -169,7 +169,8 @@ class DatabaseUpdate {
       next.mutable_import_source()->set_metadata_hash(hash);
     };
     return RunValidatedExclusiveWrite(database_, true, check_base_, [&](WriteAccess& access) {
-      return access.queue->Publish({.edit = edit, .is_final = true}).status();
+      return access.queue->Publish({.edit = edit, .is_final = true, .kind = ChangeKind::kImport})
+          .status();
     });
   }
 

@@ -26,6 +26,7 @@ int GetHttpStatusCode(StatusCode code) {
     case StatusCode::kCommitNotAllowed:
       return kCommitNotAllowedStatusCode;
     case StatusCode::kSnapshotExpired:
+    case StatusCode::kCursorExpired:
       return 410;
     case StatusCode::kLimitExceeded:
       return 413;

@@ -30,6 +30,7 @@ std::vector<std::string_view> GetParameterNames(const HttpExchange& exchange) {
     return GetDatabaseRouteParameters(GetRouteName(exchange));
   }
   if (path == "/admin/databases") return {"prefix"};
+  if (path == "/admin/changes") return {"cursor"};
   if (path == "/admin/caches/drop") return {"keep"};
   if (path.starts_with(GetReleasePathPrefix(ReleaseCondition::kForReader))) {
     return {kForReaderParameter};

@@ -1,0 +1,291 @@
+#include "db/lifecycle/fleet_feed.h"
+
+#include "db/commit/feed_collector.h"
+#include "db/lifecycle/deletion.h"
+#include "db/lifecycle/upgrade.h"
+#include "tests/support/engine_fixture.h"
+
+namespace coldpage {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+bool IsFeedRecordWrite(const StoreRequest& request) {
+  return request.method == StoreMethod::kPut && request.key.starts_with(kFeedRecordPrefix);
+}
+
+class FleetFeedTest : public EngineFixture {
+ protected:
+  FleetFeedTest() : reader_(StartProcess()) {
+    runtime_.SleepFor(1min);
+    EXPECT_THAT(ReadEntries(), ElementsAre("tenant create 1"));
+  }
+
+  // Returns "NAME KIND VERSION" for each entry after the previous call.
+  std::vector<std::string> ReadEntries() {
+    std::vector<std::string> entries;
+    for (bool has_more = true; has_more;) {
+      const FleetChanges page = GetValueOrThrow(ReadFleetChanges(*reader_.engine, cursor_));
+      for (const DatabaseChange& change : page.changes) {
+        entries.push_back(fmt::format("{} {} {}", change.database_name,
+                                      GetChangeKindName(change.kind), change.version));
+      }
+      cursor_ = page.cursor;
+      has_more = page.has_more;
+    }
+    return entries;
+  }
+  std::string DescribeState(std::string_view kind, const std::string& name = kTenant) {
+    return fmt::format("{} {} {}", name, kind, GetManifest(name).state_version());
+  }
+  std::optional<std::set<std::string>> ListChangedNames(WallTime time) {
+    return GetValueOrThrow(ListDatabasesChangedSince(*reader_.engine, time));
+  }
+  StatusCode GetReadCode(const std::string& cursor) {
+    return ReadFleetChanges(*reader_.engine, cursor).status().code();
+  }
+  // Stores a record with the changes of `count` databases.
+  void StoreChanges(const std::string& prefix, size_t count) {
+    FeedRecord record;
+    for (size_t index = 0; index < count; ++index) {
+      record.changes.push_back({fmt::format("{}{}", prefix, index), 1, ChangeKind::kCommit,
+                                ToWholeMilliseconds(runtime_.GetWallTime().time_since_epoch())});
+    }
+    ASSERT_OK(store_.ApplyRequest(
+        MakeFeedRecordRequest({.writer_id = runtime_.GenerateRandom()}, record)));
+  }
+  // Only manifest requests and reads reach the store from now on.
+  static void LoseRecords(const TestProcess& process, const StoreFault& manifest_fault = {}) {
+    process.store->SetFaultHook([manifest_fault](const StoreRequest& request) {
+      if (IsFeedRecordWrite(request)) return StoreFault::Fail();
+      return IsManifestWrite(request) ? manifest_fault : StoreFault();
+    });
+  }
+  size_t CountRecords() { return store_.ListKeys(std::string(kFeedRecordPrefix)).size(); }
+
+  TestProcess& reader_;
+  std::string cursor_;
+};
+
+TEST_F(FleetFeedTest, EachKindOfChangeIsReportedOnceWithItsVersion) {
+  Engine& engine = *tool_->engine;
+  const auto expect_entry = [&](std::string_view kind, const std::string& name = kTenant) {
+    runtime_.SleepFor(1500ms);
+    EXPECT_THAT(ReadEntries(), ElementsAre(DescribeState(kind, name)));
+  };
+  ASSERT_OK(StartNode("a").Increment());
+  expect_entry("commit");
+  ASSERT_OK(tool_->Increment());
+  expect_entry("commit");
+  ASSERT_OK(ForkDatabase(engine, kTenant, "fork", {}));
+  expect_entry("fork", "fork");
+  ASSERT_OK(RestoreDatabase(engine, kTenant, "1"));
+  expect_entry("restore");
+  ASSERT_OK(DeleteDatabase(engine, kTenant, {}));
+  expect_entry("delete");
+  ASSERT_OK(UndeleteDatabase(engine, kTenant, {}));
+  expect_entry("undelete");
+  ASSERT_OK(CompactDatabase(engine, kTenant));
+  ASSERT_OK(StartNode("b").Read());
+  runtime_.SleepFor(30min);
+  EXPECT_THAT(ReadEntries(), IsEmpty());
+  EXPECT_EQ(CountRecords(), 0);
+}
+
+TEST_F(FleetFeedTest, CommitOfANodeWaitsForNoRecord) {
+  TestProcess& node = StartNode("a");
+  runtime_.SleepFor(5s);
+  const auto measure_commit = [&] {
+    const TimePoint start_time = runtime_.GetTime();
+    EXPECT_OK(node.Increment());
+    return runtime_.GetTime() - start_time;
+  };
+  EXPECT_LT(measure_commit(), 2 * kStoreDelay + 10ms);  // The manifest's read and write.
+  for (const Duration idle_time : {1s, 30s, 45s, 600s}) {
+    runtime_.SleepFor(idle_time);
+    EXPECT_LT(measure_commit(), kStoreDelay + 10ms);
+  }
+  ASSERT_OK(CreateDatabase(*tool_->engine, "other"));
+  ASSERT_OK(node.Read("other"));
+  runtime_.SleepFor(150ms);
+  const TimePoint start_time = runtime_.GetTime();
+  ASSERT_OK(node.Increment(0, "other"));
+  EXPECT_LT(runtime_.GetTime() - start_time, kStoreDelay + 10ms);
+}
+
+TEST_F(FleetFeedTest, CommitIsNotSentWithoutARecord) {
+  TestProcess& writer = StartProcess();
+  writer.store->SetFaultHook([](const StoreRequest& request) {
+    return IsFeedRecordWrite(request) ? StoreFault::Fail(StatusCode::kPermissionDenied)
+                                      : StoreFault();
+  });
+  EXPECT_EQ(writer.Increment().status().code(), StatusCode::kPermissionDenied);
+  EXPECT_EQ(writer.CountRequests(StoreMethod::kPut, "/manifest"), 0);
+}
+
+TEST_F(FleetFeedTest, UnreportedCommitIsRecoveredWithinAMinute) {
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Increment());
+  runtime_.SleepFor(2s);
+  ReadEntries();
+  LoseRecords(writer);
+  const WallTime start_time = runtime_.GetWallTime();
+  ASSERT_OK(writer.Increment());
+  EXPECT_EQ(ListChangedNames(start_time), std::set{kTenant});
+  runtime_.SleepFor(45s);
+  EXPECT_THAT(ReadEntries(), ElementsAre(DescribeState("unknown")));
+  EXPECT_EQ(CountRecords(), 0);
+  EXPECT_EQ(ListChangedNames(start_time), std::set{kTenant});
+}
+
+TEST_F(FleetFeedTest, WriteThatArrivesAfterTheRecoveryIsRefusedOrReported) {
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Increment());
+  LoseRecords(writer, StoreFault::HoldRequest());
+  const auto commit = StartTask([&] { return writer.Increment(); });
+  runtime_.SleepFor(1h);
+  ReadEntries();
+  EXPECT_EQ(CountRecords(), 0);
+  LoseRecords(writer);
+  writer.store->ReleaseHeldRequests();
+  runtime_.SleepFor(1min);
+  EXPECT_EQ(ReadCold(), 1);
+  writer.Reconnect();
+  runtime_.SleepFor(20s);
+  EXPECT_EQ(ReadCold(), 2);
+  EXPECT_THAT(ReadEntries(), testing::Contains(DescribeState("commit")));
+}
+
+TEST_F(FleetFeedTest, CreationThatArrivesAfterTheRecoveryIsReported) {
+  TestProcess& writer = StartProcess();
+  writer.FailManifestWrites(StoreFault::HoldRequest(), 100'000);
+  const auto creation = StartTask([&] { return CreateDatabase(*writer.engine, "late"); });
+  runtime_.SleepFor(5s);
+  LoseRecords(writer, StoreFault::HoldRequest());
+  for (int minute = 0; minute < 3; ++minute) {
+    runtime_.SleepFor(1min);
+    EXPECT_THAT(ReadEntries(), IsEmpty());
+  }
+  LoseRecords(writer);
+  writer.store->ReleaseHeldRequests();
+  runtime_.SleepFor(25s);
+  EXPECT_THAT(ReadEntries(), ElementsAre("late unknown 1"));
+}
+
+TEST_F(FleetFeedTest, RelayStoresTheChangesOfAnotherProcess) {
+  TestProcess& node = StartNode("a");
+  TestProcess& relay = StartNode("b");
+  ChangeRecorder& recorder = node.engine->GetContext().change_recorder;
+  for (const bool is_reachable : {true, false}) {
+    const auto send = [&](const std::string& bytes) {
+      if (!is_reachable) return Status(StatusCode::kUnavailable, "timeout");
+      return relay.engine->GetContext().change_recorder.StoreRelayedChanges(bytes, 2s);
+    };
+    recorder.RelayChanges(send);
+    ASSERT_OK(node.Increment());
+    node.store->ResetCounters();
+    recorder.RelayChanges(send);
+    runtime_.SleepFor(200ms);
+    EXPECT_EQ(node.CountRequests(StoreMethod::kPut, kFeedRecordPrefix), is_reachable ? 0 : 1);
+    EXPECT_THAT(ReadEntries(), ElementsAre(DescribeState("commit")));
+  }
+}
+
+TEST_F(FleetFeedTest, ConcurrentReadersGetTheSameEntriesInPages) {
+  constexpr size_t kChangeCount = 3000;
+  std::vector<Future<std::vector<DatabaseChange>>> results;
+  for (int index = 0; index < 3; ++index) {
+    results.push_back(StartTask([&, engine = StartProcess().engine.get(), start = cursor_] {
+      std::vector<DatabaseChange> changes;
+      for (std::string cursor = start; changes.size() < 3 * kChangeCount;) {
+        const FleetChanges page = GetValueOrThrow(ReadFleetChanges(*engine, cursor));
+        EXPECT_LE(page.changes.size(), FeedHead::kSegmentEntryCount);
+        changes.insert(changes.end(), page.changes.begin(), page.changes.end());
+        cursor = page.cursor;
+      }
+      return changes;
+    }));
+  }
+  for (const char* prefix : {"a", "b", "c"}) {
+    StoreChanges(prefix, kChangeCount);
+    runtime_.SleepFor(730ms);
+  }
+  for (const auto& result : results) EXPECT_EQ(result.WaitForValue(), results[0].WaitForValue());
+  EXPECT_EQ(ReadEntries().size(), 3 * kChangeCount);
+  EXPECT_EQ(ListChangedNames({})->size(), 3 * kChangeCount + 1);
+}
+
+TEST_F(FleetFeedTest, OldEntriesAreDeletedAndTheirCursorsExpire) {
+  const std::string old_cursor = cursor_;
+  const WallTime old_time = runtime_.GetWallTime();
+  StoreChanges("old", 3 * FeedHead::kSegmentEntryCount);
+  ReadEntries();
+  StoreChanges("last", 1);
+  ReadEntries();
+  Engine& engine = *tool_->engine;
+  ASSERT_OK(MaintainChangeFeed(engine.GetContext()));
+  EXPECT_EQ(store_.ListKeys(std::string(kFeedSegmentPrefix)).size(), 3);
+  runtime_.AdvanceWallTime(7 * 24h + 1min);
+  const WallTime new_time = runtime_.GetWallTime() - 1s;
+  StoreChanges("new", 2 * FeedHead::kSegmentEntryCount);
+  ASSERT_OK(MaintainChangeFeed(engine.GetContext()));
+  StoreChanges("newest", 1);
+  ASSERT_OK(MaintainChangeFeed(engine.GetContext()));
+  EXPECT_EQ(store_.ListKeys(std::string(kFeedSegmentPrefix)).size(), 2);
+  const Status status = ReadFleetChanges(engine, old_cursor).status();
+  EXPECT_EQ(status.code(), StatusCode::kCursorExpired);
+  EXPECT_THAT(status.message(), testing::HasSubstr("cursor=now"));
+  EXPECT_EQ(ReadEntries().size(), 2 * FeedHead::kSegmentEntryCount + 1);
+  EXPECT_EQ(ListChangedNames(old_time), std::nullopt);
+  EXPECT_EQ(ListChangedNames(new_time)->size(), 2 * FeedHead::kSegmentEntryCount + 1);
+}
+
+TEST_F(FleetFeedTest, LostEntriesAreNoSilentGap) {
+  const std::string head_key(kFeedHeadKey);
+  const std::string old_head(store_.GetObject(head_key)->view());
+  StoreChanges("lost", 1);
+  ReadEntries();
+  store_.PutObject(head_key, old_head);
+  EXPECT_EQ(GetReadCode(cursor_), StatusCode::kCursorExpired);
+  StoreChanges("other", 2);
+  EXPECT_EQ(GetReadCode(cursor_), StatusCode::kCursorExpired);
+
+  for (const bool damages_head : {false, true}) {
+    runtime_.SleepFor(1min);
+    cursor_ = kLatestFeedCursor;
+    EXPECT_THAT(ReadEntries(), IsEmpty());
+    const WallTime time = runtime_.GetWallTime();
+    EXPECT_NE(ListChangedNames(time), std::nullopt);
+    StoreChanges("damaged", 1);
+    store_.PutObject(damages_head ? head_key : store_.ListKeys("changes/pending/").at(0), "damage");
+    EXPECT_EQ(ListChangedNames(time), std::nullopt);
+    EXPECT_EQ(GetReadCode(cursor_), StatusCode::kCursorExpired);
+    EXPECT_EQ(ListChangedNames(time), std::nullopt);
+  }
+  EXPECT_EQ(GetReadCode("12"), StatusCode::kInvalidArgument);
+}
+
+TEST_F(FleetFeedTest, StoppedFeedIsRefusedUntilTheNextFinalization) {
+  const WallTime time = runtime_.GetWallTime();
+  ASSERT_OK(StopChangeFeed(reader_.engine->GetScheduler()));
+  EXPECT_EQ(GetReadCode(cursor_), StatusCode::kUnsupported);
+  EXPECT_EQ(ListChangedNames(runtime_.GetWallTime()), std::nullopt);
+  ASSERT_OK(FinalizeUpgrade(*tool_->engine));
+  EXPECT_EQ(GetReadCode(cursor_), StatusCode::kCursorExpired);
+  EXPECT_EQ(ListChangedNames(time), std::nullopt);
+  EXPECT_EQ(ListChangedNames(runtime_.GetWallTime()), std::set<std::string>());
+}
+
+TEST_F(FleetFeedTest, ProgramsCollectTheRecordsOfAStoreWithoutNodesOrReaders) {
+  for (int index = 0; index < 200; ++index) StoreChanges(fmt::format("p{}-", index), 1);
+  runtime_.SleepFor(2min);
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Increment());
+  ASSERT_OK(writer.engine->Shutdown());
+  EXPECT_LE(CountRecords(), 3);
+  EXPECT_EQ(ReadEntries().size(), 201);
+}
+
+}  // namespace
+}  // namespace coldpage
