@@ -92,6 +92,7 @@ describes the present.
 - [upgrades.md](upgrades.md): Upgrades (running beside 0.1.0 is superseded by the next entry)
 - [manifest-fence.md](manifest-fence.md): Fencing earlier releases through the manifest
 - [zones.md](zones.md): Zones, and nodes that leave
+- [fleet-feed.md](fleet-feed.md): The fleet's change feed
 
 ## Load and isolation
 

@@ -1,0 +1,61 @@
+# The fleet's change feed
+
+## Problem
+
+Nothing said which databases had changed. Polling 2 million manifests takes 84 minutes. The feed had to name every
+saved change, also that of a process which crashes just after its manifest write or is paused just before it. The limits
+were a lag of 5 s (60 s after a crash), no added round trip for a node's commit, and 5% of the bill. That is $450 a month,
+or 34 PUTs a second, for 200 nodes with 350 commits and 25 wakes a second.
+
+## Options
+
+All amounts are calculated, at $13.14 a month for one PUT or LIST a second, and $1.05 for one GET.
+
+| Option | Result |
+|---|---|
+| Append to a log after each commit, as `preload/changes` does | A crash between the two writes loses the change. |
+| One object for each commit, before or beside it | $4,600. Beside it, the commit can still be saved alone. |
+| Poll the manifests of the 40,000 active databases every 4 s | $10,500 |
+| Each node stores its changes every 4 s | $660, before any record of open names |
+| One node stores the open names of all, in a group commit | $130 to $260, but each first write then waits for one node and for one and a half PUTs |
+| **Each process stores its open names itself, and nodes send their changes to a relay** | $409. No commit depends on the relay. |
+
+The open names cost $352 of that: one PUT for each wake, since a write can follow its first read within a round trip.
+A separate renewal every 20 s would have added $130, so a wake's record also renews the deadline if the last
+renewal is 10 s old. It lists all names only then, because a node can have 10,000.
+
+## A paused writer
+
+The first idea was to report the open names of a process that has ended, as its lease shows. Commands have no lease, and a
+paused process can send its manifest write after any such report, and then crash. Three ways to prevent a gap:
+
+| Option | Result |
+|---|---|
+| Poll the names for good | The cost grows with every crash. |
+| Take each database over | It fails the open transactions of a process that was only slow. |
+| **A deadline in the record, and a barrier** | The existing barrier of time selection already refuses every write that is dated earlier. It changes no owner. |
+
+A barrier needs a manifest. A placeholder for a missing one would let cleanup delete the objects of a database whose manifest
+the store has lost. So such a name is polled, until the feed's retention ends.
+
+## The log
+
+Objects with consecutive numbers, each created with `If-None-Match`, need no head. But a paused collector can create a number again
+after cleanup has deleted it, and then deletes records that no reader will see. A head that is written conditionally has no such case, and
+holds the newest entries, so a follower reads one object.
+
+Readers collect, instead of one elected process. That needs no election, works without nodes, shows a command's change as soon
+as it has exited, and costs nothing while nobody reads. A record's key has its deadline and two flags, so a collector keeps
+no state and reads only the records that have changes.
+
+## Builds that do not report
+
+The feed starts at the end of a finalization, when every manifest has fenced 0.3.0. A new flag in `format` makes earlier builds of
+0.4.0 refuse the store. A backup writes manifests with its source's times, which no deadline covers, so it stops the destination's feed.
+
+`backup` does not use the feed to skip databases. It also copies labels, settings, compactions and expiry, which the feed does not report.
+
+## Checks
+
+`models/feed.pml` has 597,701 states with one collector. With two, the search had not ended after 100 s and 1.2 GB; the simulator
+has several. It checks after every write that each saved change is in the log, in a record, or open in one.
