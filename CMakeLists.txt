@@ -11,7 +11,7 @@ include(cmake/targets.cmake)
 
 # Each directory depends only on those before it.
 foreach(directory
-    src/version src/util src/sql src/net src/store src/btree src/format
+    src/version src/util src/sql src/net src/store src/btree src/format src/keys
     src/sqlite_file src/sqlite_compat src/execution src/join_index src/cache
     src/fetch src/snapshot src/fleet src/pack src/db src/prefetch src/vfs src/sqlite_guard
     src/cluster src/server src/explain src/cli tools/store tools/bench tools/vfs_bench)

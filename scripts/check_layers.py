@@ -10,7 +10,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "src"
 # A directory may include only itself and the directories before it. A subdirectory that is not
 # listed belongs to its parent's layer. docs/architecture.md describes each layer.
 LAYERS = """
-    version util sql net store btree format sqlite_file sqlite_compat execution join_index
+    version util sql net store btree format keys sqlite_file sqlite_compat execution join_index
     cache fetch snapshot fleet pack
     db/base db/manifest db/lease db/commit db/engine db/lifecycle db/transfer db/history
     prefetch vfs/files vfs/checks vfs vfs/application vfs/extension sqlite_guard cluster

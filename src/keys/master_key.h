@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "util/status.h"
+
+namespace coldpage {
+
+// The root of the key hierarchy. It wraps one branch key, which a process unwraps at its start.
+// Both operations can block on a key server.
+class MasterKey {
+ public:
+  virtual ~MasterKey() = default;
+
+  // Names this key in the key store and in error messages. It is stable, and holds no secret.
+  virtual std::string GetIdentifier() const = 0;
+  virtual Result<std::string> WrapKey(std::string_view branch_key) = 0;
+  // Fails unless `wrapped_key` is a result of this key's WrapKey.
+  virtual Result<std::string> UnwrapKey(std::string_view wrapped_key) = 0;
+};
+
+// Parses `value`, that of the environment variable `variable_name`. No error repeats `value`.
+Result<std::unique_ptr<MasterKey>> OpenMasterKey(std::string_view variable_name,
+                                                 std::string_view value);
+
+}  // namespace coldpage
