@@ -312,9 +312,11 @@ Result<StoredFeedHead> ReadFeedHead(EngineContext& engine) {
   if (head.ok()) return StoredFeedHead{*std::move(head), std::move(stored.etag), true};
   const StatusCode code = head.status().code();
   if (code != StatusCode::kNotFound && code != StatusCode::kCorrupt) return head.status();
-  // A finalization stores the head before the flag, so only a new store has the flag alone.
+  // A new store cannot be told from one that has lost its head, and with it the earlier changes.
   ASSIGN_OR_RETURN(const StoreFlags flags, engine.store_format.ReadStoreFlags());
-  stored.head = MakeFeedHead(engine, (flags & kHasChangeFeed) != 0 ? 0 : FeedHead::kNotStarted);
+  stored.head =
+      MakeFeedHead(engine, (flags & kHasChangeFeed) != 0 ? ReadClocks(engine.scheduler).GetLatest()
+                                                         : FeedHead::kNotStarted);
   if (code == StatusCode::kCorrupt) RecordFeedGap(engine, stored.head, head.status());
   return stored;
 }

@@ -102,6 +102,11 @@ Result<FleetChanges> ReadFleetChanges(Engine& engine, std::string_view cursor_te
     ASSIGN_OR_RETURN(cursor, ParseFeedCursor(cursor_text));
   }
   ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(context));
+  if (!stored.is_stored && stored.head.start_time != FeedHead::kNotStarted) {
+    // An unused store gets its format first, since an earlier release could still choose another.
+    RETURN_IF_ERROR(context.probe.WaitForResult());
+    ASSIGN_OR_RETURN(stored, ReadFeedHead(context));
+  }
   if (stored.head.start_time == FeedHead::kNotStarted) {
     return Status(
         StatusCode::kUnsupported,
@@ -153,7 +158,7 @@ Result<std::optional<std::set<std::string>>> ListDatabasesChangedSince(Engine& e
   // A deleted record is in the head that is read after it.
   ASSIGN_OR_RETURN(const StoredFeedHead stored, ReadFeedHead(context));
   const FeedHead& head = stored.head;
-  if (!are_records_intact || time < head.start_time) return std::nullopt;
+  if (!are_records_intact || !stored.is_stored || time < head.start_time) return std::nullopt;
   // Returns whether an earlier segment can have such a change.
   const auto add_names = [&](const FeedSegment& segment) {
     for (const DatabaseChange& change : segment.changes) {

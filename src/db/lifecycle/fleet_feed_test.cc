@@ -194,6 +194,7 @@ TEST_F(FleetFeedTest, RelayStoresTheChangesOfAnotherProcess) {
 
 TEST_F(FleetFeedTest, ConcurrentReadersGetTheSameEntriesInPages) {
   constexpr size_t kChangeCount = 3000;
+  const WallTime start_time = runtime_.GetWallTime();
   std::vector<Future<std::vector<DatabaseChange>>> results;
   for (int index = 0; index < 3; ++index) {
     results.push_back(StartTask([&, engine = StartProcess().engine.get(), start = cursor_] {
@@ -213,7 +214,7 @@ TEST_F(FleetFeedTest, ConcurrentReadersGetTheSameEntriesInPages) {
   }
   for (const auto& result : results) EXPECT_EQ(result.WaitForValue(), results[0].WaitForValue());
   EXPECT_EQ(ReadEntries().size(), 3 * kChangeCount);
-  EXPECT_EQ(ListChangedNames({})->size(), 3 * kChangeCount + 1);
+  EXPECT_EQ(ListChangedNames(start_time)->size(), 3 * kChangeCount);
 }
 
 TEST_F(FleetFeedTest, OldEntriesAreDeletedAndTheirCursorsExpire) {
@@ -264,6 +265,22 @@ TEST_F(FleetFeedTest, LostEntriesAreNoSilentGap) {
     EXPECT_EQ(ListChangedNames(time), std::nullopt);
   }
   EXPECT_EQ(GetReadCode("12"), StatusCode::kInvalidArgument);
+}
+
+TEST_F(FleetFeedTest, MissingHeadCoversNoEarlierTime) {
+  const WallTime time = runtime_.GetWallTime();
+  StoreChanges("lost", 1);
+  ReadEntries();
+  store_.DeleteObject(std::string(kFeedHeadKey));
+  EXPECT_EQ(ListChangedNames(time), std::nullopt);
+  EXPECT_EQ(GetReadCode(cursor_), StatusCode::kCursorExpired);
+  EXPECT_EQ(ListChangedNames(time), std::nullopt);
+}
+
+TEST_F(FleetFeedTest, ReaderOfAnUnusedStoreExcludesEarlierReleases) {
+  for (const std::string& key : store_.ListKeys()) store_.DeleteObject(key);
+  ASSERT_OK(ReadFleetChanges(*StartProcess().engine, ""));
+  EXPECT_TRUE(store_.GetObject("format"));
 }
 
 TEST_F(FleetFeedTest, StoppedFeedIsRefusedUntilTheNextFinalization) {
