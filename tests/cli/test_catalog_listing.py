@@ -84,7 +84,7 @@ def test_store_flags_are_in_the_format_number(deployment: Deployment) -> None:
     """A build of format 4 that ignored them would delete without markers, and use other shards."""
     deployment.create_database("acme")
     (content,) = deployment.rig.read_objects("/format").values()
-    assert int.from_bytes(content[8:], "little") == 4 | 3 << 16
+    assert int.from_bytes(content[8:], "little") == 4 | 7 << 16
     assert "format 4" in deployment.run_command("upgrade").stdout.replace(":", "")
 
 
