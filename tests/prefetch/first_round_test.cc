@@ -118,11 +118,16 @@ TEST_F(FirstRoundTest, RequestsOnlyThePartOfTheSeekKey) {
 }
 
 TEST_F(FirstRoundTest, RequestsAllPartsIfOneDoesNotSuffice) {
+  const ptrdiff_t part_count = std::ranges::count_if(
+      database_.GetSnapshot()->OpenJoinIndex()->ListSections(),
+      [](const SectionInfo& object) { return object.name.starts_with("events-2-p"); });
+  ASSERT_GE(part_count, 4);
   for (const char* suffix :
        {"WHERE time > 2000000 ORDER BY time LIMIT 2000", "WHERE time BETWEEN 2000000 AND 2000500",
         "WHERE time IN (2000000, 9000000)", "WHERE e.id = 77777"}) {
     RunWake({kEventJoinSql + std::string(suffix)});
-    EXPECT_EQ(RunWake({kEventJoinSql + std::string(suffix)}).CountObjects("events-2"), 8) << suffix;
+    EXPECT_EQ(RunWake({kEventJoinSql + std::string(suffix)}).CountObjects("events-2"), part_count)
+        << suffix;
   }
   // The key is taken for the last value of the CASE, until a wake finds its rows absent.
   const BoundStatement statement{

@@ -20,8 +20,8 @@ constexpr uint64_t kTaskLeafBytes = 4 * kMiB;
 // A lookup or sample mostly waits for the store, and holds one batch of pages, which is a quarter
 // of the group that callers budget for each task.
 constexpr size_t kLookupsPerTask = 4;
-// The sections of one batch of trees are in memory together. A larger tree is a batch by itself.
-constexpr uint64_t kMaxBatchSectionBytes = 64 * kMiB;
+// A table that fills a batch still shares it with this share of the limit in indexes.
+constexpr uint64_t kBatchIndexShareDivisor = 4;
 // The sections of a tree are chosen again when its leaf count has changed by this factor.
 constexpr uint64_t kReplanFactor = 2;
 // A build reads a page for two samples and for the sections, each of which can follow an overflow
@@ -72,6 +72,12 @@ uint64_t ComputeLeafChecksum(std::span<const TreeLeaf> leaves) {
   return ComputeChecksum(bytes);
 }
 
+uint64_t GetSectionBytes(const TreeEntry& tree) {
+  uint64_t byte_count = 0;
+  for (const SectionEntry& section : tree.sections) byte_count += section.size;
+  return byte_count;
+}
+
 struct TreeJob {
   size_t tree_index = 0;
   std::optional<PreviousSections> previous;
@@ -100,6 +106,7 @@ class JoinIndexBuilder {
     });
     RETURN_IF_ERROR(ListLeaves());
     RETURN_IF_ERROR(PlanTrees());
+    OrderIndexesOfLargeTables();
     KeepPatchedTrees();
     SectionWriter writer(runtime_, options_);
     for (size_t begin = 0, end = 0; begin < trees_.size(); begin = end) {
@@ -134,15 +141,44 @@ class JoinIndexBuilder {
     return RunTasks(lookup_count, run_lookup, kLookupsPerTask);
   }
 
+  // Not all indexes of a large table can share its batch. One whose order is almost that of the
+  // rows has small sections, so the smallest come first.
+  void OrderIndexesOfLargeTables() {
+    std::map<std::string, uint64_t> bytes_by_table;
+    for (size_t index = 0; index < trees_.size(); ++index) {
+      bytes_by_table[sources_[index].schema.table_name] += GetSectionBytes(trees_[index]);
+    }
+    std::vector<std::pair<SourceTree, TreeEntry>> pairs;
+    pairs.reserve(trees_.size());
+    for (size_t index = 0; index < trees_.size(); ++index) {
+      pairs.emplace_back(std::move(sources_[index]), std::move(trees_[index]));
+    }
+    std::ranges::stable_sort(pairs, {}, [&](const auto& pair) {
+      const TreeSchema& schema = pair.first.schema;
+      const bool is_ordered =
+          !schema.is_table && bytes_by_table[schema.table_name] >= options_.max_batch_bytes;
+      return std::pair(std::string_view(schema.table_name),
+                       is_ordered ? GetSectionBytes(pair.second) : 0);
+    });
+    for (size_t index = 0; index < pairs.size(); ++index) {
+      std::tie(sources_[index], trees_[index]) = std::move(pairs[index]);
+    }
+  }
+
   // A batch ends between two tables, unless one table and its indexes fill it.
   size_t FindBatchEnd(size_t begin) const {
     size_t table_begin = begin;
     uint64_t batch_bytes = 0;
+    uint64_t index_bytes = 0;
     for (size_t end = begin; end < trees_.size(); ++end) {
       if (sources_[end].schema.table_name != sources_[table_begin].schema.table_name)
         table_begin = end;
-      if (batch_bytes >= kMaxBatchSectionBytes) return table_begin > begin ? table_begin : end;
-      for (const SectionEntry& section : trees_[end].sections) batch_bytes += section.size;
+      if (batch_bytes >= options_.max_batch_bytes) {
+        if (table_begin > begin) return table_begin;
+        if (index_bytes >= options_.max_batch_bytes / kBatchIndexShareDivisor) return end;
+      }
+      batch_bytes += GetSectionBytes(trees_[end]);
+      if (!trees_[end].is_table) index_bytes += GetSectionBytes(trees_[end]);
     }
     return trees_.size();
   }

@@ -45,6 +45,8 @@ struct JoinIndexBuildOptions {
   // The limit on all embedded sections but the overflow sections.
   uint64_t max_embedded_bytes = kMaxEmbeddedJoinIndexBytes;
   uint64_t max_object_bytes = 64 * kKiB;  // A larger section is stored in parts.
+  // The sections of one batch of trees are in memory together. A larger table exceeds this.
+  uint64_t max_batch_bytes = 64 * kMiB;
   bool builds_term_sections = false;
   TermMemoryReserver reserve_term_memory;  // Optional.
 };

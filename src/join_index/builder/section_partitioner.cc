@@ -18,6 +18,11 @@ constexpr double kMaxStoredRatio = 1.25;
 // On average, the entries of one chunk of a clustered index refer to at most this many of its
 // table.
 constexpr size_t kMaxChunkFanOut = 4;
+// What a further part must save the read of one key, to pay for its request in the reads of the
+// whole section. Most statements reach the rows of a table through an index or a join, and then
+// need all parts by rowid (journal/section-parts.md).
+constexpr double kIndexKeyPartCostBytes = 2 * kKiB;
+constexpr double kRowidPartCostBytes = 64 * kKiB;
 
 uint64_t GetMaxLeafRowCount(const Section& section) {
   int64_t row_count = 0;
@@ -32,7 +37,9 @@ uint64_t GetMaxLeafRowCount(const Section& section) {
 
 SectionPartitioner::SectionPartitioner(const TreeEntry& tree,
                                        const std::shared_ptr<const Section>& section)
-    : key_tree_id_(ComputeNameId(tree.name)), chunk_count_(section->chunks.size()) {
+    : key_tree_id_(ComputeNameId(tree.name)),
+      has_rowid_keys_(tree.is_table),
+      chunk_count_(section->chunks.size()) {
   // A seek in an index searches the whole leaf.
   const uint64_t margin = kPartMarginRowCount + GetMaxLeafRowCount(*section);
   const std::vector<int64_t>& first_rows = section->chunk_first_rows;
@@ -96,8 +103,28 @@ std::vector<uint32_t> SectionPartitioner::AssignChunks(const PartLayout& layout)
 }
 
 std::optional<SectionPartition> SectionPartitioner::ChoosePartition(const Section& section,
-                                                                    size_t part_count) const {
+                                                                    size_t max_part_count) const {
   if (section.chunks.size() != chunk_count_) return std::nullopt;
+  const auto compute_cost = [&](const SectionPartition& partition) {
+    return partition.max_part_bytes +
+           partition.layout.part_count *
+               (has_rowid_keys_ ? kRowidPartCostBytes : kIndexKeyPartCostBytes);
+  };
+  std::optional<SectionPartition> best_partition;
+  // More parts store more chunks twice, so their buckets can be too coarse to divide the keys
+  // evenly.
+  for (size_t part_count = max_part_count; part_count >= kMinPartCount; part_count /= 2) {
+    std::optional<SectionPartition> partition = ChooseKeyBitCount(section, part_count);
+    if (partition &&
+        (!best_partition || compute_cost(*partition) < compute_cost(*best_partition))) {
+      best_partition = std::move(partition);
+    }
+  }
+  return best_partition;
+}
+
+std::optional<SectionPartition> SectionPartitioner::ChooseKeyBitCount(const Section& section,
+                                                                      size_t part_count) const {
   std::optional<SectionPartition> best_partition;
   double best_share = kMaxPartShare;
   for (int bit_count = kKeyBitStep; bit_count <= UINT8_MAX; bit_count += kKeyBitStep) {
@@ -117,7 +144,7 @@ std::optional<SectionPartition> SectionPartitioner::ChoosePartition(const Sectio
     const double share = std::ranges::max(part_bytes) / section_bytes;
     if (share < best_share) {
       best_share = share;
-      best_partition = {layout, std::move(part_masks)};
+      best_partition = {layout, std::move(part_masks), share * section_bytes};
     }
     if (share * layout.part_count < kBalancedPartRatio) break;
   }

@@ -14,8 +14,6 @@ namespace {
 // those that are smaller than what a request costs in a herd. See journal/format-4.md.
 constexpr uint64_t kMinEmbeddedTotalBytes = 64 * kKiB;
 constexpr uint64_t kMaxEmbeddedSectionBytes = 8 * kKiB;
-// Fewer parts save too few bytes for the requests that they add to a read of the whole section.
-constexpr uint64_t kMinPartCount = 4;
 
 // Returns the section of an index that starts with its leading column, or null.
 const SectionEntry* FindKeySection(const TreeEntry& index) {
@@ -49,15 +47,13 @@ Status SectionWriter::WriteSections(std::span<const SourceTree> sources,
   RETURN_IF_ERROR(RunInParallel(runtime_, trees.size(), options_.concurrency, [&](size_t index) {
     std::vector<SectionPartitioner> partitioners;
     for (ExternalSection& section : sections) {
-      const size_t part_count = section.tree_index == index ? ChoosePartCount(*section.entry) : 0;
+      const size_t part_count = section.tree_index == index ? GetMaxPartCount(*section.entry) : 0;
       const auto parsed = part_count != 0 ? LoadSection(trees[index], *section.entry) : nullptr;
       if (!parsed) continue;
       if (partitioners.empty()) partitioners = ListPartitioners(sources, trees, index, parsed);
       for (const SectionPartitioner& partitioner : partitioners) {
-        // More parts store more chunks twice, which can exceed the partitioner's limit.
-        for (size_t count = part_count; count >= kMinPartCount && !section.partition; count /= 2) {
-          section.partition = partitioner.ChoosePartition(*parsed, count);
-        }
+        if (!section.partition)
+          section.partition = partitioner.ChoosePartition(*parsed, part_count);
       }
     }
     return Status();
@@ -95,7 +91,7 @@ std::vector<SectionWriter::ExternalSection> SectionWriter::SelectExternalSection
   return sections;
 }
 
-size_t SectionWriter::ChoosePartCount(const SectionEntry& section) const {
+size_t SectionWriter::GetMaxPartCount(const SectionEntry& section) const {
   // A part marks an absent chunk by a size of zero, which a chunk without columns can have too.
   if (section.size <= options_.max_object_bytes || section.columns.empty()) return 0;
   return std::clamp<uint64_t>(std::bit_ceil(section.size / options_.max_object_bytes + 1),

@@ -30,7 +30,7 @@ class SectionWriter {
 
   std::vector<ExternalSection> SelectExternalSections(std::span<TreeEntry> trees);
   // Returns zero for a section that is not worth partitioning.
-  size_t ChoosePartCount(const SectionEntry& section) const;
+  size_t GetMaxPartCount(const SectionEntry& section) const;
   // Returns null if the section is unchanged and not available.
   std::shared_ptr<const Section> LoadSection(const TreeEntry& tree,
                                              const SectionEntry& section) const;

@@ -82,6 +82,22 @@ TEST_F(SectionPartsTest, PartOfAKeyDescribesItsEntryAndItsRow) {
   EXPECT_TRUE(reader->GetTreeUsage(leaves[0].root_page).has_absent_rows);
 }
 
+TEST_F(SectionPartsTest, TableThatFillsABatchKeepsTheKeyOfItsClusteredIndex) {
+  database_.options.max_batch_bytes = 256 * kKiB;
+  database_.Commit("DROP INDEX samples_site");
+  database_.Build();
+  EXPECT_EQ(FindSection("samples", 1).layout.key_tree_id, ComputeNameId("samples_time"));
+}
+
+TEST_F(SectionPartsTest, SectionWithRowidKeysHasFewerPartsThanOneWithAnIndexKey) {
+  database_.options.max_object_bytes = 16 * kKiB;
+  database_.Commit("DROP INDEX samples_time");
+  database_.Build();
+  EXPECT_EQ(FindSection("samples", 1).layout.key_tree_id, ComputeNameId("samples"));
+  EXPECT_EQ(FindSection("samples", 1).parts.size(), 4U);
+  EXPECT_GE(FindSection("samples_code", 0).parts.size(), 8U);
+}
+
 TEST_F(SectionPartsTest, RebuildUsesPartsOnlyIfAllAreAvailable) {
   for (const bool has_all_parts : {true, false}) {
     database_.Commit("UPDATE samples SET sensor = sensor + 1 WHERE id = 777");
