@@ -71,18 +71,10 @@ Status BootParts::InstallPart(size_t part_index, Bytes bytes) const {
   if (part->GetBootParts() != nullptr || part->GetPageSize() != page_size_) {
     return MakeError(StatusCode::kCorrupt, "part {} of the boot segment is malformed", part_index);
   }
-  ASSIGN_OR_RETURN(const std::vector<PageNumber> page_numbers, part->ListPages());
   const size_t byte_count = part->GetMemoryBytes();
   const MutexLock lock(mutex_);
   if (!missing_parts_[part_index]) return {};
-  for (size_t index = 0; index < page_numbers.size();) {
-    const uint32_t block_number = page_numbers[index] / kPagesPerBlock;
-    PartIndexBlock& block = part_indexes_[block_number];
-    for (; index < page_numbers.size() && page_numbers[index] / kPagesPerBlock == block_number;
-         ++index) {
-      block[page_numbers[index] % kPagesPerBlock] = part_index;
-    }
-  }
+  installed_indexes_.push_back(part_index);
   parts_[part_index] = std::move(part);
   missing_parts_.reset(part_index);
   installed_bytes_ += byte_count;
@@ -94,12 +86,24 @@ std::shared_ptr<const Segment> BootParts::GetPart(size_t part_index) const {
   return parts_[part_index];
 }
 
+Result<const Segment*> BootParts::FindPart(PageNumber page_number) const {
+  if (installed_indexes_.empty()) return static_cast<const Segment*>(nullptr);
+  PartIndexBlock& block = part_indexes_[page_number / kPageMapBlockPageCount];
+  std::vector<PageNumber> page_numbers;
+  for (; block.known_part_count < installed_indexes_.size(); ++block.known_part_count) {
+    const uint8_t part_index = installed_indexes_[block.known_part_count];
+    page_numbers.clear();
+    RETURN_IF_ERROR(parts_[part_index]->GetPageMap().AppendBlockPages(page_number, page_numbers));
+    for (const PageNumber number : page_numbers) {
+      block.part_indexes[number % kPageMapBlockPageCount] = part_index;
+    }
+  }
+  return parts_[block.part_indexes[page_number % kPageMapBlockPageCount]].get();
+}
+
 Result<PagePlacement> BootParts::GetPlacement(PageNumber page_number) const {
   MutexLock lock(mutex_);
-  const auto block = part_indexes_.find(page_number / kPagesPerBlock);
-  const Segment* part = block == part_indexes_.end()
-                            ? nullptr
-                            : parts_[block->second[page_number % kPagesPerBlock]].get();
+  ASSIGN_OR_RETURN(const Segment* const part, FindPart(page_number));
   const bool has_missing_parts = missing_parts_.any();
   lock.unlock();
   if (part != nullptr) {

@@ -14,6 +14,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "format/content_view.h"
+#include "format/page_map.h"
 #include "util/coding.h"
 #include "util/mutex.h"
 
@@ -54,8 +55,15 @@ class BootParts {
   size_t GetMemoryBytes() const;
 
  private:
-  static constexpr PageNumber kPagesPerBlock = 256;
-  using PartIndexBlock = std::array<uint8_t, kPagesPerBlock>;
+  struct PartIndexBlock {
+    // The part of each page, if it is among the first `known_part_count` of `installed_indexes_`.
+    // Other elements are zero.
+    std::array<uint8_t, kPageMapBlockPageCount> part_indexes{};
+    uint16_t known_part_count = 0;
+  };
+
+  // Returns the only installed part that can have the page, or null.
+  Result<const Segment*> FindPart(PageNumber page_number) const REQUIRES(mutex_);
 
   uint32_t page_size_ = 0;
   std::vector<SegmentRef> references_;
@@ -63,7 +71,8 @@ class BootParts {
   mutable Mutex mutex_;
   mutable std::vector<std::shared_ptr<const Segment>> parts_ GUARDED_BY(mutex_);
   mutable BootPartSet missing_parts_ GUARDED_BY(mutex_);
-  // The part of each page of an installed part, by block number. Other elements are zero.
+  mutable std::vector<uint8_t> installed_indexes_ GUARDED_BY(mutex_);  // In order of installation.
+  // By block number. Lookups fill it, because a cold query reads few of a large table's pages.
   mutable boost::unordered_flat_map<uint32_t, PartIndexBlock> part_indexes_ GUARDED_BY(mutex_);
   mutable size_t installed_bytes_ GUARDED_BY(mutex_) = 0;
 };

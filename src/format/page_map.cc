@@ -14,7 +14,7 @@
 namespace coldpage {
 namespace {
 
-constexpr uint32_t kBlockPageCount = 256;
+constexpr uint32_t kBlockPageCount = kPageMapBlockPageCount;
 constexpr size_t kPresenceBitmapBytes = kBlockPageCount / 8;
 
 // A run of entries with consecutive positions, as indexes into its block in ascending order.
@@ -189,7 +189,7 @@ Result<PageMap> PageMap::Parse(std::string_view encoded) {
   return map;
 }
 
-Result<std::optional<uint64_t>> PageMap::FindPosition(PageNumber page_number) const {
+const PageMap::Block* PageMap::FindBlock(PageNumber page_number) const {
   const uint32_t block_number = page_number / kBlockPageCount;
   // A map without gaps, as most boot segments have, needs no search.
   const auto block =
@@ -197,7 +197,12 @@ Result<std::optional<uint64_t>> PageMap::FindPosition(PageNumber page_number) co
           ? blocks_.begin() + block_number
           : std::partition_point(blocks_.begin(), blocks_.end(),
                                  [&](const Block& other) { return other.number < block_number; });
-  if (block == blocks_.end() || block->number != block_number) return std::nullopt;
+  return block != blocks_.end() && block->number == block_number ? &*block : nullptr;
+}
+
+Result<std::optional<uint64_t>> PageMap::FindPosition(PageNumber page_number) const {
+  const Block* block = FindBlock(page_number);
+  if (block == nullptr) return std::nullopt;
   ByteReader reader(data_.substr(block->offset));
   const Presence presence(reader);
   std::optional<uint64_t> position;
@@ -208,14 +213,23 @@ Result<std::optional<uint64_t>> PageMap::FindPosition(PageNumber page_number) co
   return position;
 }
 
+Status PageMap::AppendPages(const Block& block, std::vector<PageNumber>& page_numbers) const {
+  ByteReader reader(data_.substr(block.offset));
+  const Presence presence(reader);
+  if (!reader.ok()) return MakeMalformedMapError();
+  presence.AppendPages(block.number * kBlockPageCount, page_numbers);
+  return {};
+}
+
+Status PageMap::AppendBlockPages(PageNumber page_number,
+                                 std::vector<PageNumber>& page_numbers) const {
+  const Block* block = FindBlock(page_number);
+  return block != nullptr ? AppendPages(*block, page_numbers) : Status();
+}
+
 Result<std::vector<PageNumber>> PageMap::ListPages() const {
   std::vector<PageNumber> page_numbers;
-  for (const Block& block : blocks_) {
-    ByteReader reader(data_.substr(block.offset));
-    const Presence presence(reader);
-    if (!reader.ok()) return MakeMalformedMapError();
-    presence.AppendPages(block.number * kBlockPageCount, page_numbers);
-  }
+  for (const Block& block : blocks_) RETURN_IF_ERROR(AppendPages(block, page_numbers));
   if (std::ranges::adjacent_find(page_numbers, std::greater_equal()) != page_numbers.end()) {
     return MakeMalformedMapError();
   }

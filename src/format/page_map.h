@@ -12,6 +12,8 @@
 
 namespace coldpage {
 
+inline constexpr uint32_t kPageMapBlockPageCount = 256;
+
 struct PageMapEntry {
   PageNumber page_number = 0;
   uint32_t position = 0;
@@ -30,6 +32,8 @@ class PageMap {
   Result<std::optional<uint64_t>> FindPosition(PageNumber page_number) const;
   // Returns the pages that have an entry, in ascending order.
   Result<std::vector<PageNumber>> ListPages() const;
+  // Appends those in the block of `page_number`.
+  Status AppendBlockPages(PageNumber page_number, std::vector<PageNumber>& page_numbers) const;
   size_t GetMemoryBytes() const { return blocks_.capacity() * sizeof(Block); }
 
  private:
@@ -37,6 +41,10 @@ class PageMap {
     uint32_t number = 0;
     uint32_t offset = 0;  // In `data_`.
   };
+
+  // Returns null if the block of `page_number` has no entry.
+  const Block* FindBlock(PageNumber page_number) const;
+  Status AppendPages(const Block& block, std::vector<PageNumber>& page_numbers) const;
 
   std::vector<Block> blocks_;  // In ascending order of number.
   std::string_view data_;

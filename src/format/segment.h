@@ -78,6 +78,7 @@ class Segment {
   const BootParts* GetBootParts() const { return boot_parts_.get(); }
   // Omits the pages of parts.
   Result<std::vector<PageNumber>> ListPages() const { return page_map_.ListPages(); }
+  const PageMap& GetPageMap() const { return page_map_; }
   size_t GetMemoryBytes() const;
 
   // Returns a hole if neither the segment nor its parts hold the page. See IsMissingPartError.
