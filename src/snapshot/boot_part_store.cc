@@ -30,13 +30,14 @@ BootPartSet BootPartStore::InstallCachedParts(const ContentView& view,
   if (parts == nullptr) return {};
   BootPartSet missing_parts = parts->ListMissingParts(buckets);
   for (size_t index = 0; missing_parts.any() && index < missing_parts.size(); ++index) {
-    if (!missing_parts[index]) continue;
-    Bytes bytes = sections_->FindSection(DescribePart(parts->GetReferences(), index));
-    if (!bytes.empty() && parts->InstallPart(index, std::move(bytes)).ok()) {
-      missing_parts.reset(index);
-    }
+    if (missing_parts[index] && InstallCachedPart(*parts, index)) missing_parts.reset(index);
   }
   return missing_parts;
+}
+
+bool BootPartStore::InstallCachedPart(const BootParts& parts, size_t part_index) {
+  Bytes bytes = sections_->FindSection(DescribePart(parts.GetReferences(), part_index));
+  return !bytes.empty() && parts.InstallPart(part_index, std::move(bytes)).ok();
 }
 
 void BootPartStore::PrefetchParts(const ContentView& view, const FetchContext& context) {
@@ -131,6 +132,8 @@ Result<BootPartStore::PartRequests> BootPartStore::RequestParts(const ContentVie
       requests.hints.push_back(std::move(hint));
       continue;
     }
+    // The hint can have arrived since the caller listed `missing_parts`.
+    if (InstallCachedPart(*view.GetBootParts(), index)) continue;
     const MutexLock lock(mutex_);
     if (const auto found = in_flight_.find(GetPartPosition(references[index]));
         found != in_flight_.end()) {

@@ -38,6 +38,8 @@ class BootPartStore : public std::enable_shared_from_this<BootPartStore> {
     std::map<size_t, std::shared_ptr<SharedRequest>> reads;  // By part index.
   };
 
+  // Returns false unless a cache has the part.
+  bool InstallCachedPart(const BootParts& parts, size_t part_index);
   // Joins the requests in flight, and starts reads of the other `missing_parts`.
   Result<PartRequests> RequestParts(const ContentView& view, const BootPartSet& missing_parts,
                                     const FetchContext& context);
