@@ -66,6 +66,8 @@ struct RoundDescription {
   bool is_last_round = true;  // False if another round is expected to depend on this one.
   // True if the client request has made no store request yet, so its database was already awake.
   bool is_first_traffic = false;
+  // From the first byte of the last reply until the answer.
+  Duration processing_time{0};
   bool has_long_statement = false;  // The query is expected to read thousands of rows.
 };
 

@@ -9,6 +9,10 @@ namespace {
 // The target of a two-round query is the sum of these quantiles of a single request.
 constexpr double kFirstRoundQuantile = 0.25;
 constexpr double kLastRoundQuantile = 0.95;
+// Without load, a query is in the tail once it ends after a first round of this quantile and a last
+// one of kLastRoundQuantile. Only that delay is worth the copies of a wide round.
+constexpr double kTailFirstRoundQuantile = 0.55;
+constexpr double kTailTimeWeight = 4;
 // The weight of a round's mean time, relative to its time past the target.
 constexpr double kMeanTimeWeight = 0.2;
 constexpr double kMaxMeanTimeExcessRequestCount = 200;
@@ -27,6 +31,8 @@ constexpr double kMaxSavedExtraBudgetCount = 4;
 constexpr double kQueryWindowDecay = 1 - 1.0 / 256;
 // More would fill the round's priority class, so duplicates would delay first copies.
 constexpr size_t kMaxHedgedRoundRequestCount = 448;
+// Of the time of a round. Under load, the price of bytes limits the copies instead.
+constexpr double kMaxLinkShare = 0.4;
 constexpr int kIntegrationStepCount = 48;
 
 constexpr uint64_t kMaxSaturatedHedgeBytes = 32 * kKiB;
@@ -74,20 +80,23 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
   }
   if (IsFirstRound(round) && !is_miss) max_copy_count = GetMaxFirstRoundCopyCount(round, budget);
   const double copy_price_ms = GetCopyPriceMs(size, cost_model, budget);
-  const double slack_ms = GetTargetSlackMs(round);
   // The mean gets only the part of the request budget that the tail leaves. Under load it has no
   // weight, because the CPU time of its duplicates raises the tail latency.
   const bool is_idle = cost_model.GetInputs().spare_fraction == 1;
   const double unused_budget_fraction =
       std::max(1 - GetExcessRequestCount() / kMaxMeanTimeExcessRequestCount, 0.0);
-  const double mean_time_weight = is_idle ? kMeanTimeWeight * unused_budget_fraction : 0;
+  const DelayWeights weights{
+      .slack_ms = GetSlackMs(round, kFirstRoundQuantile, {}).value_or(0),
+      .tail_slack_ms = is_idle ? GetSlackMs(round, kTailFirstRoundQuantile, round.processing_time)
+                               : std::nullopt,
+      .mean_time_weight = is_idle ? kMeanTimeWeight * unused_budget_fraction : 0};
   int best_copy_count = 1;
   double best_cost_ms = INFINITY;
   for (int copy_count = 1; copy_count <= max_copy_count; ++copy_count) {
     if (copy_count * round.request_count > kMaxHedgedRoundRequestCount) break;
+    if (is_idle && copy_count > 1 && FillsLink(copy_count * size.byte_count, cost_model)) break;
     const double cost_ms =
-        ComputeDelayCostMs(slack_ms, round.request_count, copy_count, mean_time_weight) +
-        copy_count * copy_price_ms;
+        ComputeDelayCostMs(weights, round.request_count, copy_count) + copy_count * copy_price_ms;
     if (cost_ms >= best_cost_ms) continue;
     best_cost_ms = cost_ms;
     best_copy_count = copy_count;
@@ -121,6 +130,13 @@ double HedgingPolicy::GetCopyPriceMs(FetchSize size, const CostModel& cost_model
          std::exp2(excess_count / kExcessRequestsPerPriceDoubling);
 }
 
+// Duplicates are drained, so they delay the last replies unless the link has idle time between
+// them.
+bool HedgingPolicy::FillsLink(uint64_t byte_count, const CostModel& cost_model) const {
+  return ToMilliseconds(cost_model.EstimateTransferTime(byte_count)) >
+         kMaxLinkShare * latency_model_.GetQuantileMs(kLastRoundQuantile);
+}
+
 bool HedgingPolicy::IsLateWithoutBacklog(const RoundDescription& round) const {
   const double elapsed_ms = ToMilliseconds(round.elapsed_time);
   return latency_model_.HasEstimate() && round.request_count <= kMaxLateRoundRequestCount &&
@@ -133,19 +149,22 @@ bool HedgingPolicy::IsFirstRound(const RoundDescription& round) const {
   return ToMilliseconds(round.elapsed_time) < latency_model_.GetQuantileMs(0);
 }
 
-double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {
-  if (IsFirstRound(round) || !round.is_last_round) return 0;
-  return latency_model_.GetQuantileMs(kFirstRoundQuantile) +
-         latency_model_.GetQuantileMs(kLastRoundQuantile) - ToMilliseconds(round.elapsed_time);
+std::optional<double> HedgingPolicy::GetSlackMs(const RoundDescription& round,
+                                                double first_round_quantile,
+                                                Duration processing_time) const {
+  if (IsFirstRound(round) || !round.is_last_round) return std::nullopt;
+  // For a query that has already missed the target, the target is now.
+  return std::max(latency_model_.GetQuantileMs(first_round_quantile) +
+                      latency_model_.GetQuantileMs(kLastRoundQuantile) -
+                      ToMilliseconds(round.elapsed_time + processing_time),
+                  0.0);
 }
 
 // A round ends with the slowest of its requests, each of which ends with its fastest copy.
-double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count,
-                                         double mean_time_weight) const {
+double HedgingPolicy::ComputeDelayCostMs(const DelayWeights& weights, size_t request_count,
+                                         int copy_count) const {
   // The slowest queries are the tail, so a delay counts double at one median past the target.
-  // For a query that has already missed it, the target is now.
   const double convexity = 1 / std::max(latency_model_.GetQuantileMs(0.5), 1.0);
-  slack_ms = std::max(slack_ms, 0.0);
   double cost_ms = 0;
   double step_start = 0;
   double previous_end_probability = 0;
@@ -154,9 +173,11 @@ double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count, 
     const double step_end = 1 - std::pow(1 - static_cast<double>(step) / kIntegrationStepCount, 2);
     const double end_probability = std::pow(1 - std::pow(1 - step_end, copy_count), request_count);
     const double time_ms = latency_model_.GetQuantileMs((step_start + step_end) / 2);
-    const double excess_ms = std::max(time_ms - slack_ms, 0.0);
+    const double excess_ms = std::max(time_ms - weights.slack_ms, 0.0);
+    const double tail_ms = std::max(time_ms - weights.tail_slack_ms.value_or(INFINITY), 0.0);
     cost_ms += (end_probability - previous_end_probability) *
-               (excess_ms * (1 + convexity * excess_ms) + mean_time_weight * time_ms);
+               (excess_ms * (1 + convexity * excess_ms) + kTailTimeWeight * tail_ms +
+                weights.mean_time_weight * time_ms);
     step_start = step_end;
     previous_end_probability = end_probability;
   }

@@ -36,15 +36,24 @@ class HedgingPolicy {
   void RecordRequest(bool is_query_request, bool is_duplicate);
 
  private:
+  struct DelayWeights {
+    double slack_ms = 0;                  // The time that remains until the target.
+    std::optional<double> tail_slack_ms;  // Until the query is among the slowest.
+    double mean_time_weight = 0;
+  };
+
   int GetMaxFirstRoundCopyCount(const RoundDescription& round, const TrafficBudget& budget) const;
   double GetCopyPriceMs(FetchSize size, const CostModel& cost_model,
                         const TrafficBudget& budget) const;
   double GetExcessRequestCount() const { return std::max(excess_request_count_, 0.0); }
+  bool FillsLink(uint64_t byte_count, const CostModel& cost_model) const;
   bool IsLateWithoutBacklog(const RoundDescription& round) const;
   bool IsFirstRound(const RoundDescription& round) const;
-  double GetTargetSlackMs(const RoundDescription& round) const;
-  double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count,
-                            double mean_time_weight) const;
+  // Returns nullopt unless `round` is the last of several.
+  std::optional<double> GetSlackMs(const RoundDescription& round, double first_round_quantile,
+                                   Duration processing_time) const;
+  double ComputeDelayCostMs(const DelayWeights& weights, size_t request_count,
+                            int copy_count) const;
 
   const LatencyModel& latency_model_;
   const FetchSchedulerOptions options_;

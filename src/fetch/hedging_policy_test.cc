@@ -186,6 +186,30 @@ TEST(HedgingPolicyTest, FirstRoundOfAWideQueryDoesNotRaiseThePriceOfItsSecond) {
             3);
 }
 
+int ChooseIdleCopyCount(const RoundDescription& round) {
+  LatencyModel latency_model;
+  for (int index = 0; index < 128; ++index) latency_model.AddSample(40ms + index * 41 % 111 * 1ms);
+  return HedgingPolicy(latency_model, {}).ChooseCopyCount(round, CostModel(), kIdleBudget);
+}
+
+TEST(HedgingPolicyTest, WideLastRoundGetsCopiesOnlyIfItsQueryWouldEndInTheTail) {
+  RoundDescription round{.request_count = 90, .byte_count = kMiB, .elapsed_time = 80ms};
+  EXPECT_EQ(ChooseIdleCopyCount(round), 1);
+  round.elapsed_time = 115ms;
+  EXPECT_EQ(ChooseIdleCopyCount(round), 3);
+  round.elapsed_time = 80ms;
+  round.processing_time = 35ms;
+  EXPECT_EQ(ChooseIdleCopyCount(round), 3);
+}
+
+TEST(HedgingPolicyTest, CopiesLeaveTheLinkIdleForMostOfARound) {
+  RoundDescription round{.request_count = 20, .is_last_round = false, .has_long_statement = true};
+  round.byte_count = 2 * kMiB;
+  EXPECT_EQ(ChooseIdleCopyCount(round), 6);
+  round.byte_count = 13 * kMiB;
+  EXPECT_EQ(ChooseIdleCopyCount(round), 2);
+}
+
 TEST(HedgingPolicyTest, CutsHeavyTail) {
   EXPECT_GT(Simulate(Profile::kHeavyTail, {.max_copy_count = 1}).p99_ms, 800);
   const Outcome hedged = Simulate(Profile::kHeavyTail);

@@ -22,6 +22,9 @@ constexpr size_t kStatementShardCount = 16;
 constexpr size_t kStoreConcurrency = 32;
 // Statements of this many bytecode steps are most of the slowest wakes (journal/steady-tail.md).
 constexpr double kMinLongStepCount = 16'384;
+// From this size on, the hydration copy lacks many rows of a list, and each takes its own request.
+constexpr uint64_t kMinScatteredDatabaseBytes = 128 * kMiB;
+constexpr double kMinScatteredStepCount = 256;
 constexpr size_t kMaxPredictedStatementCount = 64;
 constexpr size_t kMaxViewTableCount = 128;  // Of one statement, through all its views.
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
@@ -200,8 +203,10 @@ class StoredFleetState final : public FleetState {
     }
     if (!guessed_sections.empty())
       AddGuessedObjects(guessed_sections, scheduler_.GetCostModel(), objects);
+    const bool is_scattered = DecodeSize(entry.database_size) >= kMinScatteredDatabaseBytes;
     ColdStartHint hint{.copy_stripe_count = stripe_count,
-                       .has_long_statement = step_count >= kMinLongStepCount};
+                       .has_long_statement = step_count >= (is_scattered ? kMinScatteredStepCount
+                                                                         : kMinLongStepCount)};
     if (IsPacked(entry)) {
       hint.copy_stripe_count = entry.boot_segment_size & kMaxPackedStripeCount;
       hint.boot_part_count =

@@ -77,12 +77,14 @@ TEST_F(FleetStateTest, NewNodePredictsStepCountsThatOthersObserved) {
 }
 
 TEST_F(FleetStateTest, PredictsALongStatementFromItsStepCount) {
-  for (const uint32_t step_count : {1000, 100'000}) {
+  for (const uint32_t step_count : {20, 5000, 100'000}) {
     const auto node = StartNode();
     node->RecordSizeClass("large", kLargeSize);
+    node->RecordSizeClass("small", MakeSizeClass(32 * kMiB));
     RecordSection(*node, 8 * kMiB, true);
     node->RecordStepCount(ComputeStatementFingerprint(kQuery), step_count);
-    EXPECT_EQ(Predict(*node, "large").has_long_statement, step_count > 1000);
+    EXPECT_EQ(Predict(*node, "large").has_long_statement, step_count > 20);
+    EXPECT_EQ(Predict(*node, "small").has_long_statement, step_count > 5000);
     EXPECT_FALSE(Predict(*node, "unlisted").has_long_statement);
   }
 }

@@ -17,6 +17,7 @@ FetchOptions DatabaseAccess::MakeRoundOptions(const FetchContext& context, size_
           context.trace ? GetRuntime().GetTime() - context.trace->GetStartTime() : Duration(0),
       .is_last_round = is_last_round,
       .is_first_traffic = !query.continues_wake && context.trace && context.trace->IsEmpty(),
+      .processing_time = query.processing_time,
       .has_long_statement = query.has_long_statement};
   return {.context = context,
           .tenant = database_name,

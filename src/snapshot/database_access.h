@@ -9,7 +9,8 @@ namespace coldpage {
 // What the sender of a round knows about its query.
 struct QueryTraits {
   bool continues_wake = false;      // Otherwise, the miss of an awake database gets few duplicates.
-  bool has_long_statement = false;  // See RoundDescription.
+  Duration processing_time{0};      // See RoundDescription.
+  bool has_long_statement = false;  // Likewise.
 };
 
 // What the parts of one database's loader share. Immutable.

@@ -12,6 +12,8 @@ constexpr size_t kMaxInlineFrameCount = 32;
 // A larger round is a scan, which must not evict what other tenants use, in memory or on disk.
 constexpr uint64_t kMaxDataRoundBytes = 4 * kMiB;
 constexpr uint64_t kSpillRangeBytes = 32 * kHydrationBlockBytes;
+// SQLite reads most frames of a round after its last reply, since it needs them in order.
+constexpr Duration kFrameReadTime = std::chrono::microseconds(4);
 // The buffers of a transfer and of its connection.
 constexpr uint64_t kTransferOverheadBytes = 64 * kKiB;
 
@@ -192,10 +194,20 @@ FrameStore::RangePointer FrameStore::AddRange(const Content& content, const Obje
 void FrameStore::StartRound(std::span<const RangePointer> ranges, const FetchContext& context,
                             bool is_last_round) {
   uint64_t byte_count = 0;
-  for (const RangePointer& range : ranges) byte_count += range->range.range.length;
+  uint64_t max_range_bytes = 0;
+  size_t frame_count = 0;
+  for (const RangePointer& range : ranges) {
+    byte_count += range->range.range.length;
+    max_range_bytes = std::max(max_range_bytes, range->range.range.length);
+    frame_count += range->frames.size();
+  }
+  const std::chrono::duration<double> transfer_time(max_range_bytes /
+                                                    CostInputs().connection_bytes_per_second);
   FetchOptions& options = ranges.front()->round->options;
   options = access_->MakeRoundOptions(context, ranges.size(), byte_count, is_last_round,
-                                      {.continues_wake = hydrator_->IsInUnhydratedPage()});
+                                      {.continues_wake = hydrator_->IsInUnhydratedPage(),
+                                       .processing_time = std::chrono::duration_cast<Duration>(
+                                           transfer_time + frame_count * kFrameReadTime)});
   options.context.scope.reset();  // The scope's destructor cancels the round.
   // The bodies of duplicates take memory too.
   const bool is_scan = IsScanPriority(context.priority);
