@@ -11,8 +11,6 @@
 namespace coldpage {
 namespace {
 
-// A smaller share holds too few whole trees to complete a statement. See journal/hydration-copy.md.
-constexpr double kMinCopiedFraction = 0.1;
 // One range of an index names rows on several scattered leaves of its table.
 constexpr double kTableReadsPerIndexRead = 4;
 
@@ -88,7 +86,7 @@ size_t CountCopyStripes(const Content& content) {
   const size_t block_count = CountFrameBlocks(content);
   const size_t round_block_count =
       model.GetSpeculationBudget(model.EstimateRoundTime()) / kHydrationBlockBytes;
-  if (round_block_count < kMinCopiedFraction * block_count) return 0;
+  if (round_block_count < kMinUsefulFraction * block_count) return 0;
   return (std::min(block_count, round_block_count) + kBlocksPerCopyStripe - 1) /
          kBlocksPerCopyStripe;
 }

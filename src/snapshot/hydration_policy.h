@@ -7,6 +7,10 @@
 
 namespace coldpage {
 
+// A smaller share of a database holds too few whole trees to complete a statement, so a wake
+// fetches none of it. See journal/hydration-copy.md.
+inline constexpr double kMinUsefulFraction = 0.1;
+
 // Returns the size of the frames of `object`, which precede its segment.
 inline uint64_t GetObjectFrameBytes(const ObjectRef& object) {
   return object.size() - std::min(object.size(), object.segment_bytes());

@@ -175,6 +175,10 @@ bool Hydrator::RequestBlocks(const HydrationSource& source) {
   is_too_large_ |=
       object_bytes >
       std::min<double>(max_bytes, requested_bytes_ + policy_.GetCompletionBudget(model));
+  if (!has_later_miss &&
+      HydrationPolicy::GetBytesPerRound(model) < kMinUsefulFraction * object_bytes) {
+    return true;
+  }
   const HydrationPolicy::Plan plan =
       policy_.ChooseRequests(content, model,
                              {.database_bytes = max_bytes,

@@ -120,9 +120,20 @@ TEST_F(HydrationTest, ExpensiveDatabaseIsHydratedAsItsMissesPayForIt) {
   const auto snapshot = Wake(process);
   snapshot->Hydrate(true);
   runtime_.SleepFor(2 * kStoreDelay);
-  EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes / 10);
+  EXPECT_EQ(process.store->GetCounters().get_bytes, 0);
   EXPECT_LT(CountReadRounds(*snapshot, true), 16);
   EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes * 1.1);
+}
+
+TEST_F(HydrationTest, WakeFetchesOneRoundOfADatabaseIfThatIsOverATenth) {
+  options_.fetch.fixed_cost_inputs = {.connection_bytes_per_second = 4e6,
+                                      .node_bytes_per_second = 5e6};
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  snapshot->Hydrate(true);
+  runtime_.SleepFor(2 * kStoreDelay);
+  EXPECT_GT(process.store->GetCounters().get_bytes, kDatabaseBytes / 20);
+  EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes / 5);
 }
 
 TEST_F(HydrationTest, OtherDatabasesDoNotEvictUnusedBlocks) {
