@@ -13,7 +13,8 @@ using ColumnUses = std::map<TreeColumn, ColumnRole>;
 // The fleet repeats this choice in later wakes, so it uses the priors of the cost model, and not
 // the current load.
 bool IsSectionNeeded(const SectionInfo& section, ColumnRole role) {
-  if (role != ColumnRole::kFilter) return role != ColumnRole::kEmbeddedSeek;
+  if (role == ColumnRole::kEmbeddedSeek) return false;
+  if (role >= ColumnRole::kCondition) return true;
   return FetchPolicy(CostModel())
       .IsWorthwhile({{.fetch = {1, section.size}}, {kUnlikelyProbability}});
 }
@@ -32,8 +33,9 @@ std::vector<SectionUse> FindSections(const ColumnUses& uses, PlannerConnection& 
     } else if (role >= ColumnRole::kFilter && column >= 0 && fleet_state != nullptr &&
                !reader.IsTreeEmbedded(root_page)) {
       const SchemaEntry* tree = connection.FindSchemaEntry(root_page);
+      const bool is_filter = role == ColumnRole::kFilter || role == ColumnRole::kCondition;
       if (tree != nullptr && tree->type == "table")
-        fleet_state->RecordJoinColumn({tree->name, column, role != ColumnRole::kSeekKey});
+        fleet_state->RecordJoinColumn({tree->name, column, is_filter});
     }
   }
   return sections;

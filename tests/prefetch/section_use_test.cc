@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "prefetch/analysis/data_flow.h"
+#include "prefetch/bytecode/planner_connection.h"
+#include "prefetch/interpreter/plan_state.h"
 #include "tests/prefetch/shop_database.h"
 
 namespace coldpage {
@@ -51,6 +54,27 @@ TEST(SectionUseTest, ObservedFilterAvoidsTheOverflowPagesOfOtherRows) {
   database.GetPacked().Rewrite(RewriteKind::kCompaction);
   ExpectExactPlan(database, sql);
   ExpectExactPlan(database, indexed_sql);
+}
+
+TEST(SectionUseTest, KeyOfASmallTreeIsWeakerThanThatOfALargeOne) {
+  TestDatabase database(R"(
+    CREATE TABLE users(id INTEGER PRIMARY KEY, name BLOB);
+    CREATE TABLE posts(id INTEGER PRIMARY KEY, user_id REFERENCES users, reply_id REFERENCES posts, body);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 9000)
+    INSERT INTO posts SELECT n, n % 900 + 1, n / 2 + 1, zeroblob(100) FROM series;
+    INSERT INTO users SELECT id, randomblob(100) FROM posts LIMIT 900;)");
+  PlannerConnection connection;
+  ASSERT_TRUE(connection.Attach(database.GetPacked().GetSnapshot(), {}));
+  PlanState state(connection.GetSnapshot(), connection.GetHeader(), {});
+  const BoundStatement statement{
+      "SELECT u.name, r.body FROM posts p JOIN users u ON u.id = p.user_id "
+      "JOIN posts r ON r.id = p.reply_id WHERE p.id = 7"};
+  CompileBudget budget;
+  std::map<TreeColumn, ColumnRole> uses;
+  AnalyzeDataFlow(connection.ExplainStatement(statement, budget).at(0), state.reader, uses);
+  const PageNumber root_page = connection.FindSchemaEntry("posts")->root_page;
+  EXPECT_EQ(uses.at({root_page, 1}), ColumnRole::kSmallSeekKey);
+  EXPECT_EQ(uses.at({root_page, 2}), ColumnRole::kSeekKey);
 }
 
 TEST(SectionUseTest, ConstraintChecksNeedNoSection) {

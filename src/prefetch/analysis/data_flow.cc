@@ -138,6 +138,7 @@ void DataFlowGraph::MarkReachable(const Sink& start) {
 ColumnRole DataFlowGraph::GetColumnRole(const Node& node) {
   if (node.marks >= kKeyMark) return ColumnRole::kSeekKey;
   if (node.marks >= kConditionMark) return ColumnRole::kCondition;
+  if (node.marks >= kSmallKeyMark) return ColumnRole::kSmallSeekKey;
   return node.marks >= kRelevantMark ? ColumnRole::kFilter : ColumnRole::kEmbeddedSeek;
 }
 

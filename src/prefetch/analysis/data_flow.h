@@ -12,6 +12,7 @@ namespace coldpage {
 enum class ColumnRole : uint8_t {
   kEmbeddedSeek,  // It leads only to a seek into a tree that is embedded in this database.
   kFilter,        // It decides for which rows of a long loop further pages are read.
+  kSmallSeekKey,  // It leads only to a seek into a tree that is small enough to fetch whole.
   kCondition,     // It bounds an index range, or filters or orders rows under a LIMIT.
   kSeekKey,       // It is part of the key of a seek into a tree that has to be fetched.
 };

@@ -31,8 +31,9 @@ void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& curso
   if (!is_write && sought_positions_.size() < kMaxJoinedCursorCount) {
     sought_positions_.push_back(cursor.position);
   }
+  const bool is_small = is_tree && is_fetched && IsTreeSmall(reader_, cursor.root_page);
   for (size_t column = 0; column < key.size(); ++column) {
-    if (is_fetched) sinks_.push_back({key[column], kKeyMark});
+    if (is_fetched) sinks_.push_back({key[column], is_small ? kSmallKeyMark : kKeyMark});
     if (is_tree && !is_fetched) sinks_.push_back({key[column], kEmbeddedSeekMark});
     if (is_write) continue;
     AddInput(cursor.position, key[column]);

@@ -33,8 +33,9 @@ class DataFlowGraph {
   enum Mark : uint8_t {
     kEmbeddedSeekMark = 1,
     kRelevantMark = 2,
-    kConditionMark = 4,
-    kKeyMark = 8
+    kSmallKeyMark = 4,
+    kConditionMark = 8,
+    kKeyMark = 16
   };
 
   struct Sink {

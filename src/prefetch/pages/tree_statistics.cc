@@ -34,6 +34,14 @@ bool HasLargeKeyGroups(PageReader& reader, PageNumber root_page) {
   return false;
 }
 
+bool IsTreeSmall(PageReader& reader, PageNumber root_page) {
+  constexpr uint64_t kMaxSmallTreeBytes = 256 * kKiB;
+  const BtreePage* root = reader.FindPage(root_page);
+  return root != nullptr && reader.GetTreeHeight(root_page) == 1 &&
+         root->GetCellCount() < kMaxSmallTreeBytes / reader.GetHeader().page_size &&
+         !reader.GetJoinIndex().FindSectionInfo(root_page, kOverflowColumn);
+}
+
 int FindOverflowColumn(PageReader& reader, PageNumber root_page) {
   constexpr size_t kOverflowSampleLeafCount = 8;
   if (!reader.GetJoinIndex().FindSectionInfo(root_page, kOverflowColumn)) return INT_MAX;

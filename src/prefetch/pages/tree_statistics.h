@@ -10,6 +10,9 @@ namespace coldpage {
 // Returns whether a typical value of an index's leading column fills more than a leaf.
 bool HasLargeKeyGroups(PageReader& reader, PageNumber root_page);
 
+// Returns whether all pages of a tree cost less than a round, also under load.
+bool IsTreeSmall(PageReader& reader, PageNumber root_page);
+
 // Returns the first column that a typical leaf continues on overflow pages, or INT_MAX.
 int FindOverflowColumn(PageReader& reader, PageNumber root_page);
 
