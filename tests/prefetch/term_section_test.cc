@@ -230,6 +230,26 @@ TEST(TermSectionTest, CoversAddedRowsUntilManyLeavesHaveChanged) {
   ExpectSearchesInTwoRounds(database, {.costs = kSaturatedNodeCosts}, 40);
 }
 
+TEST(TermSectionTest, FindsAWordThatAnUpdateHasAddedToAnOldRow) {
+  std::mt19937 random(5);
+  TestDatabase database(FormatNotesSql(random), {}, kTermSectionLayout);
+  database.Commit(R"(
+    UPDATE own5 SET body = body || ' zebra' WHERE rowid = 1234;
+    UPDATE own4 SET body = body || ' zebra' WHERE rowid = 1234;
+    DELETE FROM external5 WHERE rowid = 1234;
+    UPDATE notes SET body = body || ' zebra' WHERE id = 1234;
+    INSERT INTO external5(rowid, title, body) SELECT * FROM notes WHERE id = 1234;)");
+  for (const bool is_flushed : {false, true}) {
+    if (is_flushed) database.GetPacked().Rewrite(RewriteKind::kFlush);
+    for (const char* sql : {"SELECT body FROM own5('zebra') ORDER BY rank LIMIT 5",
+                            "SELECT body FROM external5('zebra OR ci100') ORDER BY rank LIMIT 5",
+                            "SELECT snippet(own4) FROM own4 WHERE own4 MATCH 'zebra'"}) {
+      const ReplayResult result = database.Replay({{sql}}, {});
+      EXPECT_EQ(result.round_count, 2) << sql << ": " << result;
+    }
+  }
+}
+
 constexpr const char* kRowCountSql =
     "WITH RECURSIVE numbers(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM numbers LIMIT {})";
 

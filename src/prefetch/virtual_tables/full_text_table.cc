@@ -9,6 +9,9 @@ namespace {
 
 // FTS4 defers a term only if its doclist has more pages than the other terms' rows have.
 constexpr size_t kMaxCandidateCount = 2048;
+// More pages cost more than the chance of a round.
+constexpr size_t kMaxChangedPageCount = 2048;
+constexpr size_t kStepsPerChangedPage = 20;
 constexpr uint64_t kMaxContentLookupStepCount = 10'000;
 
 }  // namespace
@@ -101,6 +104,28 @@ void FullTextTable::EstimateMatches(const FullTextQuery& query, FullTextSearch& 
   search.lists_candidates =
       selects_candidates && (schema_.is_fts5 ? query.orders_by_rank : schema_.has_own_content);
   search.estimate = std::move(estimate);
+  SpeculateChangedPages();
+}
+
+// An update since the section's build can have added a term to any row. Until the next compaction,
+// that row and its size are on changed pages.
+void FullTextTable::SpeculateChangedPages() {
+  if (std::exchange(has_speculated_changes_, true)) return;
+  PlanState& state = pass_.state;
+  Snapshot& snapshot = state.reader.GetSnapshot();
+  Result<std::vector<PageNumber>> page_numbers = snapshot.GetView().ListPagesChangedSinceBoot();
+  if (!page_numbers.ok() || page_numbers->size() > kMaxChangedPageCount) return;
+  state.budget.AddSteps(page_numbers->size() * kStepsPerChangedPage);
+  // A page of another table can need a part of the boot segment that round 1 did not read.
+  std::erase_if(*page_numbers, [&](PageNumber page_number) {
+    return !snapshot.GetView().FindFrame(page_number).ok();
+  });
+  if (!state.policy.TrySelect(
+          {{snapshot.EstimateFetchSize(*page_numbers)}, {kUnlikelyProbability}}))
+    return;
+  for (const PageNumber page_number : *page_numbers) {
+    state.prediction.PredictPage(schema_.blocks_root, page_number);
+  }
 }
 
 // FTS4 skips the doclist of a frequent term, and searches the content of the other terms' rows for

@@ -48,6 +48,7 @@ class FullTextTable final : public VirtualTable {
   std::vector<FullTextTerm> PredictDoclists(const FullTextQuery& query, uint64_t max_bytes,
                                             int& round_count);
   void EstimateMatches(const FullTextQuery& query, FullTextSearch& search);
+  void SpeculateChangedPages();
   void ListCandidates(const FullTextQuery& query, std::span<const FullTextTerm> terms,
                       FullTextSearch& search);
 
@@ -57,6 +58,7 @@ class FullTextTable final : public VirtualTable {
   ShadowTable document_sizes_;
   ShadowTable content_;
   FullTextChanges changes_;
+  bool has_speculated_changes_ = false;
   // The inner loop of a join repeats one search.
   std::string last_search_key_;
   std::shared_ptr<FullTextSearch> last_search_;
