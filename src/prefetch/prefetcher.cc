@@ -7,6 +7,7 @@
 #include "prefetch/compile_statements.h"
 #include "prefetch/plan.h"
 #include "prefetch/policy/miss_history.h"
+#include "prefetch/policy/plan_costs.h"
 #include "prefetch/policy/read_ahead.h"
 #include "util/cancellable_wait.h"
 #include "util/checksum.h"
@@ -20,6 +21,11 @@ constexpr uint64_t kPlannedWindowBytes = 8 * kMiB;
 constexpr uint64_t kUnplannedWindowBytes = 512 * kKiB;
 constexpr uint64_t kMaxSectionBytes = 32 * kMiB;
 constexpr int kMaxLoadPassCount = 4;
+// Decompressing this many frames takes about as long as a plan that names the others.
+constexpr uint64_t kMinScatteredDecodeCount = 96;
+constexpr size_t kDecodeBatchPageCount = 256;
+// Decoded frames have half of the cache share of prefetched ones, and hold other pages too.
+constexpr uint64_t kDecodedShareDivisor = 4;
 
 uint64_t ComputeFingerprint(const BoundStatement& statement) {
   uint64_t fingerprint = ComputeChecksum(statement.sql);
@@ -70,14 +76,22 @@ class PlanningPrefetcher final : public Prefetcher {
   void HandleMiss(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
                   std::span<const BoundStatement> statements, const FetchContext& context) override;
 
-  void HandleRead(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
+  bool HandleRead(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
                   const FetchContext& context) override {
     if (read_ahead_.IsRunning() && snapshot == snapshot_) {
       read_ahead_.HandleRead(page_number, context);
     }
+    const uint64_t decode_count = snapshot->GetScatteredDecodeCount();
+    if (!due_decode_count_) due_decode_count_ = decode_count + kMinScatteredDecodeCount;
+    return decode_count >= *due_decode_count_;
   }
 
+  void DecodeStatementPages(const std::shared_ptr<Snapshot>& snapshot,
+                            std::span<const BoundStatement> statements,
+                            const FetchContext& context) override;
+
   void Reset() override {
+    due_decode_count_.reset();
     if (!snapshot_) return;
     StartRequest({});
     connection_.Detach();
@@ -153,6 +167,7 @@ class PlanningPrefetcher final : public Prefetcher {
   PlannerConnection connection_;
   ReadAhead read_ahead_;  // Its stream refers to `connection_`.
   Request request_;
+  std::optional<uint64_t> due_decode_count_;  // From the first read until Reset.
 };
 
 bool PlanningPrefetcher::SelectSnapshot(const std::shared_ptr<Snapshot>& snapshot,
@@ -361,6 +376,28 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
   }
   if (pass.plan->CanContinue() && !request_.has_dependent_round) {
     request_.suspended_pass = std::move(pass);
+  }
+}
+
+// SQLite waits for this plan, so it ends after one batch of steps.
+void PlanningPrefetcher::DecodeStatementPages(const std::shared_ptr<Snapshot>& snapshot,
+                                              std::span<const BoundStatement> statements,
+                                              const FetchContext& context) {
+  due_decode_count_ = UINT64_MAX;
+  if (statements.empty() || read_ahead_.IsRunning() || !SelectSnapshot(snapshot, context)) return;
+  const auto programs = std::make_shared<std::vector<Program>>();
+  Plan plan(connection_, programs,
+            {.uses_join_index = options_.uses_join_index, .lists_all_reads = true});
+  *programs =
+      CompileStatements(connection_, plan.GetState().reader, statements.first(1), nullptr, context)
+          .programs;
+  // Naming the pages of a virtual table repeats the work of its module.
+  if (programs->empty() || !programs->front().virtual_table_names.empty()) return;
+  const uint64_t max_page_count =
+      snapshot->GetMaxPrefetchBytes() / kDecodedShareDivisor / snapshot->GetPageSize();
+  while (plan.CanContinue() && plan.GetState().budget.GetStepCount() < kMinBatchStepCount &&
+         plan.GetState().prediction.GetAbsentPages().size() < max_page_count) {
+    snapshot->DecodePages(plan.PredictBatch(kDecodeBatchPageCount, false).pages);
   }
 }
 

@@ -46,9 +46,14 @@ class Prefetcher {
                           std::span<const BoundStatement> statements,
                           const FetchContext& context) = 0;
   // Called for each page that SQLite reads, to keep the read-ahead of a scan in front of it. Takes
-  // nanoseconds when no scan is running.
-  virtual void HandleRead(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
+  // nanoseconds when no scan is running. Returns whether DecodeStatementPages is due.
+  virtual bool HandleRead(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
                           const FetchContext& context) = 0;
+  // Has idle CPUs decompress the hydrated pages that `statements` will read. Sends no request for
+  // them.
+  virtual void DecodeStatementPages(const std::shared_ptr<Snapshot>& snapshot,
+                                    std::span<const BoundStatement> statements,
+                                    const FetchContext& context) = 0;
   // Forgets the state of earlier statements, and drops references to their snapshots.
   virtual void Reset() = 0;
 };

@@ -129,6 +129,12 @@ void CachedSnapshot::Hydrate(bool is_transaction_end) {
   stores_.frames->Hydrate({view_, stores_.sections, stores_.boot_parts}, is_transaction_end);
 }
 
+void CachedSnapshot::DecodePages(std::span<const PageNumber> page_numbers) {
+  std::vector<OrderedFrame> frames = ListFrames(page_numbers);
+  std::ranges::sort(frames, {}, &OrderedFrame::position);
+  stores_.frames->DecodeHydratedFrames(frames);
+}
+
 Result<std::optional<FrameLocation>> CachedSnapshot::LocatePage(PageNumber page_number) const {
   const auto find_frame = [&]() -> Result<std::optional<FrameLocation>> {
     Result<std::optional<FrameLocation>> location = view_->FindFrame(page_number);

@@ -44,6 +44,10 @@ class CachedSnapshot final : public Snapshot {
   FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override;
   uint64_t GetMaxPrefetchBytes() const override { return stores_.frames->GetMaxPrefetchBytes(); }
   void Hydrate(bool is_transaction_end) override;
+  uint64_t GetScatteredDecodeCount() const override {
+    return stores_.frames->GetScatteredDecodeCount();
+  }
+  void DecodePages(std::span<const PageNumber> page_numbers) override;
   Status LoadTableParts(const TableBucketSet& buckets, const FetchContext& context) override {
     return stores_.boot_parts->LoadParts(*view_, buckets, context);
   }

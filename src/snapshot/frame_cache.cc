@@ -133,6 +133,15 @@ std::shared_ptr<FrameExtent> FrameCache::DecodeHydratedBatch(const HydratedBatch
   return extent;
 }
 
+// A reader that reaches these frames meanwhile starts at the other end, so no work is repeated.
+void FrameCache::DecodeScatteredFrames(std::span<const FrameLocation> locations) {
+  for (auto location = locations.rbegin(); location != locations.rend(); ++location) {
+    if (memory_.Contains(access_.MakeKey(*location))) continue;
+    const Bytes bytes = hydrator_.ReadFrame(*location);
+    if (!bytes.empty()) DecodeHydratedBatch({location->offset, bytes, {*location}});
+  }
+}
+
 RetentionClass FrameCache::ClassifyFirstRead(const FrameLocation& location,
                                              const FrameExtent& extent, size_t index,
                                              bool is_sequential) {

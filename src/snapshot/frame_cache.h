@@ -8,10 +8,10 @@
 
 namespace coldpage {
 
-// Hydrated frames that a scan is about to read.
+// Hydrated frames that a statement is about to read.
 struct HydratedBatch {
-  uint64_t offset = 0;  // Of `bytes` in their object.
-  Bytes bytes;
+  uint64_t offset = 0;                   // Of `bytes` in their object.
+  Bytes bytes;                           // Empty if `locations` are scattered.
   std::vector<FrameLocation> locations;  // Those in `bytes` that are not in the memory cache.
 };
 
@@ -52,6 +52,8 @@ class FrameCache {
   HydratedBatch ReadHydratedBatch(const ObjectRange& range);
   // Returns null if the first frame is damaged.
   std::shared_ptr<FrameExtent> DecodeHydratedBatch(const HydratedBatch& batch);
+  // Decodes those of `locations` that are hydrated and not in the memory cache.
+  void DecodeScatteredFrames(std::span<const FrameLocation> locations);
 
  private:
   using SlotIndexes = boost::container::small_vector<uint32_t, 64>;

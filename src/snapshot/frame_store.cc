@@ -205,10 +205,9 @@ void FrameStore::RecordFirstRead(FrameExtent& extent, size_t read_count) {
 void FrameStore::RecordHydratedRead(const FrameLocation& location) {
   const MutexLock lock(mutex_);
   ScanDetector::Scan* const scan = scan_detector_.RecordRead(location);
-  if (scan == nullptr ||
-      (worker_count_ == 0 && access_->cache->GetWorkerCount() >= runtime_.GetIdleCpuCount())) {
-    return;
-  }
+  if (worker_count_ == 0 && access_->cache->GetWorkerCount() >= runtime_.GetIdleCpuCount()) return;
+  if (!scan_detector_.IsLastReadDense()) ++scattered_decode_count_;
+  if (scan == nullptr) return;
   scan->window_bytes = std::min(scan->window_bytes,
                                 access_->cache->GetDecodeWindowBytes() / kExpectedCompressionRatio);
   const uint64_t batch_bytes = std::max(kHydratedBatchBytes, uint64_t{2} * location.length);
@@ -218,6 +217,23 @@ void FrameStore::RecordHydratedRead(const FrameLocation& location) {
     if (batch.bytes.empty()) break;
     scan->queued_end_offset += batch.bytes.size();
     if (!batch.locations.empty()) hydrated_batches_.push_back(std::move(batch));
+  }
+  StartWorkerIfDue();
+  if (worker_count_ == 0) hydrated_batches_.clear();
+}
+
+void FrameStore::DecodeHydratedFrames(std::span<const OrderedFrame> frames) {
+  // After the wake, a frame is cached as stored when it is read, so that it outlives its block.
+  if (!hydrator_->HasPinnedReplies()) return;
+  const MutexLock lock(mutex_);
+  uint64_t batch_bytes = kExtentBytes;
+  for (const OrderedFrame& frame : frames) {
+    if (batch_bytes >= kExtentBytes) {
+      hydrated_batches_.emplace_back();
+      batch_bytes = 0;
+    }
+    hydrated_batches_.back().locations.push_back(frame.location);
+    batch_bytes += frame.location.length;
   }
   StartWorkerIfDue();
   if (worker_count_ == 0) hydrated_batches_.clear();
@@ -269,7 +285,11 @@ bool FrameStore::RunNextJob() {
     hydrated_batches_.pop_front();
     StartWorkerIfDue();
     const ScopedUnlock unlock(mutex_);
-    cache_.DecodeHydratedBatch(hydrated_batch);
+    if (hydrated_batch.bytes.empty()) {
+      cache_.DecodeScatteredFrames(hydrated_batch.locations);
+    } else {
+      cache_.DecodeHydratedBatch(hydrated_batch);
+    }
     return true;
   }
   const std::shared_ptr<FrameExtent> extent = decode_queue_.TakeExtent();

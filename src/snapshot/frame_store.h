@@ -44,6 +44,9 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // See Snapshot::Hydrate.
   void Hydrate(const HydrationSource& source, bool is_transaction_end);
   Hydrator& GetHydrator() { return *hydrator_; }
+  // See Snapshot::GetScatteredDecodeCount and Snapshot::DecodePages.
+  uint64_t GetScatteredDecodeCount() const { return scattered_decode_count_; }
+  void DecodeHydratedFrames(std::span<const OrderedFrame> frames);
 
   // Adds to the memory cache. `stored_bytes` must not be a slice of a larger buffer.
   void InsertFrame(const FrameLocation& location, Bytes stored_bytes, RetentionClass retention);
@@ -146,6 +149,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // Empty unless a worker is running.
   std::vector<std::pair<RangePointer, Bytes>> queued_replies_ GUARDED_BY(mutex_);
   DecodeQueue decode_queue_ GUARDED_BY(mutex_);
+  std::atomic<uint64_t> scattered_decode_count_ = 0;
   ScanDetector scan_detector_ GUARDED_BY(mutex_);
   std::list<HydratedBatch> hydrated_batches_ GUARDED_BY(mutex_);  // Empty unless a worker runs.
   uint64_t next_position_ GUARDED_BY(mutex_) = 0;

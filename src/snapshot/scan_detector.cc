@@ -39,4 +39,8 @@ ScanDetector::Scan* ScanDetector::RecordRead(const FrameLocation& location) {
   return is_due ? &scan : nullptr;
 }
 
+bool ScanDetector::IsLastReadDense() const {
+  return !scans_.empty() && scans_.front().window_bytes >= kMinScanWindowBytes;
+}
+
 }  // namespace coldpage

@@ -22,6 +22,8 @@ class ScanDetector {
   // Returns the scan of `location` if less than half of its window is queued, and otherwise null.
   // The result is valid until the next call.
   Scan* RecordRead(const FrameLocation& location);
+  // Returns whether the read of the last RecordRead belongs to a scan that has a window.
+  bool IsLastReadDense() const;
 
  private:
   std::vector<Scan> scans_;  // Most recently read first.

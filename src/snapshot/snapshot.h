@@ -48,6 +48,10 @@ class Snapshot {
   // Starts to fetch the rest of the database if that is worth its cost. Call it after a statement's
   // own requests are sent, and at the end of each transaction. Does not wait for the store.
   virtual void Hydrate(bool /*is_transaction_end*/) {}
+  // Returns how many hydrated frames were first read outside a scan while a CPU was idle.
+  virtual uint64_t GetScatteredDecodeCount() const { return 0; }
+  // Decompresses the hydrated ones of the pages on idle CPUs, in that order. Does not block.
+  virtual void DecodePages(std::span<const PageNumber> /*page_numbers*/) {}
 
   // Blocks until the view has the boot segment's parts of `buckets`. The functions above load parts
   // as they need them, so only a caller of GetView or OpenJoinIndex needs this.

@@ -190,16 +190,34 @@ TEST_F(SnapshotTest, RandomReadsOfExtentsSurviveEvictions) {
   }
 }
 
-TEST_F(SnapshotTest, WorkersDecodeHydratedFramesAheadOfAScanUpToADamagedOne) {
+bool WaitUntil(const std::function<bool()>& is_true) {
   Runtime& runtime = GetSystemRuntime();
-  if (runtime.GetIdleCpuCount() == 0) GTEST_SKIP() << "a worker needs a second CPU";
-  const auto wait_until = [&](const std::function<bool()>& is_true) {
-    const TimePoint deadline = runtime.GetTime() + std::chrono::seconds(30);
-    while (!is_true() && runtime.GetTime() < deadline) {
-      runtime.SleepFor(std::chrono::milliseconds(1));
-    }
-    return is_true();
-  };
+  const TimePoint deadline = runtime.GetTime() + std::chrono::seconds(30);
+  while (!is_true() && runtime.GetTime() < deadline) runtime.SleepFor(std::chrono::milliseconds(1));
+  return is_true();
+}
+
+TEST_F(SnapshotTest, WorkersDecodeScatteredHydratedPages) {
+  if (GetSystemRuntime().GetIdleCpuCount() == 0) GTEST_SKIP() << "a worker needs a second CPU";
+  const auto snapshot = Wake();
+  snapshot->Hydrate(false);
+  const uint64_t frame_bytes = GetObjectFrameBytes(snapshot->GetContent().objects(0));
+  ASSERT_TRUE(WaitUntil([&] { return cache_->GetStats().hydrated_bytes == frame_bytes; }));
+  store_.ResetCounters();
+  const uint64_t start_bytes = cache_->GetStats().memory_bytes;
+  std::vector<PageNumber> page_numbers;
+  for (PageNumber number = 20; number < 780; number += 12) page_numbers.push_back(number);
+  snapshot->DecodePages(page_numbers);
+  EXPECT_TRUE(WaitUntil([&] {
+    return cache_->GetStats().memory_bytes > start_bytes + 2 * page_numbers.size() * kPageSize;
+  }));
+  for (const PageNumber page_number : page_numbers) ExpectPage(*snapshot, page_number);
+  EXPECT_GT(snapshot->GetScatteredDecodeCount(), 0U);
+  EXPECT_EQ(store_.GetCounters().request_count, 0);
+}
+
+TEST_F(SnapshotTest, WorkersDecodeHydratedFramesAheadOfAScanUpToADamagedOne) {
+  if (GetSystemRuntime().GetIdleCpuCount() == 0) GTEST_SKIP() << "a worker needs a second CPU";
   const auto snapshot = Wake();
   const FrameLocation damaged =
       GetValueOrThrow(snapshot->GetView().FindFrame(400)).value_or(FrameLocation());
@@ -209,7 +227,7 @@ TEST_F(SnapshotTest, WorkersDecodeHydratedFramesAheadOfAScanUpToADamagedOne) {
   store_.PutObject(key, object);
   snapshot->Hydrate(false);
   const uint64_t frame_bytes = GetObjectFrameBytes(snapshot->GetContent().objects(0));
-  ASSERT_TRUE(wait_until([&] { return cache_->GetStats().hydrated_bytes == frame_bytes; }));
+  ASSERT_TRUE(WaitUntil([&] { return cache_->GetStats().hydrated_bytes == frame_bytes; }));
   object[damaged.offset + 50] ^= 1;
   store_.PutObject(key, object);
   store_.ResetCounters();
@@ -218,7 +236,7 @@ TEST_F(SnapshotTest, WorkersDecodeHydratedFramesAheadOfAScanUpToADamagedOne) {
   for (PageNumber page_number = 3; page_number < 103; ++page_number) {
     ExpectPage(*snapshot, page_number);
   }
-  EXPECT_TRUE(wait_until(
+  EXPECT_TRUE(WaitUntil(
       [&] { return cache_->GetStats().memory_bytes > start_bytes + uint64_t{200} * kPageSize; }));
   EXPECT_EQ(store_.GetCounters().request_count, 0);
   for (PageNumber page_number = 103; page_number <= snapshot->GetPageCount(); ++page_number) {

@@ -409,7 +409,10 @@ Result<Bytes> Session::ReadPage(PageNumber page_number) {
     unconfirmed_pages_.push_back(page_number);
   }
   is_prefetcher_used_ = true;
-  prefetcher_->HandleRead(snapshot, page_number, context_);
+  if (prefetcher_->HandleRead(snapshot, page_number, context_)) {
+    const StoppableWaitScope wait_scope;
+    prefetcher_->DecodeStatementPages(snapshot, GetRemainingStatements(), context_);
+  }
   if (Bytes page = snapshot->FindResidentPage(page_number); !page.empty()) return page;
   const StoppableWaitScope wait_scope;
   prefetcher_->HandleMiss(snapshot, page_number, GetRemainingStatements(), context_);

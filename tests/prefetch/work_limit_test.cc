@@ -95,6 +95,26 @@ TEST_F(WorkLimitTest, DoesNotListAResidentTreeThatTakesLongerThanARound) {
   EXPECT_LT(plan_->GetState().prediction.GetPredictedPages().size(), snapshot->GetPageCount() / 4);
 }
 
+TEST_F(WorkLimitTest, ListsTheResidentPagesThatAStatementReadsAndNoWholeTree) {
+  plan_.reset();
+  const std::shared_ptr<Snapshot> snapshot = GetShopDatabase().GetPacked().GetSnapshot();
+  for (PageNumber page_number = 1; page_number <= snapshot->GetPageCount(); ++page_number) {
+    ASSERT_TRUE(snapshot->ReadPage(page_number, {}).ok());
+  }
+  const BoundStatement statement{"SELECT max(memo) FROM orders WHERE customer_id BETWEEN 9 AND 99"};
+  const auto count_listed_pages = [&](bool lists_all_reads) {
+    plan_.emplace(connection_, programs_, PlanOptions{.lists_all_reads = lists_all_reads});
+    CompileStatement(statement);
+    size_t page_count = 0;
+    while (plan_->CanContinue()) page_count += plan_->PredictBatch(16, false).pages.size();
+    return page_count;
+  };
+  EXPECT_EQ(count_listed_pages(false), 0U);
+  const size_t read_page_count = GetShopDatabase().Replay({statement}).read_page_count;
+  EXPECT_GE(count_listed_pages(true), read_page_count);
+  EXPECT_LT(count_listed_pages(true), read_page_count + 20);
+}
+
 TEST_F(WorkLimitTest, EndlessTreeWalkExhaustsTheBudget) {
   PlanState& state = plan_->GetState();
   TreePath path(state.reader, connection_.FindSchemaEntry("items")->root_page);

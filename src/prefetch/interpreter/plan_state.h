@@ -10,6 +10,8 @@ struct PlanOptions {
   bool uses_join_index = true;
   CostModel cost_model = CostModel();
   PassHistory history;
+  // The batches then also have the pages that are resident or in flight, and no whole range.
+  bool lists_all_reads = false;
 };
 
 // The state of one planning pass that its cursors share.
@@ -17,14 +19,16 @@ struct PlanState {
   PlanState(Snapshot& snapshot, const DatabaseHeader& header, const PlanOptions& options)
       : values(header.encoding),
         reader(snapshot, header, budget, options.uses_join_index),
-        policy(options.cost_model, snapshot.GetMaxPrefetchBytes(), options.history) {}
+        prediction(reader, options.lists_all_reads),
+        policy(options.cost_model, options.lists_all_reads ? 0 : snapshot.GetMaxPrefetchBytes(),
+               options.history) {}
   PlanState(const PlanState&) = delete;
   PlanState& operator=(const PlanState&) = delete;
 
   ValueContext values;
   StepBudget budget{values};
   PageReader reader;
-  Prediction prediction{reader};
+  Prediction prediction;
   FetchPolicy policy;
   PlannedWrites writes{AllocationPredictor(prediction, policy)};
 };

@@ -18,7 +18,8 @@ void Prediction::PredictPage(PageNumber root_page, PageNumber page_number, bool 
   if (!predicted_pages_.insert(page_number).second) return;
   budget_.AddSteps(4);
   budget_.AddPageEntry(0);
-  if (!is_assumed_absent && reader_.GetSnapshot().IsPageRequested(page_number)) return;
+  if (!is_assumed_absent && !is_all_absent_ && reader_.GetSnapshot().IsPageRequested(page_number))
+    return;
   absent_pages_.push_back({root_page, page_number, read_probability_});
 }
 

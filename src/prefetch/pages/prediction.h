@@ -28,8 +28,9 @@ class Prediction {
   using SeekGroup = std::pair<int, PageNumber>;  // Rounds until the keys are known, and the root.
   static constexpr size_t kDecodedPagesPerStep = 32;  // Of an overflow chain in the join index.
 
-  // `reader` outlives the prediction.
-  explicit Prediction(PageReader& reader) : reader_(reader), budget_(reader.GetBudget()) {}
+  // `reader` outlives the prediction. With `is_all_absent`, no page counts as requested.
+  explicit Prediction(PageReader& reader, bool is_all_absent = false)
+      : reader_(reader), budget_(reader.GetBudget()), is_all_absent_(is_all_absent) {}
 
   PageReader& GetReader() const { return reader_; }
   StepBudget& GetBudget() const { return budget_; }
@@ -75,6 +76,7 @@ class Prediction {
  private:
   PageReader& reader_;
   StepBudget& budget_;
+  const bool is_all_absent_;
   boost::unordered_flat_set<PageNumber> predicted_pages_;
   std::vector<PredictedPage> absent_pages_;
   size_t taken_page_count_ = 0;

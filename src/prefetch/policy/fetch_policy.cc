@@ -63,7 +63,7 @@ Duration FetchPolicy::EstimateValue(const FetchBenefit& benefit) const {
 }
 
 bool FetchPolicy::IsWorthwhile(const FetchCandidate& candidate) const {
-  return candidate.load.fetch.byte_count <= budget_bytes_ - selected_bytes_ &&
+  return budget_bytes_ > 0 && candidate.load.fetch.byte_count <= budget_bytes_ - selected_bytes_ &&
          EstimateCost(candidate.load) <= EstimateValue(candidate.benefit);
 }
 

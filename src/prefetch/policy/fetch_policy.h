@@ -75,6 +75,7 @@ struct PassHistory {
 class FetchPolicy {
  public:
   // The budget is `max_prefetch_bytes` on an idle node, and falls to an eighth of it under load.
+  // A budget of zero selects nothing.
   explicit FetchPolicy(const CostModel& model, uint64_t max_prefetch_bytes = INT64_MAX,
                        const PassHistory& history = {});
 
