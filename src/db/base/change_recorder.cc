@@ -147,7 +147,7 @@ Status ChangeRecorder::WaitForRecord(MutexLock& lock, Duration timeout,
 std::shared_ptr<ChangeRecorder::Upload> ChangeRecorder::PrepareRecord() {
   if (writer_id_ == 0) writer_id_ = runtime_.GenerateRandom() | 1;
   const uint64_t now = GetStoreTime();
-  const auto upload = std::make_shared<Upload>();
+  auto upload = std::make_shared<Upload>();
   FeedRecord& record = upload->record;
   // A deadline that is further away stems from a wrong clock.
   const bool is_complete = is_closed_ ||
@@ -183,7 +183,8 @@ std::shared_ptr<ChangeRecorder::Upload> ChangeRecorder::PrepareRecord() {
   return upload;
 }
 
-void ChangeRecorder::StartRecord(MutexLock& lock) {
+// The analysis does not relate `lock` to `mutex_`.
+void ChangeRecorder::StartRecord(MutexLock& lock) NO_THREAD_SAFETY_ANALYSIS {
   is_record_requested_ = is_storing_;
   if (is_storing_) return;
   const std::shared_ptr<Upload> upload = PrepareRecord();

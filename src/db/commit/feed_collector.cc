@@ -278,7 +278,7 @@ Status ExpireFeedEntries(EngineContext& engine) {
   const std::string first_key = GetFeedSegmentKey(head.feed_id, head.first_position);
   const std::string last_key = GetFeedSegmentKey(head.feed_id, UINT64_MAX);
   for (const std::string& start_after : {std::string(), last_key}) {
-    const Status status = engine.scheduler.ListAll(
+    Status status = engine.scheduler.ListAll(
         {.method = StoreMethod::kList,
          .key = std::string(kFeedSegmentPrefix),
          .start_after = start_after},
