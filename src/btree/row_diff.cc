@@ -7,6 +7,7 @@ namespace coldpage {
 namespace {
 
 constexpr uint64_t kCursorBatchBytes = 2 * kMiB;
+constexpr size_t kPrefetchedBatchCount = 3;
 constexpr uint32_t kAllCells = UINT32_MAX;
 
 // A leaf, or one cell of an interior page.
@@ -115,6 +116,12 @@ class RowCursor {
     remaining_ranges_ = remaining_ranges_.subspan(batch.size());
     std::vector<PageNumber> page_numbers;
     for (const CellRange& range : batch) page_numbers.push_back(range.page_number);
+    std::vector<PageNumber> following_pages;
+    for (const CellRange& range : remaining_ranges_.first(
+             std::min(remaining_ranges_.size(), kPrefetchedBatchCount * batch.size()))) {
+      following_pages.push_back(range.page_number);
+    }
+    version_.pages.PrefetchPages(following_pages);
     images_.clear();
     cells_.clear();
     cell_index_ = prefetch_end_index_ = 0;
@@ -140,7 +147,7 @@ class RowCursor {
   }
 
   // Otherwise each long row would take rounds of its own. One changed row needs only its own chain,
-  // so the window starts there, and doubles.
+  // so the window starts there, and grows.
   Status PrefetchChains() {
     if (cell_index_ < prefetch_end_index_) return {};
     uint64_t byte_count = 0;
@@ -149,7 +156,7 @@ class RowCursor {
          ++prefetch_end_index_) {
       byte_count += uint64_t{cells_[prefetch_end_index_].overflow_page_count} * GetUsableSize();
     }
-    prefetch_bytes_ = std::min(2 * byte_count, kCursorBatchBytes);
+    prefetch_bytes_ = std::min(8 * byte_count, kPageBatchBytes / 2);
     if (prefetch_end_index_ == cell_index_ + 1 || byte_count > kPageBatchBytes) return {};
     ASSIGN_OR_RETURN(
         const auto chains,

@@ -191,6 +191,22 @@ Result<std::vector<PageNumber>> ListRecordPages(PageSource& pages, uint32_t usab
   return page_numbers;
 }
 
+Status PrefetchFirstLeaves(PageSource& pages, uint32_t usable_size,
+                           std::vector<PageNumber> root_pages) {
+  std::vector<PageNumber> next_level = std::move(root_pages);
+  for (size_t depth = 0; depth < kMaxTreeDepth && !next_level.empty(); ++depth) {
+    std::vector<PageNumber> level = std::exchange(next_level, {});
+    std::erase_if(level, [&](PageNumber page) { return page == 0 || page > pages.GetPageCount(); });
+    pages.PrefetchPages(level);
+    for (const PageNumber page_number : level) {
+      ASSIGN_OR_RETURN(const Bytes image, pages.ReadPage(page_number));
+      const auto page = BtreePage::Parse(image.view(), page_number, usable_size);
+      if (page && !page->IsLeaf()) next_level.push_back(page->GetChild(0));
+    }
+  }
+  return {};
+}
+
 Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t usable_size,
                                                    PageNumber root_page,
                                                    std::span<const int64_t> rowids,

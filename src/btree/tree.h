@@ -35,6 +35,11 @@ Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNum
 Result<std::vector<PageNumber>> ListRecordPages(PageSource& pages, uint32_t usable_size,
                                                 PageNumber root_page);
 
+// Reads the path to the first leaf of each tree, in one round for each level. The other functions
+// then need no round for each tree. Ignores malformed trees.
+Status PrefetchFirstLeaves(PageSource& pages, uint32_t usable_size,
+                           std::vector<PageNumber> root_pages);
+
 // Returns each page of a table B-tree that has `is_marked`, has no marked ancestor, and is on the
 // path to one of `rowids`, in key order. Returns only `root_page` for an index B-tree. Reads the
 // first leaf, and the interior pages above those.

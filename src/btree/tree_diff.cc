@@ -10,6 +10,8 @@ namespace {
 // The search for overflow owners doubles its batches, so that it takes few rounds either way.
 constexpr size_t kMinSearchPageCount = 16;
 constexpr size_t kMaxSearchPageCount = 2048;
+// A row that is appended gets overflow pages beside its leaf. Those candidates still come first.
+constexpr PageNumber kLikelyPageDistance = 64;
 
 Result<std::vector<PageNumber>> ListSubtreePages(const ComparedVersion& version,
                                                  std::span<const PageNumber> root_pages) {
@@ -55,9 +57,11 @@ TreeDiff::TreeDiff(const ComparedVersion& base, const ComparedVersion& next,
 
 Result<bool> TreeDiff::MarkRecentOverflowOwners() {
   RETURN_IF_ERROR(ClassifyChangedPages());
-  RETURN_IF_ERROR(ExcludeFreePages(base_));
-  RETURN_IF_ERROR(ExcludeFreePages(next_));
-  if (unowned_pages_.empty()) return true;
+  if (!unowned_pages_.empty()) RETURN_IF_ERROR(SearchRecentPages());
+  return unowned_pages_.empty();
+}
+
+Status TreeDiff::SearchRecentPages() {
   std::vector<bool> is_recent = is_changed_;
   for (const PageNumber page_number : recent_pages_.GetPages()) {
     if (page_number < is_recent.size()) is_recent[page_number] = true;
@@ -77,18 +81,27 @@ Result<bool> TreeDiff::MarkRecentOverflowOwners() {
     // The chain of a row that the connection has not read could need requests to the store.
     RETURN_IF_ERROR(MarkOwners(page_numbers, &is_recent));
   }
-  return unowned_pages_.empty();
+  return {};
 }
 
-Status TreeDiff::MarkAllOverflowOwners() {
-  ASSIGN_OR_RETURN(const bool has_all_owners, MarkRecentOverflowOwners());
-  if (has_all_owners) return {};
+Status TreeDiff::MarkAllOverflowOwners(const PageLister& list_likely_pages) {
+  RETURN_IF_ERROR(ClassifyChangedPages());
+  if (unowned_pages_.empty()) return {};
   std::vector<PageNumber> root_pages = {1};
   for (const SchemaEntry& entry : next_.schema) root_pages.push_back(entry.root_page);
+  RETURN_IF_ERROR(PrefetchFirstLeaves(next_.pages, next_.header.usable_size, root_pages));
+  RETURN_IF_ERROR(SearchRecentPages());
+  if (unowned_pages_.empty()) return {};
   ASSIGN_OR_RETURN(std::vector<PageNumber> candidates, ListSubtreePages(next_, root_pages));
   std::vector<PageNumber> distances(is_changed_.size());
   for (const PageNumber page : candidates) {
     if (!is_changed_[page]) distances[page] = GetDistanceToNearest(unowned_pages_, page);
+  }
+  if (list_likely_pages) {
+    ASSIGN_OR_RETURN(const std::vector<PageNumber> likely_pages, list_likely_pages());
+    for (const PageNumber page : likely_pages) {
+      if (page < distances.size()) distances[page] = std::min(distances[page], kLikelyPageDistance);
+    }
   }
   std::ranges::sort(candidates, {}, [&](PageNumber page) { return distances[page]; });
   std::span<const PageNumber> remaining = candidates;
@@ -143,7 +156,7 @@ Status TreeDiff::ClassifyChangedPages() {
   // A new page has a changed parent.
   const std::span<const PageNumber> existing_pages(
       changed_pages_.begin(), std::ranges::upper_bound(changed_pages_, base_.pages.GetPageCount()));
-  return next_.pages.ReadPages(existing_pages, [this](PageNumber page_number, const Bytes& image) {
+  const auto classify_page = [this](PageNumber page_number, const Bytes& image) {
     AddRowid(BtreePage::Parse(image.view(), page_number, next_.header.usable_size));
     // An overflow page starts with a page number. As such a number, the first bytes of a B-tree
     // page or a pointer map page exceed 16 million.
@@ -151,7 +164,10 @@ Status TreeDiff::ClassifyChangedPages() {
       unowned_pages_.insert(page_number);
     }
     return Status();
-  });
+  };
+  RETURN_IF_ERROR(next_.pages.ReadPages(existing_pages, classify_page));
+  RETURN_IF_ERROR(ExcludeFreePages(base_));
+  return ExcludeFreePages(next_);
 }
 
 // A trunk page has the number of the next trunk, a count, and that many numbers of free pages.

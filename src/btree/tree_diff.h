@@ -50,6 +50,8 @@ struct TreeDifference {
   std::vector<PageNumber> next_pages;
 };
 
+using PageLister = std::function<Result<std::vector<PageNumber>>()>;
+
 // Call one of the two functions that mark overflow owners first. Not thread-safe.
 class TreeDiff {
  public:
@@ -67,8 +69,9 @@ class TreeDiff {
   // If the payload of a cell changes but its page does not, then the first changed page of its
   // chain is an overflow page of that cell in both versions.
   Result<bool> MarkRecentOverflowOwners();
-  // The same, but it searches all tables for the remaining owners, nearest page numbers first.
-  Status MarkAllOverflowOwners();
+  // The same, but it searches all trees for the remaining owners: first the pages that
+  // `list_likely_pages` returns, if it is set, and then those with the nearest page numbers.
+  Status MarkAllOverflowOwners(const PageLister& list_likely_pages = nullptr);
 
   // A root of zero stands for a tree that the version lacks. It reads the interior pages above the
   // changed pages of a rowid table, and all interior pages of another tree.
@@ -81,6 +84,7 @@ class TreeDiff {
   // Records a rowid of a table B-tree page, by which a search from the root finds that page.
   void AddRowid(const std::optional<BtreePage>& page);
   Status ClassifyChangedPages();
+  Status SearchRecentPages();
   Status ExcludeFreePages(const ComparedVersion& version);
   // Follows the chains of `page_numbers`: all, or those whose first page has `*is_selected`.
   Status MarkOwners(std::span<const PageNumber> page_numbers, const std::vector<bool>* is_selected);

@@ -5,10 +5,13 @@
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/version_history.h"
 #include "format/commit_log.h"
-#include "format/shared_content.h"
 
 namespace coldpage {
 namespace {
+
+// The owner needs no store request for a poll.
+constexpr Duration kOwnerPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kStorePollInterval = std::chrono::milliseconds(500);
 
 // A commit continues a version only if the log that holds that version also holds the commit. A
 // restore or an import starts a new log, although its commit number can be the next one.
@@ -34,13 +37,11 @@ std::optional<Content> FindNextCommit(const Content& content, uint64_t commit_nu
 class CommitReader {
  public:
   CommitReader(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
-               const FetchContext& context,
                const std::function<Status(const VersionChange&)>& visit)
       : scheduler_(database.GetEngine().scheduler),
         loader_(database.GetReader().GetLoader()),
         manifest_(manifest),
         since_version_(since_version),
-        context_(context),
         visit_(visit) {}
 
   Status VisitAllLogs() {
@@ -94,18 +95,19 @@ class CommitReader {
       }
       if (!is_continued && version.version() > since_version_) {
         RETURN_IF_ERROR(
-            visit_({version.version(), ToWallTime(version.time()), nullptr, snapshot_}));
+            visit_({.version = version.version(), .time = version.time(), .pages = snapshot_}));
       }
       if (std::exchange(is_first, false)) {
         RETURN_IF_ERROR(PrefetchLoggedPages(content, version.commit_number()));
       }
+      snapshot_time_ = version.time();
       next_commit_ = FindNextCommit(content, version.commit_number());
     }
     return {};
   }
 
   Status VisitNextCommit(const RetainedVersion& version) {
-    VersionChange change{version.version(), ToWallTime(version.time()), snapshot_};
+    VersionChange change{version.version(), version.time(), snapshot_time_, snapshot_};
     ASSIGN_OR_RETURN(
         snapshot_, loader_.ExtendSnapshot(*snapshot_, *std::move(next_commit_), nullptr, context_));
     ASSIGN_OR_RETURN(ChangeSummary summary,
@@ -150,28 +152,46 @@ class CommitReader {
   SnapshotLoader& loader_;
   const Manifest& manifest_;
   const uint64_t since_version_;
-  const FetchContext& context_;
+  const FetchContext& context_ = GetHistoryContext();
   const std::function<Status(const VersionChange&)>& visit_;
   bool has_earlier_version_ = false;    // A retained one ends before `since_version_`.
   std::shared_ptr<Snapshot> snapshot_;  // Of the last version that was read.
+  uint64_t snapshot_time_ = 0;
   std::optional<Content> next_commit_;  // The one that continues `snapshot_`.
 };
 
 }  // namespace
 
-Result<ManifestPointer> ReadCurrentManifest(DatabaseHandle& database, const FetchContext& context) {
+const FetchContext& GetHistoryContext() {
+  static const FetchContext context{.priority = Priority::kSpeculative, .reason = "history"};
+  return context;
+}
+
+Result<ManifestPointer> ReadCurrentManifest(DatabaseHandle& database) {
   database.RecordUse();
   ManifestTracker& tracker = database.GetReader().GetTracker();
   ManifestPointer stored = database.CanReadUnderLease() ? tracker.GetLatest() : nullptr;
   if (!stored) {
-    ASSIGN_OR_RETURN(stored, tracker.Refresh(context));
+    ASSIGN_OR_RETURN(stored, tracker.Refresh());
   }
   RETURN_IF_ERROR(CheckIsLive(stored->manifest));
   return stored;
 }
 
+Duration GetManifestPollInterval(const DatabaseHandle& database) {
+  return database.CanReadUnderLease() ? kOwnerPollInterval : kStorePollInterval;
+}
+
+Result<std::shared_ptr<Snapshot>> LoadRetainedVersion(DatabaseHandle& database,
+                                                      const Manifest& manifest, uint64_t version) {
+  ArchiveReader reader(database.GetEngine().scheduler, GetHistoryContext(), /*caches_nodes=*/true);
+  ASSIGN_OR_RETURN(const FoundVersion found,
+                   FindVersion(reader, manifest, std::to_string(version)));
+  ASSIGN_OR_RETURN(const Content content, ReadVersionContent(reader, manifest, found));
+  return database.GetReader().GetLoader().LoadSnapshot(content, GetHistoryContext());
+}
+
 Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
-                    const FetchContext& context,
                     const std::function<Status(const VersionChange&)>& visit) {
   if (since_version > manifest.version()) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -180,7 +200,7 @@ Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t
                      manifest.database_name(), manifest.version(), since_version);
   }
   if (since_version >= manifest.state_version()) return {};
-  return CommitReader(database, manifest, since_version, context, visit).VisitAllLogs();
+  return CommitReader(database, manifest, since_version, visit).VisitAllLogs();
 }
 
 }  // namespace coldpage

@@ -9,21 +9,28 @@ namespace coldpage {
 // The change from one version to the next. It is valid during the call that receives it.
 struct VersionChange {
   uint64_t version = 0;
-  WallTime time;
+  uint64_t time = 0;       // In Unix milliseconds.
+  uint64_t base_time = 0;  // That of `base`.
   // Null if `pages` do not continue the previous version, as after a restore or a forced import.
   std::shared_ptr<Snapshot> base;
   std::shared_ptr<Snapshot> pages;
   std::vector<PageNumber> changed_pages;  // Sorted. Empty without `base`.
 };
 
+// For the pages of the history. Its requests yield to those of queries.
+const FetchContext& GetHistoryContext();
+
 // Returns a manifest that includes every commit acknowledged before this call. Blocks.
-Result<ManifestPointer> ReadCurrentManifest(DatabaseHandle& database, const FetchContext& context);
+Result<ManifestPointer> ReadCurrentManifest(DatabaseHandle& database);
+// Returns the time after which a reader that waits for commits should call that again.
+Duration GetManifestPollInterval(const DatabaseHandle& database);
+Result<std::shared_ptr<Snapshot>> LoadRetainedVersion(DatabaseHandle& database,
+                                                      const Manifest& manifest, uint64_t version);
 
 // Visits each version of `manifest` after `since_version`, oldest first. The first one has no base
 // if `since_version` is zero, or was a version of another database of this name. Returns
 // kSnapshotExpired before any visit if that version is no longer retained. Blocks.
 Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
-                    const FetchContext& context,
                     const std::function<Status(const VersionChange&)>& visit);
 
 }  // namespace coldpage
