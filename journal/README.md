@@ -93,6 +93,8 @@ describes the present.
 - [manifest-fence.md](manifest-fence.md): Fencing earlier releases through the manifest
 - [zones.md](zones.md): Zones, and nodes that leave
 - [fleet-feed.md](fleet-feed.md): The fleet's change feed
+- [row-feed.md](row-feed.md): A database's feed of rows
+- [embedded-replicas.md](embedded-replicas.md): The protocols of embedded replicas
 
 ## Load and isolation
 

@@ -4,6 +4,7 @@
 #include "cluster/member_discovery.h"
 #include "server/admin/activity_endpoint.h"
 #include "server/admin/admin_endpoint.h"
+#include "server/changes/history_endpoint.h"
 #include "server/hrana/hrana_endpoint.h"
 #include "server/http/http_server.h"
 #include "server/monitoring/crash_reporter.h"
@@ -118,6 +119,8 @@ class Node {
                           .is_database_held = std::bind_front(&Node::IsDatabaseHeld, this)},
                          {.cpu_count = options_.thread_count}};
   HranaEndpoint hrana_endpoint_;
+  HistoryEndpoint history_endpoint_{*engine_, runner_.GetAdmission(), memory_budget_,
+                                    options_.max_request_count};
   AdminEndpoint admin_endpoint_;
   ActivityEndpoint activity_endpoint_{*engine_, *membership_, transport_, runner_};
 

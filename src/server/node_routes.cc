@@ -222,8 +222,10 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access ac
                                      : access.grant.database_name);
   const std::string_view endpoint = HranaEndpoint::GetEndpoint(path);
   const bool is_dump = endpoint == "/dump";
+  const bool reads_history = HistoryEndpoint::HandlesEndpoint(endpoint);
   // Every other path gets an error that names the endpoints.
-  if (tenant != HranaEndpoint::GetDatabaseName(path) && (is_dump || endpoint.starts_with("/v"))) {
+  if (tenant != HranaEndpoint::GetDatabaseName(path) &&
+      (is_dump || reads_history || endpoint.starts_with("/v"))) {
     return RefuseToken(exchange, access, 403,
                        {StatusCode::kPermissionDenied, "the token is for another database"});
   }
@@ -242,17 +244,23 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access ac
   }
   return HttpRoute{
       .tenant = std::move(tenant),
-      .buffers_body = !is_dump,  // A streamed response needs a blocking socket.
+      .buffers_body = !is_dump && !reads_history,  // A stream needs a blocking socket.
       .has_revocable_token = !access.is_admin,
-      .handle = [this, access = std::move(access), delay, is_dump](HttpExchange& exchange) {
+      .handle = [this, access = std::move(access), delay, is_dump,
+                 reads_history](HttpExchange& exchange) {
         if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
         std::optional<AuditedRequest> dump;
         if (is_dump) dump.emplace(exchange, access);
-        HttpResponse response = hrana_endpoint_.HandleRequest(exchange, access);
+        const std::string_view path = exchange.GetPath();
+        HttpResponse response =
+            reads_history ? history_endpoint_.HandleRequest(
+                                exchange, access, std::string(HranaEndpoint::GetDatabaseName(path)),
+                                HranaEndpoint::GetEndpoint(path))
+                          : hrana_endpoint_.HandleRequest(exchange, access);
         if (!access.is_admin && (response.status_code == 401 || response.status_code == 403)) {
           RecordRefusedToken(exchange, access, response);
         } else if (dump) {
-          RecordDump(*dump, response.status_code);
+          RecordExport("dump", *dump, response.status_code);
         }
         return response;
       }};

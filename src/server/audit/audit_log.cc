@@ -31,7 +31,7 @@ std::string_view GetCredentialKind(const Access& access) {
   return access.grant.database_name.empty() ? "invalid" : "database";
 }
 
-nlohmann::ordered_json DescribeRequest(const char* message, const AuditedRequest& request,
+nlohmann::ordered_json DescribeRequest(std::string_view message, const AuditedRequest& request,
                                        int status_code) {
   return {{"message", message},
           {"method", request.method},
@@ -81,8 +81,8 @@ void RecordAdminAction(const AuditedRequest& request, int status_code) {
   LogAuditRecord(DescribeRequest("admin action", request, status_code));
 }
 
-void RecordDump(const AuditedRequest& request, int status_code) {
-  LogAuditRecord(DescribeRequest("dump", request, status_code));
+void RecordExport(std::string_view event_name, const AuditedRequest& request, int status_code) {
+  LogAuditRecord(DescribeRequest(event_name, request, status_code));
 }
 
 void RecordRefusedToken(HttpExchange& exchange, const Access& access,

@@ -24,7 +24,8 @@ struct AuditedRequest {
 };
 
 void RecordAdminAction(const AuditedRequest& request, int status_code);
-void RecordDump(const AuditedRequest& request, int status_code);
+// For a request that has read rows in bulk. `event_name` is "dump", "changes" or "replica".
+void RecordExport(std::string_view event_name, const AuditedRequest& request, int status_code);
 // Writes a limited number of records a minute, and counts the others in the next record. The
 // subject of `access` must have a verified signature.
 void RecordRefusedToken(HttpExchange& exchange, const Access& access, const HttpResponse& response);

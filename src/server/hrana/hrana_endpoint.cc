@@ -47,7 +47,7 @@ HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
   }
   return MakeErrorResponse(404, {"NOT_FOUND",
                                  "the endpoints below /db/NAME/ are POST v2/pipeline, v3/pipeline, "
-                                 "v3/cursor, v1/execute and v1/batch, and GET dump"});
+                                 "v3/cursor, v1/execute and v1/batch, and GET dump and changes"});
 }
 
 std::shared_ptr<const SqlLimits> GetSqlLimits(const HttpHead& head, const Access& access) {
@@ -421,7 +421,10 @@ std::string_view HranaEndpoint::GetDatabaseName(std::string_view path) {
 }
 
 std::string_view HranaEndpoint::GetEndpoint(std::string_view path) {
-  return RemoveTransactionSegment(path.substr(kPathPrefix.size() + GetDatabaseName(path).size()));
+  path.remove_prefix(kPathPrefix.size() + GetDatabaseName(path).size());
+  // The clients of embedded replicas append their paths to a URL with its trailing slash.
+  if (path.starts_with("//")) path.remove_prefix(1);
+  return RemoveTransactionSegment(path);
 }
 
 HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& access) {

@@ -197,7 +197,7 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
   };
   Status status = produce([&](std::string_view bytes) {
     chunk.append(bytes);
-    return chunk.size() < kChunkBytes ? Status() : flush_chunk();
+    return chunk.size() < kChunkBytes && !bytes.empty() ? Status() : flush_chunk();
   });
   if (status.ok()) status = flush_chunk();
   if (status.ok()) status = connection_->WriteChunk({});

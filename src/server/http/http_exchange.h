@@ -63,7 +63,8 @@ class HttpExchange {
   bool IsClientDisconnected() const;
 
   // Sends a 200 response with the body that `produce` passes to its argument. After an early
-  // failure, an error can still be sent. A later failure truncates the response.
+  // failure, an error can still be sent. A later failure truncates the response. Passing no bytes
+  // sends the buffered ones.
   Status StreamResponse(const std::string& content_type,
                         const std::function<Status(const BodyConsumer&)>& produce,
                         const HttpFields& fields = {});

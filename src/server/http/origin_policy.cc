@@ -48,7 +48,7 @@ bool IsCrossOrigin(const HttpHead& head) {
 
 HttpHeaders MakeCorsFields(const HttpHead& head) {
   return {{"Access-Control-Allow-Origin", std::string(head.FindField("Origin"))},
-          {"Access-Control-Expose-Headers", "Retry-After, Server-Timing"},
+          {"Access-Control-Expose-Headers", "Retry-After, Server-Timing, Coldpage-Version"},
           {"Vary", "Origin"}};
 }
 

@@ -29,6 +29,7 @@ std::vector<std::string_view> GetParameterNames(const HttpExchange& exchange) {
   if (path.starts_with(kAdminDatabasePrefix)) {
     return GetDatabaseRouteParameters(GetRouteName(exchange));
   }
+  if (path.starts_with("/db/") && path.ends_with("/changes")) return {"since", "tables", "follow"};
   if (path == "/admin/databases") return {"prefix"};
   if (path == "/admin/changes") return {"cursor"};
   if (path == "/admin/caches/drop") return {"keep"};

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "server/changes/libsql_replication.h"
+
+namespace coldpage {
+
+// Handles the paths below /db/NAME that stream a database's history: the row feed, and the
+// protocols of embedded replicas. Thread-safe.
+class HistoryEndpoint {
+ public:
+  // Each follower has a thread, so followers get only a part of `max_request_count`.
+  HistoryEndpoint(Engine& engine, AdmissionController& admission, MemoryBudget& budget,
+                  size_t max_request_count)
+      : followers_(static_cast<int64_t>(max_request_count / 4 + 1), /*tenant_fraction=*/0.5),
+        node_{engine, admission, budget, followers_} {}
+
+  // `endpoint` is the path after the database's name.
+  static bool HandlesEndpoint(std::string_view endpoint);
+  // The caller has checked that `access` is for `database_name`. Writes the audit record of a
+  // request that gets rows.
+  HttpResponse HandleRequest(HttpExchange& exchange, const Access& access,
+                             const std::string& database_name, std::string_view endpoint);
+
+ private:
+  ResourceBudget followers_;
+  const HistoryRequest::Dependencies node_;
+  FramePositionCache frame_positions_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,228 @@
+#include "server/changes/libsql_replication.h"
+
+#include <ranges>
+
+#include "btree/sqlite_coding.h"
+#include "db/manifest/manifest_ancestry.h"
+#include "db/manifest/manifest_times.h"
+#include "db/manifest/version_history.h"
+#include "db/manifest/version_selector.h"
+#include "server/changes/replica_pages.h"
+#include "util/text.h"
+
+namespace coldpage {
+namespace {
+
+// A generation's number has 32 bits. The low ones count intervals since 1970, which lasts until
+// 2089. The others identify the database, so that a replica of another one is refused.
+constexpr uint64_t kIntervalMilliseconds = uint64_t{15} * 60 * 1000;
+constexpr uint32_t kIntervalCount = 1U << 22;
+constexpr uint32_t kDatabaseTagCount = (1U << 10) - 1;
+
+constexpr size_t kFrameHeaderSize = 24;
+constexpr uint64_t kMaxResponseFrameCount = 1024;
+constexpr size_t kPrefetchedFrameCount = 2048;
+constexpr size_t kMaxCachedPositionCount = 16384;
+
+uint32_t GetGeneration(const Manifest& manifest, uint64_t time) {
+  const uint64_t tag = 1 + ComputeDatabaseIdentity(manifest) % kDatabaseTagCount;
+  return static_cast<uint32_t>(tag * kIntervalCount +
+                               time / kIntervalMilliseconds % kIntervalCount);
+}
+
+// No later commit belongs to an earlier generation than this one.
+uint32_t GetCurrentGeneration(const Manifest& manifest) {
+  return GetGeneration(manifest, GetSettledTime(manifest));
+}
+
+Status MakeReplicaError(const Manifest& manifest, std::string_view cause) {
+  return MakeError(StatusCode::kSnapshotExpired,
+                   "the replica {} database {:?}; delete its file and those beside it that start "
+                   "with its name, and connect again",
+                   cause, manifest.database_name());
+}
+
+// Returns the version at the start of `generation`, or the database's first one if it was created
+// in that generation.
+Result<uint64_t> FindBaseVersion(DatabaseHandle& database, const Manifest& manifest,
+                                 uint32_t generation) {
+  const std::string time =
+      FormatWallTime(ToWallTime(generation % kIntervalCount * kIntervalMilliseconds - 1));
+  ArchiveReader reader(database.GetEngine().scheduler, GetHistoryContext(), /*caches_nodes=*/true);
+  const Result<FoundVersion> found = FindVersion(reader, manifest, time);
+  if (found.ok()) return found->retained.version();
+  if (found.status().code() != StatusCode::kNotFound) return found.status();
+  RetainedVersion first;
+  RETURN_IF_ERROR(VisitVersions(reader, manifest, time, 1, [&](const RetainedVersion& version) {
+    first = version;
+    return Status();
+  }));
+  if (first.version() == GetCreationVersion(manifest) &&
+      GetGeneration(manifest, first.time()) == generation) {
+    return first.version();
+  }
+  return MakeReplicaError(manifest, "is older than the retained history of");
+}
+
+Status StreamBaseFile(HistoryRequest& request, uint32_t generation, const Task& record_export) {
+  DatabaseHandle& database = *request.GetDatabase();
+  const Manifest& manifest = request.GetManifest();
+  ASSIGN_OR_RETURN(const uint64_t version, FindBaseVersion(database, manifest, generation));
+  ASSIGN_OR_RETURN(const auto snapshot, LoadRetainedVersion(database, manifest, version));
+  record_export();
+  return request.GetExchange().StreamResponse("application/octet-stream", [&](const auto& write) {
+    return ReadReplicaPages(request, snapshot, ListAllReplicaPages(*snapshot),
+                            [&](PageNumber, const Bytes& page) { return write(page.view()); });
+  });
+}
+
+// Collects the frames of one generation from the index `first_index` on.
+class FrameReader {
+ public:
+  FrameReader(HistoryRequest& request, FramePositionCache& positions, uint32_t generation,
+              uint64_t first_index, uint64_t max_frame_count)
+      : request_(request),
+        positions_(positions),
+        key_{ComputeDatabaseIdentity(manifest_), generation},
+        next_index_(first_index),
+        end_index_(first_index + max_frame_count) {}
+
+  // The result is empty if the replica has all frames.
+  Result<std::string> ReadFrames() && {
+    DatabaseHandle& database = *request_.GetDatabase();
+    if (const auto known_position = positions_.FindPosition(key_, next_index_)) {
+      position_ = *known_position;
+    } else {
+      ASSIGN_OR_RETURN(position_.version, FindBaseVersion(database, manifest_, key_.generation));
+    }
+    const Status status = VisitCommits(database, manifest_, position_.version,
+                                       std::bind_front(&FrameReader::AddCommit, this));
+    if (status.code() == StatusCode::kSnapshotExpired) {
+      return MakeReplicaError(manifest_, "is older than the retained history of");
+    }
+    if (!is_finished_) RETURN_IF_ERROR(status);
+    positions_.AddPosition(key_, position_);
+    if (frames_.empty() && next_index_ != position_.frame_count) {
+      return MakeReplicaError(manifest_, "has frames that are not those of");
+    }
+    return std::move(frames_);
+  }
+
+ private:
+  Status FinishReading() {
+    is_finished_ = true;
+    return {StatusCode::kCancelled, "the frames are complete"};
+  }
+
+  Status AddCommit(const VersionChange& change) {
+    if (GetGeneration(manifest_, change.time) > key_.generation) return FinishReading();
+    const std::vector<PageNumber> page_numbers = ListReplicatedPages(change);
+    const uint64_t commit_end_index = position_.frame_count + page_numbers.size();
+    if (next_index_ < commit_end_index) {
+      const auto remaining = std::span(page_numbers).subspan(next_index_ - position_.frame_count);
+      const auto batch = remaining.first(std::min(remaining.size(), end_index_ - next_index_));
+      // The client requests a large commit in many small parts.
+      CreatePageSource(change.pages, GetHistoryContext())
+          ->PrefetchPages(remaining.first(std::min(remaining.size(), kPrefetchedFrameCount)));
+      RETURN_IF_ERROR(ReadReplicaPages(
+          request_, change.pages, batch, [&](PageNumber page_number, const Bytes& page) {
+            const bool ends_commit = ++next_index_ == commit_end_index;
+            AppendFrame(page_number, ends_commit ? GetReplicaPageCount(*change.pages) : 0, page);
+            return Status();
+          }));
+    }
+    if (next_index_ >= commit_end_index) position_ = {commit_end_index, change.version};
+    return next_index_ == end_index_ ? FinishReading() : request_.CheckProgress();
+  }
+
+  // The client computes the salts and checksums of its WAL itself.
+  void AppendFrame(PageNumber page_number, uint32_t committed_page_count, const Bytes& page) {
+    std::array<char, kFrameHeaderSize> header{};
+    StoreBigEndian32(header.data(), page_number);
+    StoreBigEndian32(header.data() + sizeof(PageNumber), committed_page_count);
+    frames_.append(header.data(), header.size()).append(page.view());
+  }
+
+  HistoryRequest& request_;
+  FramePositionCache& positions_;
+  const Manifest& manifest_ = request_.GetManifest();
+  const FramePositionCache::Key key_;
+  uint64_t next_index_;
+  const uint64_t end_index_;
+  FramePositionCache::Position position_;  // After the last commit whose frames are all counted.
+  std::string frames_;
+  bool is_finished_ = false;
+};
+
+// Returns the numbers after the endpoint's name.
+Result<std::vector<uint32_t>> ParseReplicationPath(std::string_view endpoint) {
+  std::vector<uint32_t> numbers;
+  bool is_valid = true;
+  for (const auto& part : std::views::split(endpoint.substr(1), '/') | std::views::drop(1)) {
+    const auto number = ParseNumber<uint32_t>({part.begin(), part.end()});
+    is_valid &= number > 0U;
+    numbers.push_back(number.value_or(0));
+  }
+  if (is_valid && (endpoint.starts_with("/sync/") ? numbers.size() == 3 && numbers[1] < numbers[2]
+                                                  : numbers.size() <= 1)) {
+    return numbers;
+  }
+  return Status(StatusCode::kInvalidArgument,
+                "the paths are /export/GENERATION and /sync/GENERATION/FIRST_FRAME/END_FRAME, with "
+                "numbers from 1");
+}
+
+}  // namespace
+
+std::optional<FramePositionCache::Position> FramePositionCache::FindPosition(
+    const Key& key, uint64_t max_frame_count) {
+  const MutexLock lock(mutex_);
+  const auto following = versions_.upper_bound({key, max_frame_count});
+  if (following == versions_.begin()) return std::nullopt;
+  const auto& [entry_key, version] = *std::prev(following);
+  return entry_key.first == key ? std::optional(Position{entry_key.second, version}) : std::nullopt;
+}
+
+void FramePositionCache::AddPosition(const Key& key, const Position& position) {
+  const MutexLock lock(mutex_);
+  if (versions_.size() == kMaxCachedPositionCount) versions_.clear();
+  versions_[{key, position.frame_count}] = position.version;
+}
+
+Result<HttpResponse> HandleLibsqlReplication(HistoryRequest& request, std::string_view endpoint,
+                                             FramePositionCache& positions,
+                                             const Task& record_export) {
+  ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers, ParseReplicationPath(endpoint));
+  const uint64_t now = request.GetDatabase()->GetEngine().GetUnixMilliseconds();
+  RETURN_IF_ERROR(request.RefreshManifest(now - now % kIntervalMilliseconds));
+  const Manifest& manifest = request.GetManifest();
+  const uint32_t current_generation = GetCurrentGeneration(manifest);
+  if (numbers.empty()) {
+    return HttpResponse{.body = fmt::format(R"({{"current_generation":{}}})", current_generation)};
+  }
+  const uint32_t generation = numbers[0];
+  if (generation > current_generation || generation <= GetGeneration(manifest, 0)) {
+    return MakeReplicaError(manifest, "was not made from");
+  }
+  HttpResponse response;
+  RETURN_IF_ERROR(request.RunAdmitted([&]() -> Status {
+    if (numbers.size() == 1) return StreamBaseFile(request, generation, record_export);
+    const uint64_t frame_count =
+        std::min<uint64_t>(numbers[2] - numbers[1], kMaxResponseFrameCount);
+    RETURN_IF_ERROR(request.ReserveMemory(frame_count * kReplicaPageSize));
+    ASSIGN_OR_RETURN(
+        response.body,
+        FrameReader(request, positions, generation, numbers[1] - 1, frame_count).ReadFrames());
+    if (response.body.empty()) {
+      response = {.status_code = 400,
+                  .body = fmt::format(R"({{"generation":{}}})", current_generation)};
+    } else {
+      response.content_type = "application/octet-stream";
+      record_export();
+    }
+    return {};
+  }));
+  return response;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,37 @@
+#pragma once
+
+// The feed of one database's rows, which nodes and the CLI share.
+
+#include "db/history/commit_reader.h"
+#include "server/changes/version_differ.h"
+
+namespace coldpage {
+
+struct RowFeedOptions {
+  uint64_t since_version = 0;
+  std::optional<TableNames> table_names;  // Empty for all tables.
+  // Called often while pages are read. An error ends the feed.
+  std::function<Status()> check_progress = [] { return Status(); };
+  // Called with the size of each large allocation. An error ends the feed.
+  std::function<Status(uint64_t)> reserve_memory = [](uint64_t) { return Status(); };
+};
+
+// Parses a version number, or returns nullopt for "now". `parameter_name` is for the error.
+Result<std::optional<uint64_t>> ParseSinceVersion(std::string_view text,
+                                                  std::string_view parameter_name);
+
+// Every function blocks. Not thread-safe.
+class RowFeed {
+ public:
+  RowFeed(std::shared_ptr<DatabaseHandle> database, RowFeedOptions options);
+
+  // Writes the versions of `manifest` that it has not written yet. An error ends the feed.
+  Status WriteChanges(const Manifest& manifest, const BodyConsumer& write);
+
+ private:
+  const std::shared_ptr<DatabaseHandle> database_;
+  RowFeedOptions options_;
+  VersionDiffer differ_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,126 @@
+#include "server/changes/turso_replication.h"
+
+#include "server/changes/replica_pages.h"
+#include "server/changes/turso_sync.pb.h"
+#include "util/coding.h"
+#include "util/text.h"
+
+namespace coldpage {
+namespace {
+
+constexpr uint64_t kMaxPullRequestBytes = 64 * kKiB;
+// Proxies close a connection that is idle for longer. The client then gets no pages.
+constexpr Duration kMaxPullWaitTime = std::chrono::seconds(25);
+// Replaying a commit costs about as much as sending a few pages.
+constexpr uint64_t kMinReplayedVersionCount = 1000;
+
+Result<TursoPullRequest> ReadPullRequest(HttpExchange& exchange) {
+  std::string body;
+  RETURN_IF_ERROR(exchange.ReadBody(kMaxPullRequestBytes, [&body](std::string_view bytes) {
+    body.append(bytes);
+    return Status();
+  }));
+  TursoPullRequest pull;
+  if (!pull.ParseFromString(body)) {
+    return Status(StatusCode::kInvalidArgument, "the body is not a pull request in protobuf");
+  }
+  if (!pull.target_revision().empty() || !pull.page_selector().empty() ||
+      !pull.query_selector().empty() || pull.stream_kind() != 0) {
+    return Status(StatusCode::kUnsupported,
+                  "nodes replicate only whole databases, by pages; remove the client's options "
+                  "partialSyncExperimental, pullBytesThreshold and logicalMvccPull");
+  }
+  return pull;
+}
+
+// A store that was rolled back repeats version numbers, but not their times.
+std::string FormatRevision(const Manifest& manifest, uint64_t version, uint64_t time) {
+  return fmt::format("{}-{:x}-{}", version, ComputeDatabaseIdentity(manifest), time);
+}
+
+// Returns nullopt if the replica needs all pages.
+Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& request,
+                                                                std::string_view revision) {
+  const Manifest& manifest = request.GetManifest();
+  const uint32_t page_count = manifest.content().page_count();
+  const uint64_t version = ParseUnsigned(revision.substr(0, revision.find('-'))).value_or(0);
+  if (version == 0 || version >= manifest.state_version() ||
+      manifest.state_version() - version > kMinReplayedVersionCount + page_count) {
+    return std::nullopt;
+  }
+  std::vector<bool> is_updated(size_t{page_count} + 2);
+  bool is_first = true;
+  const Status status =
+      VisitCommits(*request.GetDatabase(), manifest, version, [&](const VersionChange& change) {
+        if (!change.base || (std::exchange(is_first, false) &&
+                             revision != FormatRevision(manifest, version, change.base_time))) {
+          return Status(StatusCode::kSnapshotExpired, "the replica has other pages");
+        }
+        for (const PageNumber page : ListReplicatedPages(change)) {
+          if (page <= std::max(page_count, 1U)) is_updated[page] = true;
+        }
+        return request.CheckProgress();
+      });
+  if (status.code() == StatusCode::kSnapshotExpired) return std::nullopt;
+  RETURN_IF_ERROR(status);
+  std::vector<PageNumber> page_numbers;
+  for (PageNumber page = 1; page < is_updated.size(); ++page) {
+    if (is_updated[page]) page_numbers.push_back(page);
+  }
+  return std::optional(std::move(page_numbers));
+}
+
+Status WriteMessage(const google::protobuf::MessageLite& message, const BodyConsumer& write) {
+  std::string bytes;
+  AppendVarint(bytes, message.ByteSizeLong());
+  message.AppendToString(&bytes);
+  return write(bytes);
+}
+
+}  // namespace
+
+Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
+  ASSIGN_OR_RETURN(const TursoPullRequest pull, ReadPullRequest(request.GetExchange()));
+  const auto get_revision = [&request] {
+    const Manifest& manifest = request.GetManifest();
+    return FormatRevision(manifest, manifest.state_version(), manifest.state_time());
+  };
+  RETURN_IF_ERROR(request.RefreshManifest());
+  if (pull.client_revision() == get_revision() && pull.wait_milliseconds() > 0) {
+    RETURN_IF_ERROR(request.StartFollowing());
+    const Duration wait_time = std::chrono::milliseconds(pull.wait_milliseconds());
+    if (!request.WaitForChange(GetSystemRuntime().GetTime() +
+                               std::min(wait_time, kMaxPullWaitTime))) {
+      RETURN_IF_ERROR(request.RefreshManifest());
+    }
+  }
+  const Manifest& manifest = request.GetManifest();
+  RETURN_IF_ERROR(CheckReplicaPageSize(manifest.database_name(), manifest.content()));
+  TursoPullHeader header;
+  header.set_revision(get_revision());
+  header.set_page_count(std::max(manifest.content().page_count(), 1U));
+  header.mutable_raw_encoding();
+  header.set_protocol(1);
+  const auto write_updates = [&](const BodyConsumer& write) -> Status {
+    RETURN_IF_ERROR(WriteMessage(header, write));
+    if (pull.client_revision() == header.revision()) return {};
+    ASSIGN_OR_RETURN(auto page_numbers, ListUpdatedPages(request, pull.client_revision()));
+    ASSIGN_OR_RETURN(const auto snapshot,
+                     request.GetDatabase()->GetReader().GetLoader().LoadSnapshot(
+                         manifest.content(), GetHistoryContext()));
+    if (!page_numbers) page_numbers = ListAllReplicaPages(*snapshot);
+    record_export();
+    TursoPage page;
+    return ReadReplicaPages(request, snapshot, *page_numbers,
+                            [&](PageNumber page_number, const Bytes& image) {
+                              page.set_page_index(page_number - 1);
+                              page.set_image(image.data(), image.size());
+                              return WriteMessage(page, write);
+                            });
+  };
+  return request.GetExchange().StreamResponse("application/protobuf", [&](const auto& write) {
+    return request.RunAdmitted([&] { return write_updates(write); });
+  });
+}
+
+}  // namespace coldpage
