@@ -1,6 +1,7 @@
 #include "tools/bench/experiments.h"
 
 #include <future>
+#include <random>
 #include <set>
 
 #include "tools/store/profile.h"
@@ -9,6 +10,8 @@ namespace coldpage::bench {
 namespace {
 
 constexpr size_t kWarmQueryCount = 200;  // For each tenant.
+constexpr size_t kWarmingClientCount = 64;
+constexpr size_t kClosedLoopCallCount = 8192;  // A client then repeats them.
 // A read makes the placement node the owner, in the background. Under load, only a second one does.
 constexpr size_t kWarmingPassCount = 3;
 // The search for the capacity raises the load by this factor, until the node falls behind.
@@ -166,12 +169,13 @@ void AddOverloadFigures(Benchmark& benchmark, const std::string& label, const Bu
 // Returns one session for each tenant, with a sample of the reads of its template.
 std::vector<Session> ListWarmTenants(const Benchmark& benchmark,
                                      const std::map<std::string, QueryList>& reads,
-                                     std::string_view phase, size_t tenant_count) {
+                                     std::string_view phase, size_t tenant_count,
+                                     size_t query_count = kWarmQueryCount) {
   std::vector<Session> tenants(tenant_count);
   for (size_t index = 0; index < tenants.size(); ++index) {
     tenants[index].database_name = benchmark.GetDatabaseName(fmt::format("{}.{}", phase, index));
     const QueryList& queries = std::next(reads.begin(), index % reads.size())->second;
-    for (const Query* query : SampleEvenly(queries, kWarmQueryCount)) {
+    for (const Query* query : SampleEvenly(queries, query_count)) {
       tenants[index].calls.push_back({query});
     }
   }
@@ -180,11 +184,70 @@ std::vector<Session> ListWarmTenants(const Benchmark& benchmark,
 
 Status WarmTenants(Benchmark& benchmark, const std::vector<Session>& tenants) {
   for (size_t pass = 0; pass < kWarmingPassCount; ++pass) {
-    std::vector<Session> sessions = tenants;
-    RETURN_IF_ERROR(benchmark.GetTestbed().RunWithoutDelay(
-        [&] { return benchmark.RunPreparation("warming", sessions, benchmark.GetLoadOptions()); }));
+    for (size_t index = 0; index < tenants.size(); index += kWarmingClientCount) {
+      std::vector<Session> sessions(
+          tenants.begin() + static_cast<ptrdiff_t>(index),
+          tenants.begin() +
+              static_cast<ptrdiff_t>(std::min(index + kWarmingClientCount, tenants.size())));
+      RETURN_IF_ERROR(benchmark.GetTestbed().RunWithoutDelay([&] {
+        return benchmark.RunPreparation("warming", sessions, benchmark.GetLoadOptions());
+      }));
+    }
   }
   return {};
+}
+
+// Returns, for each tenant, the index of the node after the one on which it is placed.
+Result<std::vector<size_t>> ListEntryNodeIndexes(Testbed& testbed,
+                                                 const std::vector<Session>& tenants) {
+  const std::vector<std::string>& urls = testbed.GetOptions().node_urls;
+  if (urls.size() < 2) return Status(StatusCode::kInvalidArgument, "--forwarded needs two nodes");
+  ASSIGN_OR_RETURN(const auto membership, testbed.ReadMembership());
+  std::vector<size_t> node_indexes;
+  for (const Session& tenant : tenants) {
+    const Member owner = membership->FindRemotePlacement(tenant.database_name).value_or(Member());
+    const auto url = std::ranges::find(urls, owner.url);
+    if (url == urls.end()) {
+      return MakeError(StatusCode::kInvalidArgument, "--forwarded needs the node {:?} in --node",
+                       owner.url);
+    }
+    node_indexes.push_back((url - urls.begin() + 1) % urls.size());
+  }
+  return node_indexes;
+}
+
+// `entry_node_indexes` is empty, or has one for each tenant.
+std::vector<Session> ListWarmReadClients(const WarmReadOptions& options,
+                                         const std::vector<Session>& tenants, size_t template_count,
+                                         const std::vector<size_t>& entry_node_indexes) {
+  std::mt19937_64 generator(options.tenant_count);
+  const auto call_count = static_cast<size_t>(
+      options.read_rate > 0 ? options.read_rate * options.duration_s / options.client_count
+                            : kClosedLoopCallCount);
+  std::vector<Session> clients(options.client_count);
+  for (size_t client_index = 0; client_index < clients.size(); ++client_index) {
+    const size_t home_index = client_index % tenants.size();
+    clients[client_index].database_name = tenants[home_index].database_name;
+    // A client's answers are checked against one template.
+    std::vector<double> weights(tenants.size());
+    for (size_t index = home_index % template_count; index < tenants.size();
+         index += template_count) {
+      weights[index] = 1.0 / static_cast<double>(index + 1);
+    }
+    std::discrete_distribution<size_t> distribution(weights.begin(), weights.end());
+    for (size_t call_index = 0; call_index < call_count; ++call_index) {
+      const size_t index = options.is_zipf ? distribution(generator) : home_index;
+      const Session& tenant = tenants[index];
+      Call call = tenant.calls[call_index % tenant.calls.size()];
+      call.database_name = &tenant.database_name;
+      if (!entry_node_indexes.empty()) call.node_index = entry_node_indexes[index];
+      if (options.read_rate > 0) {
+        call.at_ms = (call_index * clients.size() + client_index) * 1000 / options.read_rate;
+      }
+      clients[client_index].calls.push_back(call);
+    }
+  }
+  return clients;
 }
 
 // Measures the other tenants of a new node while the clients of one repeat `heavy_query`, if any.
@@ -267,16 +330,21 @@ Result<QueryList> SelectFirstRequests(Benchmark& benchmark) {
 Status RunWarmReads(Benchmark& benchmark, const WarmReadOptions& options) {
   ASSIGN_OR_RETURN(const auto reads, SelectByTemplate(benchmark, /*selects_writes=*/false));
   const std::vector<Session> tenants =
-      ListWarmTenants(benchmark, reads, "warm", options.tenant_count);
+      ListWarmTenants(benchmark, reads, "warm", options.tenant_count, options.query_count);
   RETURN_IF_ERROR(ProvisionSessions(benchmark, tenants));
   RETURN_IF_ERROR(WarmTenants(benchmark, tenants));
 
-  std::vector<Session> sessions(options.client_count);
-  for (size_t index = 0; index < sessions.size(); ++index) {
-    sessions[index] = tenants[index % tenants.size()];
+  std::vector<size_t> entry_node_indexes;
+  if (options.is_forwarded) {
+    ASSIGN_OR_RETURN(entry_node_indexes, ListEntryNodeIndexes(benchmark.GetTestbed(), tenants));
   }
+  std::vector<Session> sessions =
+      ListWarmReadClients(options, tenants, reads.size(), entry_node_indexes);
   LoadOptions load_options = benchmark.GetLoadOptions();
-  load_options.repeat_duration = rig::FromMilliseconds(options.duration_s * 1000);
+  load_options.shares_connections = false;
+  if (options.read_rate == 0) {
+    load_options.repeat_duration = rig::FromMilliseconds(options.duration_s * 1000);
+  }
   ASSIGN_OR_RETURN(const Measurement measurement, benchmark.Measure(sessions, load_options));
   const double read_count = AddSamples(benchmark, "warm reads", sessions);
   benchmark.AddFigure("reads a second", read_count / GetSeconds(measurement));

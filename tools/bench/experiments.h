@@ -10,9 +10,13 @@ struct WarmReadOptions {
   size_t tenant_count = 16;
   size_t client_count = 64;
   double duration_s = 5;
+  size_t query_count = 200;   // For each tenant.
+  bool is_forwarded = false;  // Whether each read enters at a node that does not own its tenant.
+  bool is_zipf = false;       // Whether each read draws its tenant, with the weight 1 / rank.
+  double read_rate = 0;       // Reads a second of all clients. Zero for a closed loop.
 };
 
-// Closed-loop reads of cached pages.
+// Reads of cached pages. Each client keeps its own connections.
 Status RunWarmReads(Benchmark& benchmark, const WarmReadOptions& options);
 
 struct CommitOptions {

@@ -65,7 +65,10 @@ struct Worker {
 class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
  public:
   SessionRunner(Run& run, Worker& worker, Session& session)
-      : run_(run), worker_(worker), session_(session) {}
+      : run_(run),
+        worker_(worker),
+        session_(session),
+        own_sockets_(run.options.shares_connections ? 0 : run.nodes.size()) {}
 
   void ScheduleCall() {
     const size_t call_index = session_.outcomes.size();
@@ -75,8 +78,8 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
         (repeat_ms > 0 ? now_ms >= repeat_ms : call_index == session_.calls.size())) {
       return;
     }
-    const Call& call = session_.calls[call_index % session_.calls.size()];
-    outcome_ = {.query = call.query, .start_ms = call.at_ms.value_or(now_ms)};
+    call_ = &session_.calls[call_index % session_.calls.size()];
+    outcome_ = {.query = call_->query, .start_ms = call_->at_ms.value_or(now_ms)};
     const double due_ms = std::max(outcome_.start_ms, now_ms);
     timer_.expires_at(run_.start_time + rig::FromMilliseconds(due_ms));
     timer_.async_wait([self = shared_from_this(), due_ms](ErrorCode) {
@@ -88,10 +91,15 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
  private:
   double GetElapsedMs() const { return ToMilliseconds(Clock::now() - run_.start_time); }
 
+  std::vector<tcp::socket>& GetIdleSockets() {
+    return (run_.options.shares_connections ? worker_.idle_sockets : own_sockets_)[node_index_];
+  }
+
   void StartCall() {
     const uint64_t random_number = worker_.generator();
     node_index_ = run_.health_checker ? run_.health_checker->SelectNode(random_number)
                                       : random_number % run_.nodes.size();
+    node_index_ = call_->node_index.value_or(node_index_);
     timer_.expires_after(run_.options.timeout);
     timer_.async_wait(
         [self = shared_from_this(), call_index = session_.outcomes.size()](ErrorCode error) {
@@ -108,7 +116,7 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
 
   // Skips the connections that the node has closed, so that no request is ever retried.
   bool TakeIdleSocket() {
-    for (std::vector<tcp::socket>& sockets = worker_.idle_sockets[node_index_]; !sockets.empty();) {
+    for (std::vector<tcp::socket>& sockets = GetIdleSockets(); !sockets.empty();) {
       tcp::socket socket = std::move(sockets.back());
       sockets.pop_back();
       char byte = 0;
@@ -125,7 +133,8 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
     request_text_ = fmt::format(
         "POST /db/{}/v2/pipeline HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
         "{}Content-Length: {}\r\n\r\n{}",
-        session_.database_name, run_.nodes[node_index_].authority,
+        call_->database_name != nullptr ? *call_->database_name : session_.database_name,
+        run_.nodes[node_index_].authority,
         token.empty() ? "" : "Authorization: Bearer " + token + "\r\n", outcome_.query->body.size(),
         outcome_.query->body);
     asio::async_write(socket_, asio::buffer(request_text_),
@@ -151,7 +160,7 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
       outcome_.http_status = static_cast<int>(parser_->get().result_int());
       if (!run_.options.discards_replies) outcome_.body = std::move(parser_->get().body());
       outcome_.server_timing = parser_->get()["Server-Timing"];
-      if (parser_->keep_alive()) worker_.idle_sockets[node_index_].push_back(std::move(socket_));
+      if (parser_->keep_alive()) GetIdleSockets().push_back(std::move(socket_));
     }
     socket_ = tcp::socket(worker_.loop);
     timer_.cancel();
@@ -164,6 +173,8 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
   Run& run_;
   Worker& worker_;
   Session& session_;
+  std::vector<std::vector<tcp::socket>> own_sockets_;  // By node.
+  const Call* call_ = nullptr;
   asio::steady_timer timer_{worker_.loop};
   tcp::socket socket_{worker_.loop};
   size_t node_index_ = 0;

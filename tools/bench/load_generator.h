@@ -8,13 +8,14 @@
 namespace coldpage::bench {
 
 struct LoadOptions {
-  std::vector<std::string> node_urls;  // Each call goes to a random one.
+  std::vector<std::string> node_urls;  // See Call::node_index.
   std::string token;
   size_t thread_count = 4;
   Duration timeout = std::chrono::minutes(2);  // Of one request.
   bool checks_health = false;                  // Whether calls avoid the nodes whose /health fails.
   bool discards_replies = false;               // Whether Outcome::body stays empty.
-  std::optional<WallTime> start_time;          // Default: as soon as the threads are ready.
+  bool shares_connections = true;      // Whether the sessions of a thread use the same idle ones.
+  std::optional<WallTime> start_time;  // Default: as soon as the threads are ready.
   // If not zero, each session repeats its calls until this much time has passed.
   Duration repeat_duration{0};
 };

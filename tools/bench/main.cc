@@ -226,6 +226,13 @@ class CommandLine {
     reads.add_option("--tenants", warm_reads_.tenant_count)->check(CLI::PositiveNumber);
     reads.add_option("--clients", warm_reads_.client_count)->check(CLI::PositiveNumber);
     reads.add_option("--duration-s", warm_reads_.duration_s)->check(CLI::PositiveNumber);
+    reads.add_option("--queries", warm_reads_.query_count, "Different reads of each tenant")
+        ->check(CLI::PositiveNumber);
+    reads.add_flag("--forwarded", warm_reads_.is_forwarded,
+                   "Send each read to a node that does not own its tenant");
+    reads.add_flag("--zipf", warm_reads_.is_zipf, "Draw each read's tenant with weight 1 / rank");
+    reads.add_option("--read-rate", warm_reads_.read_rate, "Reads a second. Default: closed loop")
+        ->check(CLI::PositiveNumber);
 
     for (const auto& [name, description, options] :
          {std::tuple("commits", "Latency and cost of commits from one writer", &commits_),

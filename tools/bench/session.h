@@ -15,6 +15,9 @@ struct Query {
 struct Call {
   const Query* query = nullptr;
   std::optional<double> at_ms;  // Nullopt for closed loop: as soon as the previous call ends.
+  // A read can go to another fork of the same template. Null for the session's database.
+  const std::string* database_name = nullptr;
+  std::optional<size_t> node_index;  // In LoadOptions::node_urls. Nullopt for a random node.
 };
 
 enum class Verdict {

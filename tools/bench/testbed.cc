@@ -332,7 +332,9 @@ Result<std::unique_ptr<Membership>> Testbed::ReadMembership() const {
   // The observer suspects itself, so that placement skips it.
   auto membership = std::make_unique<Membership>(Member{"coldpage-bench"});
   membership->SetSuspected("coldpage-bench", true);
-  for (const Json& member : reply.at("members")) membership->AddMember({member.at("node_id")});
+  for (const Json& member : reply.at("members")) {
+    membership->AddMember({member.at("node_id"), member.at("url")});
+  }
   return membership;
 }
 
