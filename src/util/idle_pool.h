@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "util/mutex.h"
@@ -23,6 +24,22 @@ class IdlePool {
     entries_.push_back({key, std::move(object), cost, runtime_.GetTime()});
     entries_by_key_[key].push_back(std::prev(entries_.end()));
     total_cost_ += cost;
+    unshrunk_cost_ += cost;
+    if (first_unshrunk_ == entries_.end()) --first_unshrunk_;
+  }
+
+  // Calls `shrink` once for each of the oldest objects, while both limits are exceeded. It returns
+  // the object's new cost, and must not block.
+  template <typename Function>
+  void ShrinkOldest(uint64_t max_total_cost, uint64_t max_unshrunk_cost, const Function& shrink) {
+    const MutexLock lock(mutex_);
+    while (total_cost_ > max_total_cost && unshrunk_cost_ > max_unshrunk_cost) {
+      Entry& entry = *first_unshrunk_++;
+      entry.is_shrunk = true;
+      unshrunk_cost_ -= entry.cost;
+      const uint64_t cost = shrink(*entry.object);
+      total_cost_ += cost - std::exchange(entry.cost, cost);
+    }
   }
 
   // Removes and returns the newest object of `key`, or null.
@@ -60,6 +77,7 @@ class IdlePool {
     std::unique_ptr<T> object;
     uint64_t cost = 0;
     TimePoint add_time;
+    bool is_shrunk = false;
   };
   using Group = std::vector<typename std::list<Entry>::iterator>;
   using GroupMap = std::unordered_map<std::string, Group>;
@@ -68,6 +86,8 @@ class IdlePool {
       REQUIRES(mutex_) {
     std::unique_ptr<T> object = std::move((*position)->object);
     total_cost_ -= (*position)->cost;
+    if (!(*position)->is_shrunk) unshrunk_cost_ -= (*position)->cost;
+    if (first_unshrunk_ == *position) ++first_unshrunk_;
     entries_.erase(*position);
     group->second.erase(position);
     if (group->second.empty()) entries_by_key_.erase(group);
@@ -79,6 +99,9 @@ class IdlePool {
   std::list<Entry> entries_ GUARDED_BY(mutex_);  // Oldest first, as is each group.
   GroupMap entries_by_key_ GUARDED_BY(mutex_);
   uint64_t total_cost_ GUARDED_BY(mutex_) = 0;
+  // The entries before it are shrunk, and the others are not.
+  typename std::list<Entry>::iterator first_unshrunk_ GUARDED_BY(mutex_) = entries_.end();
+  uint64_t unshrunk_cost_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coldpage

@@ -22,6 +22,8 @@ int CaptureApiRoutines(sqlite3* /*connection*/, char** /*error*/, const sqlite3_
 void InitializeLinkedSqlite() {
   // Lookaside would add 48 kB to each connection, and a node keeps thousands of idle ones.
   sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0);
+  // Otherwise each connection allocates 20 pages at once.
+  sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0);
   // SQLite reveals its table of API routines only to extensions.
   const auto entry_point = reinterpret_cast<void (*)()>(&CaptureApiRoutines);
   sqlite3_auto_extension(entry_point);

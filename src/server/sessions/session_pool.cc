@@ -3,10 +3,16 @@
 namespace coldpage {
 namespace {
 
-// A session takes about 200 kB, and under a millisecond to open again.
+// A session takes under a millisecond to open again.
 constexpr Duration kSessionIdleTimeout = std::chrono::seconds(30);
 // An estimate for the VFS file and the prefetcher, which SQLite's allocator does not see.
 constexpr uint64_t kSessionOverheadBytes = 8 * kKiB;
+// The most recently used sessions keep their pages, in at least this part of the pool.
+constexpr uint64_t kPagedSessionShareDivisor = 4;
+
+uint64_t EstimateSessionBytes(const SqlSession& session) {
+  return session.GetMemoryBytes() + kSessionOverheadBytes;
+}
 
 }  // namespace
 
@@ -25,8 +31,13 @@ void SessionPool::ReleaseSession(std::unique_ptr<SqlSession> session) {
   }
   if (session->GetOpenTime() < analysis_time.load() || !session->ResetForNextStream()) return;
   const std::string& database_name = session->GetDatabaseName();
-  const uint64_t byte_count = session->GetMemoryBytes() + kSessionOverheadBytes;
+  const uint64_t byte_count = EstimateSessionBytes(*session);
   sessions_.Add(database_name, std::move(session), byte_count);
+  // Pages are most of a session's memory, and the node's cache has them too.
+  sessions_.ShrinkOldest(max_bytes_, max_bytes_ / kPagedSessionShareDivisor, [](SqlSession& idle) {
+    idle.ReleasePages();
+    return EstimateSessionBytes(idle);
+  });
   sessions_.Trim(max_bytes_, kSessionIdleTimeout);
 }
 

@@ -7,8 +7,8 @@
 
 namespace coldpage {
 
-// Idle SQL sessions, which keep a database's parsed schema, prepared statements and pages.
-// Thread-safe.
+// Idle SQL sessions, which keep a database's parsed schema, prepared statements and pages. A full
+// pool takes the pages of the oldest sessions before it closes any. Thread-safe.
 class SessionPool {
  public:
   SessionPool(Engine& engine, SessionOptions options, MemoryBudget& budget, uint64_t max_bytes)

@@ -777,8 +777,13 @@ bool SqlSession::ResetForNextStream() {
   if (sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_NONE) return false;
   reader_.reset();
   if (account_.GetUsedBytes() <= kMaxReusedSessionBytes) return true;
-  sqlite3_db_release_memory(handle_);
+  ReleasePages();
   return account_.GetUsedBytes() <= kMaxReusedSessionBytes;
+}
+
+void SqlSession::ReleasePages() {
+  const ScopedSqliteAccount account_scope(account_);
+  sqlite3_db_release_memory(handle_);
 }
 
 }  // namespace coldpage

@@ -125,6 +125,8 @@ class SqlSession {
   bool HasPreparedAnalyze() const { return sandbox_.HasPreparedAnalyze(); }
   // Releases memory. Returns false if the session cannot be reused.
   bool ResetForNextStream();
+  // Empties SQLite's page cache. Does not block.
+  void ReleasePages();
 
  private:
   SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
