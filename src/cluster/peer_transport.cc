@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxIdleConnectionCount = 2048;
 constexpr uint64_t kMaxResponseBytes = kGiB;
+// The send buffer of an idle connection accepts such a body at once.
+constexpr size_t kMaxNonBlockingBodyBytes = 8 * kKiB;
 
 Status MakeNotServingError() { return {StatusCode::kCancelled, "the node is not serving"}; }
 
@@ -17,35 +19,57 @@ bool IsCongested(const PeerRequest& request) {
   return request.is_congested && request.is_congested();
 }
 
+Duration GetAcknowledgementTimeout(const PeerRequest& request) {
+  return request.acknowledgement_timeout.value_or(request.inactivity_timeout);
+}
+
+// Precedes each receive that can block, other than that of the first reply.
+void PrepareWait(HttpConnection& connection, Duration timeout) {
+  HandOffEventLoop();
+  connection.GetSocket().SetReceiveTimeout(timeout);
+}
+
 Result<const HttpHead*> ReadNextHead(HttpConnection& connection, const PeerRequest& request) {
   if (Status status = connection.WaitForMessage(); !status.ok()) {
     if (status.code() != StatusCode::kUnavailable || !IsCongested(request)) return status;
-    connection.GetSocket().SetReceiveTimeout(kCongestionTimeout);
+    PrepareWait(connection, kCongestionTimeout);
     RETURN_IF_ERROR(connection.WaitForMessage());
-    connection.GetSocket().SetReceiveTimeout(request.inactivity_timeout);
+    PrepareWait(connection, request.inactivity_timeout);
   }
   return connection.ReadResponseHead();
 }
 
-// Sends the request, and returns the head of the first response to it. Sets `reply.outcome` to
-// kNoReply once the peer can run the request.
-Result<const HttpHead*> SendRequest(HttpConnection& connection, const PeerRequest& request,
-                                    PeerReply& reply) {
+void WriteRequest(PendingPeerRequest& pending) {
+  const PeerRequest& request = pending.request;
+  HttpConnection& connection = *pending.connection;
+  if (request.body.size() > kMaxNonBlockingBodyBytes) HandOffEventLoop();
+  pending.start_time = GetSystemRuntime().GetTime();
+  connection.GetSocket().SetSendTimeout(request.inactivity_timeout);
+  pending.write_status =
+      request.waits_for_continue
+          ? connection.WriteRequestHead(request.method, request.target, request.fields,
+                                        request.body.size())
+          : connection.WriteRequest(request.method, request.target, request.fields, request.body);
+  pending.acknowledgement_deadline =
+      GetSystemRuntime().GetTime() + GetAcknowledgementTimeout(request);
+}
+
+// Returns the head of the first response to the whole request. Sets `reply.outcome` to kNoReply
+// once the peer can run the request.
+Result<const HttpHead*> ReadFirstHead(HttpConnection& connection, const PendingPeerRequest& pending,
+                                      PeerReply& reply) {
+  RETURN_IF_ERROR(pending.write_status);
+  const PeerRequest& request = pending.request;
+  // A node runs a request after its last byte.
+  if (!request.waits_for_continue) reply.outcome = PeerOutcome::kNoReply;
   Socket& socket = connection.GetSocket();
-  const TimePoint start_time = GetSystemRuntime().GetTime();
-  socket.SetSendTimeout(request.inactivity_timeout);
-  socket.SetReceiveTimeout(request.acknowledgement_timeout.value_or(request.inactivity_timeout));
-  if (request.waits_for_continue) {
-    RETURN_IF_ERROR(connection.WriteRequestHead(request.method, request.target, request.fields,
-                                                request.body.size()));
-  } else {
-    RETURN_IF_ERROR(
-        connection.WriteRequest(request.method, request.target, request.fields, request.body));
-    reply.outcome = PeerOutcome::kNoReply;  // A node runs a request after its last byte.
-  }
+  const bool has_timed_out =
+      GetSystemRuntime().GetTime() >= pending.acknowledgement_deadline && !socket.HasEvents(POLLIN);
+  socket.SetReceiveTimeout(has_timed_out ? Duration(1) : GetAcknowledgementTimeout(request));
   ASSIGN_OR_RETURN(const HttpHead* head, ReadNextHead(connection, request));
-  reply.acknowledgement_delay = GetSystemRuntime().GetTime() - start_time;
-  socket.SetReceiveTimeout(request.inactivity_timeout);
+  reply.acknowledgement_delay = GetSystemRuntime().GetTime() - pending.start_time;
+  if (head->status_code >= 200 && connection.IsBodyBuffered()) return head;
+  PrepareWait(connection, request.inactivity_timeout);
   if (head->status_code != 100 || !request.waits_for_continue) return head;
   RETURN_IF_ERROR(socket.Send(request.body));
   reply.outcome = PeerOutcome::kNoReply;
@@ -53,8 +77,10 @@ Result<const HttpHead*> SendRequest(HttpConnection& connection, const PeerReques
 }
 
 // Reads the final response into `reply`, and returns whether the connection can be used again.
-Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, PeerReply& reply) {
-  ASSIGN_OR_RETURN(const HttpHead* head, SendRequest(connection, request, reply));
+Result<bool> ReadResponse(HttpConnection& connection, const PendingPeerRequest& pending,
+                          PeerReply& reply) {
+  const PeerRequest& request = pending.request;
+  ASSIGN_OR_RETURN(const HttpHead* head, ReadFirstHead(connection, pending, reply));
   for (;;) {
     if (request.check_progress) {
       const Status status = request.check_progress(head->content_length.value_or(0));
@@ -97,6 +123,11 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
 
 }  // namespace
 
+std::optional<InputWait> PendingPeerRequest::GetWait() const {
+  if (!connection || !write_status.ok()) return std::nullopt;
+  return InputWait{connection->GetSocket().GetDescriptor(), acknowledgement_deadline};
+}
+
 PeerRequest MakeProbeRequest(Duration timeout) {
   return {.target = kProbePath, .connect_timeout = timeout, .inactivity_timeout = timeout};
 }
@@ -109,37 +140,62 @@ PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context,
       idle_connections_(runtime) {}
 
 PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
+  HandOffEventLoop();
+  return FinishRequest(StartRequest(peer, std::move(request)));
+}
+
+PendingPeerRequest PeerTransport::StartRequest(Member peer, PeerRequest request) {
   request.fields.Add("Host", std::string_view(peer.url).substr(peer.url.rfind('/') + 1));
   request.fields.Add(kTargetNodeField, peer.node_id);
   if (store_identity_ != 0)
     request.fields.Add(kStoreIdentityField, std::to_string(store_identity_));
   if (!authorization_.empty()) request.fields.Add("Authorization", authorization_);
   if (request.waits_for_continue) request.fields.Add("Expect", "100-continue");
+  PendingPeerRequest pending{std::move(peer), std::move(request)};
+  idle_connections_.Trim(kMaxIdleConnectionCount, idle_timeout_);
+  WriteOnIdleConnection(pending);
+  return pending;
+}
 
+void PeerTransport::WriteOnIdleConnection(PendingPeerRequest& pending) {
+  while ((pending.connection = idle_connections_.Take(pending.peer.url))) {
+    // An idle connection is readable only if the peer has closed it.
+    if (!pending.connection->GetSocket().HasEvents(POLLIN)) return WriteRequest(pending);
+  }
+}
+
+PeerReply PeerTransport::FinishRequest(PendingPeerRequest pending) {
+  const PeerRequest& request = pending.request;
   // An attempt that did not run says nothing about an earlier one, which may have killed the peer.
   std::optional<PeerReply> lost_reply;
-  idle_connections_.Trim(kMaxIdleConnectionCount, idle_timeout_);
-  while (std::unique_ptr<HttpConnection> connection = idle_connections_.Take(peer.url)) {
-    // An idle connection is readable only if the peer has closed it.
-    if (connection->GetSocket().HasEvents(POLLIN)) continue;
-    PeerReply reply = SendOnConnection(std::move(connection), peer, request);
+  for (; pending.connection; WriteOnIdleConnection(pending)) {
+    PeerReply reply = ReadReply(pending);
     const bool can_repeat = reply.outcome == PeerOutcome::kNotRun ||
                             (reply.outcome == PeerOutcome::kNoReply && request.is_repeatable);
     if (!can_repeat || reply.error.code() != StatusCode::kIoError) return reply;
     if (reply.outcome == PeerOutcome::kNoReply && !lost_reply) lost_reply = std::move(reply);
+    HandOffEventLoop();
   }
-  auto connection = Connect(
-      peer.url, request.connect_timeout + (IsCongested(request) ? kCongestionTimeout : Duration()));
-  PeerReply reply = connection.ok() ? SendOnConnection(*std::move(connection), peer, request)
-                                    : PeerReply{PeerOutcome::kNotRun, connection.status()};
+  HandOffEventLoop();
+  auto connection =
+      Connect(pending.peer.url,
+              request.connect_timeout + (IsCongested(request) ? kCongestionTimeout : Duration()));
+  PeerReply reply{PeerOutcome::kNotRun, connection.status()};
+  if (connection.ok()) {
+    pending.connection = *std::move(connection);
+    WriteRequest(pending);
+    reply = ReadReply(pending);
+  }
   if (lost_reply && reply.error.code() == StatusCode::kIoError) return *std::move(lost_reply);
   return reply;
 }
 
-PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
-                                          const Member& peer, const PeerRequest& request) {
+PeerReply PeerTransport::ReadReply(PendingPeerRequest& pending) {
+  const Member& peer = pending.peer;
+  const PeerRequest& request = pending.request;
+  std::unique_ptr<HttpConnection> connection = std::move(pending.connection);
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
-  const Result<bool> is_reusable = Exchange(*connection, request, reply);
+  const Result<bool> is_reusable = ReadResponse(*connection, pending, reply);
   if (reply.outcome == PeerOutcome::kAbandoned && request.get_cancellation_target) {
     if (const std::string target = request.get_cancellation_target(); !target.empty()) {
       Send(peer, {.target = target,

@@ -5,6 +5,7 @@
 #include "cluster/member_build.h"
 #include "cluster/node_load.h"
 #include "net/http_connection.h"
+#include "util/event_loop_pool.h"
 #include "util/idle_pool.h"
 
 namespace coldpage {
@@ -63,6 +64,19 @@ struct PeerReply {
   std::optional<NodeLoad> load;    // From kLoadField, which earlier releases do not send.
 };
 
+// A request between PeerTransport::StartRequest and FinishRequest.
+struct PendingPeerRequest {
+  // Returns the wait for the peer's first reply, or nullopt if the request is not sent.
+  std::optional<InputWait> GetWait() const;
+
+  Member peer;
+  PeerRequest request;
+  std::unique_ptr<HttpConnection> connection;  // Null if none was idle.
+  Status write_status;
+  TimePoint start_time;
+  TimePoint acknowledgement_deadline;
+};
+
 // Sends requests to other nodes over pooled keep-alive connections. Repeats a request only if its
 // pooled connection was closed or reset, as after a reboot of the peer's host. Thread-safe.
 class PeerTransport {
@@ -76,11 +90,17 @@ class PeerTransport {
   // Only nodes of the same store accept the later requests. See ReadStoreIdentity.
   void SetStoreIdentity(uint64_t identity) { store_identity_ = identity; }
   PeerReply Send(const Member& peer, PeerRequest request);
+  // The two steps of Send, between which the caller can wait for the reply without a thread. Each
+  // hands off its event loop only if it has to block.
+  PendingPeerRequest StartRequest(Member peer, PeerRequest request);
+  PeerReply FinishRequest(PendingPeerRequest pending);
 
  private:
   Result<std::unique_ptr<HttpConnection>> Connect(const std::string& url, Duration timeout);
-  PeerReply SendOnConnection(std::unique_ptr<HttpConnection> connection, const Member& peer,
-                             const PeerRequest& request);
+  // Leaves `pending.connection` null if there is no such connection.
+  void WriteOnIdleConnection(PendingPeerRequest& pending);
+  // Takes `pending.connection`.
+  PeerReply ReadReply(PendingPeerRequest& pending);
 
   const std::string authorization_;
   const TlsContext tls_context_;

@@ -85,8 +85,8 @@ Duration Router::GetAcknowledgementTimeout(const RoutedRequest& request) const {
   return IsResendCheap(request) ? std::max(timeout / 2, kMinAcknowledgementTimeout) : timeout;
 }
 
-std::optional<Router::Hop> Router::ChooseOwnerHop(const RoutedRequest& request,
-                                                  const KnownOwner& owner) const {
+std::optional<Hop> Router::ChooseOwnerHop(const RoutedRequest& request,
+                                          const KnownOwner& owner) const {
   if (owner.node_id.empty() || owner.node_id == membership_.GetLocalMember().node_id) return {};
   if (const std::optional<Member> member = membership_.FindActiveMember(owner.node_id);
       member && !HasFailed(request, owner.node_id)) {
@@ -98,7 +98,8 @@ std::optional<Router::Hop> Router::ChooseOwnerHop(const RoutedRequest& request,
                   : std::nullopt;
 }
 
-std::optional<Router::Hop> Router::ChooseHop(const RoutedRequest& request) const {
+std::optional<Hop> Router::ChooseHop(const RoutedRequest& request) const {
+  if (request.pending_copy) return request.pending_copy->hop;
   const KnownOwner owner = FindKnownOwner(engine_, request.database_name);
   if (owner.node_id == membership_.GetLocalMember().node_id &&
       owner.incarnation == GetLocalIncarnation(engine_) && AcceptsRequests()) {
@@ -196,6 +197,7 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
     const bool stays_here =
         std::exchange(has_timed_out, false) && IsResendCheap(request) && AcceptsRequests();
     const std::optional<Hop> hop = stays_here ? std::nullopt : ChooseHop(request);
+    request.can_suspend &= hop.has_value();
     if (!hop && IsInSharedOutage()) {
       // Running it here would wake another node's database, and cost requests after the outage.
       if (error = WaitForStableStore(request, outage_deadline); !error.ok()) break;
@@ -228,7 +230,9 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
 }
 
 Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request) {
-  std::optional<Member> peer = membership_.FindMember(node_id);
+  std::optional<Member> peer =
+      request.pending_copy ? request.pending_copy->hop.peer : membership_.FindMember(node_id);
+  request.can_suspend &= peer.has_value();
   const auto send_copy = [&](const Member& member) {
     return SendCopy({member, {}, kLongInactivityTimeout, kLongInactivityTimeout}, request);
   };
@@ -320,7 +324,13 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
 }
 
 PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
-  PeerReply reply = transport_.Send(hop.peer, CreateCopy(hop, request));
+  if (std::exchange(request.can_suspend, false)) {
+    request.pending_copy = {hop, transport_.StartRequest(hop.peer, CreateCopy(hop, request))};
+    if (request.pending_copy->request.GetWait()) return {};
+  }
+  std::optional<PendingCopy> pending_copy = std::exchange(request.pending_copy, std::nullopt);
+  PeerReply reply = pending_copy ? transport_.FinishRequest(std::move(pending_copy->request))
+                                 : transport_.Send(hop.peer, CreateCopy(hop, request));
   if (reply.acknowledgement_delay) {
     acknowledgement_timer_.RecordDelay(*reply.acknowledgement_delay, GetSystemRuntime().GetTime());
   }
@@ -336,6 +346,7 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
                MakeError(StatusCode::kUnavailable, "node {} refused a later copy with status {}",
                          hop.peer.node_id, reply.response.status_code)};
     } else {
+      request.replying_node_id = hop.peer.node_id;
       return reply;
     }
   } else if (reply.outcome != PeerOutcome::kAbandoned &&

@@ -28,6 +28,19 @@ struct RoutingHistory {
 // Requires that the sender has the admin credential.
 RoutingHistory ParseRoutingHistory(const HttpHead& head);
 
+struct Hop {
+  Member peer;
+  KnownOwner owner;  // Has a node id if `peer` is the owner, or relays to it.
+  Duration acknowledgement_timeout = kInactivityTimeout;
+  Duration inactivity_timeout = kInactivityTimeout;
+};
+
+// A copy that has been sent, and whose reply has not been read.
+struct PendingCopy {
+  Hop hop;
+  PendingPeerRequest request;
+};
+
 struct RoutedRequest {
   bool IsResent() const { return resendable_identity != nullptr && resendable_identity->is_resent; }
 
@@ -41,6 +54,11 @@ struct RoutedRequest {
   bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
   RequestIdentity* resendable_identity = nullptr;  // Null for an admin request.
   RoutingHistory history;
+  // If true, and the request's first step is to send a copy, the router sets `pending_copy` and
+  // returns an empty response. The caller repeats its call after that copy's wait.
+  bool can_suspend = false;
+  std::optional<PendingCopy> pending_copy;
+  std::string replying_node_id;  // Of the last copy that got a final reply.
 };
 
 // Thread-safe.
@@ -86,13 +104,6 @@ class Router {
   bool IsStoreFaultShared() const;
 
  private:
-  struct Hop {
-    Member peer;
-    KnownOwner owner;  // Has a node id if `peer` is the owner, or relays to it.
-    Duration acknowledgement_timeout = kInactivityTimeout;
-    Duration inactivity_timeout = kInactivityTimeout;
-  };
-
   bool AcceptsRequests() const { return is_serving_() && !engine_.IsCutOffFromStore(); }
   bool IsStoreStable() const;  // See NodeLease.
   // Returns whether the store accepts no request of this node, it does not drain, and no peer is
@@ -112,7 +123,8 @@ class Router {
   Result<HttpResponse> RunAsOwner(const RoutedRequest& request, const LocalHandler& run_locally);
   HttpResponse RelayToOwner(RoutedRequest& request);
   Result<HttpResponse> RunOrForward(RoutedRequest& request, const LocalHandler& run_locally);
-  // Also records a failure, in this node's state and in `request`.
+  // Finishes `request.pending_copy` if there is one. Also records a failure, in this node's state
+  // and in `request`. Returns an empty reply if it suspends the request.
   PeerReply SendCopy(const Hop& hop, RoutedRequest& request);
   // Sends `request` in parallel to the best-ranked members, and then the suspected ones.
   std::vector<PeerReply> SendToPeers(std::string_view ranking_key, size_t max_count,

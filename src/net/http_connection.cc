@@ -239,6 +239,10 @@ Result<const HttpHead*> HttpConnection::ReadResponseHead() { return ReadHead(fal
 
 bool HttpConnection::IsBodyRead() const { return parser_->IsDone(); }
 
+bool HttpConnection::IsBodyBuffered() const {
+  return parser_->state.head.content_length.value_or(UINT64_MAX) <= input_end_ - input_start_;
+}
+
 HttpHeaders HttpConnection::TakeFields() { return std::exchange(parser_->state.head.fields, {}); }
 
 Result<size_t> HttpConnection::ReceiveUnparsed(std::span<char> buffer) {

@@ -79,6 +79,8 @@ class HttpConnection {
   // Passes the body of the current message to `consume`, in pieces.
   Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
   bool IsBodyRead() const;
+  // Returns whether ReadBody needs no further input. Requires that it has not started.
+  bool IsBodyBuffered() const;
   // Moves the fields out of the last head.
   HttpHeaders TakeFields();
   // Receives at least one byte without parsing it, for a caller that knows the size of the body.

@@ -62,7 +62,7 @@ Status Node::BindServer(const NodeOptions& options, Resources& resources) {
                      CreateServerTlsContext(options.tls_certificate_file, options.tls_key_file));
   }
   ASSIGN_OR_RETURN(resources.client_tls_context, CreateClientTlsContext(options.tls_ca_file));
-  ASSIGN_OR_RETURN(resources.server, HttpServer::Bind(address, tls_context));
+  ASSIGN_OR_RETURN(resources.server, HttpServer::Bind(address, tls_context, options.thread_count));
   if (!resources.server->IsLoopback() && options.credentials.admin_token.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "--listen {} is not a loopback address, so COLDPAGE_TOKEN must be set",

@@ -144,8 +144,8 @@ class Node {
 
   // These call into everything above, so they are destroyed first.
   HttpService service_;
-  WebSocketServer websockets_{service_, options_.websockets};
   const std::unique_ptr<HttpServer> server_;
+  WebSocketServer websockets_{service_, server_->GetEventLoops(), options_.websockets};
   std::list<PeriodicTask> periodic_tasks_;
 };
 

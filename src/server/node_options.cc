@@ -29,7 +29,7 @@ uint64_t GetMaxCacheBytes(const std::string& cache_directory) {
 
 // Clients get half of the descriptors, requests a quarter for forwarding, and temporary files an
 // eighth. The last eighth is for store connections, which renewals or hedging can double. Requests
-// get half of the threads, and idle connections an eighth at most.
+// get half of the threads.
 void DivideProcessLimits(NodeOptions& options) {
   const uint64_t descriptor_count = GetDescriptorLimit();
   const uint64_t thread_count = GetThreadLimit();
@@ -41,8 +41,6 @@ void DivideProcessLimits(NodeOptions& options) {
   options.engine.fetch.max_hedging_connection_count = 2 * options.store_connection_count;
   options.http.max_connection_count = std::min(kMaxClientConnectionCount, descriptor_count / 2);
   options.websockets.max_connection_count = options.http.max_connection_count / 2;
-  options.http.max_keep_alive_worker_count =
-      std::min(options.http.max_keep_alive_worker_count, thread_count / 8);
 }
 
 Status NormalizeAllowedOrigins(NodeOptions& options) {

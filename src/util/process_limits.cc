@@ -63,7 +63,18 @@ static Duration ReadCpuClock(clockid_t clock_id) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-Duration GetThreadCpuTime() { return ReadCpuClock(CLOCK_THREAD_CPUTIME_ID); }
+Duration GetThreadCpuTime() {
+  static constinit thread_local TimePoint reading_time = TimePoint::min();
+  static constinit thread_local Duration clock_reading{0};
+  static constinit thread_local Duration last_result{0};
+  const TimePoint now = GetSystemRuntime().GetTime();
+  if (now > reading_time + kMaxThreadCpuTimeError) {
+    reading_time = now;
+    clock_reading = ReadCpuClock(CLOCK_THREAD_CPUTIME_ID);
+  }
+  last_result = std::max(last_result, clock_reading + (now - reading_time));
+  return last_result;
+}
 
 Duration GetProcessCpuTime() { return ReadCpuClock(CLOCK_PROCESS_CPUTIME_ID); }
 

@@ -22,7 +22,9 @@ uint64_t GetDescriptorLimit();
 uint64_t GetThreadLimit();
 // Returns the number of CPUs in the affinity mask of the calling thread.
 size_t GetAvailableCpuCount();
-// Returns the CPU time that the calling thread has used.
+// Returns the CPU time that the calling thread has used, or up to kMaxThreadCpuTimeError more. It
+// never decreases. Calls within that time share one system call, unlike ReadThreadCpuClock.
+inline constexpr Duration kMaxThreadCpuTimeError = std::chrono::microseconds(100);
 Duration GetThreadCpuTime();
 // Returns the CPU time that all threads of this process have used.
 Duration GetProcessCpuTime();

@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "util/event_loop_pool.h"
 #include "util/exceptions.h"
 #include "util/fork_safety.h"
 #include "util/process_limits.h"
@@ -25,6 +26,7 @@ class SystemCondition final : public Condition {
   bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline) override {
     const Duration remaining = deadline == kNoDeadline ? Duration::max() : deadline - GetBootTime();
     if (remaining <= Duration::zero()) return false;
+    HandOffEventLoop();
     {
       const ForkGuard fork_guard(/*is_active=*/false);
       if (deadline == kNoDeadline) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "util/event_loop_pool.h"
+
 namespace coldpage {
 namespace {
 
@@ -59,6 +61,12 @@ AdmissionController::Ticket* AdmissionController::Ticket::FindCurrent() { return
 
 Status AdmissionController::Ticket::Admit() {
   MutexLock lock(controller_.mutex_);
+  // An event loop runs its requests in the order of their arrival, which suits only cheap ones.
+  if (request_.wake || controller_.mean_cost_ >= kMinScheduledCost ||
+      controller_.running_count_ > controller_.options_.cpu_count + 1) {
+    const ScopedUnlock unlock(controller_.mutex_);
+    HandOffEventLoop();
+  }
   const TimePoint now = controller_.runtime_.GetTime();
   Tenant& tenant = controller_.tenants_[request_.tenant_name];
   is_wake_ = request_.wake && tenant.request_count == 0;
@@ -113,6 +121,7 @@ void AdmissionController::Ticket::Suspend() {
 }
 
 void AdmissionController::Ticket::AcquireSlot() {
+  HandOffEventLoop();
   const Duration cost = is_scan_ ? kMinScanCost : request_.measure_cost();
   MutexLock lock(controller_.mutex_);
   controller_.StopRunning(*this);

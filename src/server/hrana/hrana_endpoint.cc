@@ -24,6 +24,9 @@ namespace {
 constexpr std::string_view kPathPrefix = "/db/";
 // From a load balancer: an earlier request with this baton can have failed. See haproxy.cfg.
 constexpr std::string_view kStaleBatonField = "Coldpage-Stale-Baton";
+// From a load balancer, which then gets it in the reply: a number for this node, and one for the
+// node that should get the database's next request. See haproxy.cfg.
+constexpr std::string_view kAffinityField = "Coldpage-Affinity";
 
 std::optional<uint64_t> GetTokenIssueTime(const HttpHead& head, const Access& access) {
   if (!access.is_admin) return access.grant.issue_milliseconds;
@@ -117,34 +120,79 @@ uint64_t ComputeReadHash(const Query& query) {
   return hash;
 }
 
+// The result is positive, and fits a signed 32-bit integer.
+uint64_t ComputeAffinityNumber(std::string_view node_id) {
+  return ComputeChecksum(node_id) % INT32_MAX + 1;
+}
+
 // One pipeline or cursor request on its way through this node.
 class RoutedQuery {
  public:
-  RoutedQuery(const HranaEndpoint::Dependencies& node, HttpExchange& exchange, Query& query,
+  RoutedQuery(const HranaEndpoint::Dependencies& node, HttpExchange& exchange, const Access& access,
               RoutingHistory history)
       : node_(node),
         exchange_(exchange),
-        query_(query),
+        query_(MakeQuery(exchange, access)),
         is_forwarded_(history.is_forwarded),
-        request_{.database_name = query.database_name,
+        request_{.database_name = query_.database_name,
                  .target = exchange.GetPath(),
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
-                 .is_client_disconnected = query.is_client_disconnected,
-                 .history = std::move(history)} {
+                 .is_client_disconnected = query_.is_client_disconnected,
+                 .history = std::move(history),
+                 // A forwarded request sends heartbeats, which end with the call of Start.
+                 .can_suspend = exchange.AllowsSuspension() && !is_forwarded_} {
     if (is_forwarded_) {
       entry_process_name_ = exchange.GetHead().FindField(kEntryProcessField);
-      query.is_offloaded = !exchange.GetHead().FindField(kOffloadedField).empty();
+      query_.is_offloaded = !exchange.GetHead().FindField(kOffloadedField).empty();
     } else if (IsNativeLibsqlClient(exchange.GetHead())) {
       entry_process_name_ = node.router.GetProcessName();
     }
-    query.is_forwarded = is_forwarded_;
-    query.can_leave_queue = true;
-    query.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
-    query.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
-    query.is_owner_draining = [this] { return node_.router.IsOwnerDraining(query_.database_name); };
+    query_.is_forwarded = is_forwarded_;
+    query_.can_leave_queue = true;
+    query_.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
+    query_.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
+    query_.is_owner_draining = [this] {
+      return node_.router.IsOwnerDraining(query_.database_name);
+    };
   }
 
-  Result<HttpResponse> Run(bool is_cursor) {
+  const Query& GetQuery() const { return query_; }
+  // If the last call of Run has suspended the query, returns the wait that precedes the next one.
+  std::optional<InputWait> GetWait() const {
+    return request_.pending_copy ? request_.pending_copy->request.GetWait() : std::nullopt;
+  }
+
+  Result<HttpResponse> Run() {
+    if (!request_.pending_copy) return Start(exchange_.GetPath().ends_with("/cursor"));
+    query_.start_cpu_time = GetThreadCpuTime();  // This can be another thread.
+    return Dispatch();
+  }
+
+  // A node that does not serve must lose its clients.
+  void AddAffinityField(HttpResponse& response) const {
+    const std::string& node_id = node_.membership.GetLocalMember().node_id;
+    if (exchange_.GetHead().FindField(kAffinityField).empty() || response.status_code != 200 ||
+        !node_.membership.FindActiveMember(node_id)) {
+      return;
+    }
+    response.fields.Add(
+        kAffinityField,
+        fmt::format(
+            "{}/{}", ComputeAffinityNumber(node_id),
+            ComputeAffinityNumber(was_last_copy_sent_ ? request_.replying_node_id : node_id)));
+  }
+
+  // Returns whether the result of Run is for a resent copy, and covers the earlier copies.
+  bool IsResendSettled() const { return is_forwarded_ && was_dispatched_ && request_.IsResent(); }
+
+  // For an exception of Run. Returns whether this or an earlier copy can have saved anything.
+  bool MayHaveCommitted() const {
+    return query_.may_have_committed || has_sent_write_ || request_.IsResent() ||
+           (identity_ && (identity_->key || identity_->is_resent));
+  }
+
+ private:
+  Result<HttpResponse> Start(bool is_cursor) {
     RETURN_IF_ERROR(ValidateDatabaseName(query_.database_name));
     std::optional<HeartbeatSender::Registration> heartbeat;
     if (is_forwarded_) {
@@ -183,8 +231,14 @@ class RoutedQuery {
     if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
     CloseStreamOfEndedEntryProcess();
     if (!HasStaleBaton()) node_.runner.DetachStream(query_, body.size());
+    if (!query_.pipeline.baton) RETURN_IF_ERROR(ClassifyNewStream());
+    return Dispatch();
+  }
 
+  // After a suspension, a second call takes the same path to the router.
+  Result<HttpResponse> Dispatch() {
     Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
+    if (request_.pending_copy) return response;
     if (!is_forwarded_) {
       if (auto reply = ResetExpiredBaton(exchange_.GetHead(), query_.pipeline, response)) {
         if (FindBatonNode(*query_.pipeline.baton, query_.database_name)) {
@@ -205,16 +259,6 @@ class RoutedQuery {
     return response;
   }
 
-  // Returns whether the result of Run is for a resent copy, and covers the earlier copies.
-  bool IsResendSettled() const { return is_forwarded_ && was_dispatched_ && request_.IsResent(); }
-
-  // For an exception of Run. Returns whether this or an earlier copy can have saved anything.
-  bool MayHaveCommitted() const {
-    return query_.may_have_committed || has_sent_write_ || request_.IsResent() ||
-           (identity_ && (identity_->key || identity_->is_resent));
-  }
-
- private:
   void DescribeClient(Pipeline& pipeline) {
     const bool is_native = !entry_process_name_.empty();
     pipeline.has_serverless_client = !is_native && IsServerlessRequest(exchange_, pipeline);
@@ -251,6 +295,7 @@ class RoutedQuery {
   void AttachIdentity() {
     if (query_.identity || !identity_) return;
     query_.identity = identity_;
+    if (!is_forwarded_) query_.identity->id.nonce = node_.engine.GetRuntime().GenerateRandom();
     request_.resendable_identity = &*query_.identity;
   }
 
@@ -260,7 +305,7 @@ class RoutedQuery {
            RenewRefusedId(*response, *query_.identity);
   }
 
-  Result<HttpResponse> StartStream() {
+  Status ClassifyNewStream() {
     RETURN_IF_ERROR(ResolveStoredSql(query_.pipeline, query_.stored_sql, *query_.account));
     const PipelineEffect effect =
         query_.allows_writes ? ClassifyPipeline(query_.pipeline) : PipelineEffect::kReads;
@@ -273,6 +318,10 @@ class RoutedQuery {
     request_.may_take_lock = effect == PipelineEffect::kLocks ||
                              (query_.allows_writes && (query_.stream_state.has_empty_transaction ||
                                                        MayLeaveTransactionOpen(query_.pipeline)));
+    return {};
+  }
+
+  Result<HttpResponse> StartStream() {
     if (query_.is_offloaded) {
       if (node_.rebalancer.AcceptsOffloadedReads()) return RunLocally();
       return HttpResponse{.status_code = kNotServingStatusCode};
@@ -339,6 +388,7 @@ class RoutedQuery {
   // Runs the query on this node, unless it is an expensive read of a hot database.
   Result<HttpResponse> RunLocally() {
     was_dispatched_ = true;
+    request_.can_suspend = false;
     const DatabaseTraffic::QueryDescription description = DescribeTraffic();
     if (description.read_hash) {
       if (auto response = node_.rebalancer.OffloadRead(request_, *description.read_hash)) {
@@ -402,7 +452,7 @@ class RoutedQuery {
 
   const HranaEndpoint::Dependencies& node_;
   HttpExchange& exchange_;
-  Query& query_;
+  Query query_;
   const bool is_forwarded_;
   RoutedRequest request_;
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
@@ -462,13 +512,21 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
 
 HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& access,
                                         RoutingHistory history) {
-  Query query = MakeQuery(exchange, access);
-  RoutedQuery routed_query(node_, exchange, query, std::move(history));
+  auto routed_query = std::static_pointer_cast<RoutedQuery>(exchange.ResumeHandler());
+  if (!routed_query) {
+    routed_query = std::make_shared<RoutedQuery>(node_, exchange, access, std::move(history));
+  }
+  const Query& query = routed_query->GetQuery();
   try {
-    Result<HttpResponse> response = routed_query.Run(exchange.GetPath().ends_with("/cursor"));
+    Result<HttpResponse> response = routed_query->Run();
+    if (const std::optional<InputWait> wait = routed_query->GetWait()) {
+      exchange.SuspendHandler(*wait, std::move(routed_query));
+      return {};
+    }
     if (!query.is_forwarded) node_.runner.RecordQueryEnd(query, response);
     if (response.ok()) {
       AdaptResponseToClient(exchange.GetHead(), *response);
+      routed_query->AddAffinityField(*response);
       if (!query.is_forwarded && IsNativeLibsqlClient(exchange.GetHead())) {
         const std::string baton = FindTransactionBaton(*response);
         if (!baton.empty() && GetBatonNodeId(baton) != node_.membership.GetLocalMember().node_id) {
@@ -478,12 +536,12 @@ HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& ac
     } else {
       response = MakeQueryErrorResponse(response.status());
     }
-    if (routed_query.IsResendSettled()) response->fields.Add(kSettledField, "true");
+    if (routed_query->IsResendSettled()) response->fields.Add(kSettledField, "true");
     return *std::move(response);
   } catch (const std::exception& exception) {
     // An allocation can fail after a commit, and every other code promises that nothing was saved.
     const Status status = ReportException(exception);
-    return MakeErrorResponse(routed_query.MayHaveCommitted()
+    return MakeErrorResponse(routed_query->MayHaveCommitted()
                                  ? Status(StatusCode::kCommitUnknown, status.message())
                                  : status);
   }

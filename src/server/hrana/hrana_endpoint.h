@@ -39,7 +39,7 @@ class HranaEndpoint {
   }
 
  private:
-  // Requires that the body is buffered.
+  // Requires that the body is buffered. It can suspend. See HttpExchange::SuspendHandler.
   HttpResponse HandleQuery(HttpExchange& exchange, const Access& access, RoutingHistory history);
 
   const Dependencies node_;

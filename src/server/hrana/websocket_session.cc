@@ -217,6 +217,7 @@ class WebSocketSession final : public WebSocketHandler {
         return service_.check_revocation(
             MakePipelineHead(database_name_, "v3/pipeline", *credentials));
       });
+      return std::optional<InputWait>();
     };
     const auto handle_status = [this, status, credentials = credentials_] {
       is_checking_revocation_ = false;
@@ -443,7 +444,7 @@ class WebSocketSession final : public WebSocketHandler {
     pipeline->DeferBody(body_bytes,
                         std::bind_front(is_cursor ? EncodeCursorRequest : EncodeSingleRequest,
                                         stream->baton, std::move(json)));
-    return socket_.StartTask([this, pipeline] { pipeline->Run(service_); },
+    return socket_.StartTask([this, pipeline] { return pipeline->RunUntilWait(service_); },
                              [this, pipeline, stream] {
                                FinishPipeline(*stream, pipeline);
                                RemoveFirstRequest(*stream);

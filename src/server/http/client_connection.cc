@@ -5,13 +5,12 @@
 #include "server/api/api_error.h"
 #include "server/http/serverless_client.h"
 #include "util/cancellation.h"
+#include "util/event_loop_pool.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
 namespace {
 
-// After AllowBlocking, the connection keeps its thread for this long without progress.
-constexpr Duration kBlockingTimeout = std::chrono::milliseconds(100);
 // Discarding a longer body costs more than a new connection.
 constexpr uint64_t kMaxSkippedBodyBytes = 256 * kKiB;
 constexpr size_t kDiscardBufferBytes = 256 * kKiB;
@@ -23,11 +22,6 @@ constexpr int64_t kUncheckedMemoryDivisor = 32;
 constexpr Duration kMinReclaimedResponseAge = std::chrono::seconds(1);
 constexpr size_t kResponseBatonBytes = kKiB;  // A response starts with its baton.
 constexpr Duration kRefusalReportInterval = std::chrono::milliseconds(500);
-
-void SetSocketTimeouts(Socket& socket, Duration timeout) {
-  socket.SetReceiveTimeout(timeout);
-  socket.SetSendTimeout(timeout);
-}
 
 bool IsFromPeer(const HttpHead& head) { return !head.FindField(kTargetNodeField).empty(); }
 
@@ -54,7 +48,7 @@ Result<std::unique_ptr<ResourceReservation>> HttpService::ReserveRunningRequest(
 ClientConnection::ClientConnection(std::unique_ptr<Socket> socket, const HttpService& service,
                                    const std::atomic<bool>& allows_keep_alive)
     : connection_(std::move(socket)), service_(service), allows_keep_alive_(allows_keep_alive) {
-  SetSocketTimeouts(GetSocket(), kBlockingTimeout);
+  GetSocket().SetBlocking(false);
 }
 
 ClientConnection::Event ClientConnection::Advance() {
@@ -130,7 +124,7 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveHead() {
 }
 
 std::optional<ClientConnection::Event> ClientConnection::ReceiveBody() {
-  if (!route_.buffers_body) return Event::kRequestReceived;
+  if (!route_.buffers_body || exchange_->GetWait()) return Event::kRequestReceived;
   const Status status = exchange_->BufferBody(*service_.memory_budget, route_.tenant);
   if (status.ok()) return Event::kRequestReceived;
   if (WouldBlock(status)) {
@@ -176,21 +170,47 @@ void ClientConnection::RunRevocationCheck() {
   if (status.code() == StatusCode::kTokenRevoked) RefuseRequest(MakeErrorResponse(status));
 }
 
-void ClientConnection::RunHandler() {
-  if (state_ == State::kRevocationCheck) return RunRevocationCheck();
-  if (state_ == State::kRefused) return ReportRefusedBody();
-  auto running_request = service_.ReserveRunningRequest(route_.tenant);
-  if (!running_request.ok() && service_.is_writer_request(exchange_->GetHeldBaton())) {
-    running_request = service_.ReserveRunningRequest(route_.tenant, /*holds_writer_lock=*/true);
+std::optional<InputWait> ClientConnection::RunHandler() {
+  if (state_ == State::kRevocationCheck) {
+    RunRevocationCheck();
+  } else if (state_ == State::kRefused) {
+    ReportRefusedBody();
+  } else if (const Status status = ReserveRunningRequest(); !status.ok()) {
+    RefuseRequest(MakeErrorResponse(status));
+  } else {
+    return RunRouteHandler();
   }
-  if (!running_request.ok()) return RefuseRequest(MakeErrorResponse(running_request.status()));
-  if (!route_.buffers_body) {
-    AllowBlocking();
-    SetSocketTimeouts(GetSocket(), kTransferProgressTimeout);
+  return std::nullopt;
+}
+
+Status ClientConnection::ReserveRunningRequest() {
+  if (running_request_) return {};
+  auto reservation = service_.ReserveRunningRequest(route_.tenant);
+  if (!reservation.ok() && service_.is_writer_request(exchange_->GetHeldBaton())) {
+    reservation = service_.ReserveRunningRequest(route_.tenant, /*holds_writer_lock=*/true);
   }
-  const Status status = CatchExceptions([this] { SetResponse(route_.handle(*exchange_)); });
+  ASSIGN_OR_RETURN(running_request_, std::move(reservation));
+  return {};
+}
+
+std::optional<InputWait> ClientConnection::RunRouteHandler() {
+  if (route_.buffers_body) {
+    exchange_->AllowSuspension();
+  } else {
+    HandOffEventLoop();
+    GetSocket().SetBlocking(true);
+    GetSocket().SetReceiveTimeout(kTransferProgressTimeout);
+    GetSocket().SetSendTimeout(kTransferProgressTimeout);
+  }
+  const Status status = CatchExceptions([this] {
+    HttpResponse response = route_.handle(*exchange_);
+    if (!exchange_->GetWait()) SetResponse(std::move(response));
+  });
+  if (exchange_->GetWait()) return exchange_->GetWait();
   if (!status.ok()) SetResponse(MakeErrorResponse(status));
-  SetSocketTimeouts(GetSocket(), kBlockingTimeout);
+  running_request_.reset();
+  GetSocket().SetBlocking(false);
+  return std::nullopt;
 }
 
 void ClientConnection::SetResponse(HttpResponse response) {
@@ -285,7 +305,6 @@ void ClientConnection::EndRequest() {
 }
 
 void ClientConnection::Suspend() {
-  GetSocket().SetBlocking(false);
   connection_.ShrinkBuffers();
   if (!wait_start_time_) wait_start_time_ = GetSystemRuntime().GetTime();
 }

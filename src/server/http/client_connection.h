@@ -13,7 +13,8 @@ inline constexpr Duration kLingerTimeout = std::chrono::seconds(2);
 // How to serve an authenticated request.
 struct HttpRoute {
   std::string tenant;  // The request counts against the shares of this tenant.
-  // If false, `handle` starts before the body has arrived, and reads it with ReadBody.
+  // If false, `handle` starts before the body has arrived, and reads it with ReadBody. If true,
+  // it can suspend. See HttpExchange::SuspendHandler.
   bool buffers_body = true;
   bool has_revocable_token = false;  // If so, a large buffered body causes checks of it.
   std::function<HttpResponse(HttpExchange&)> handle;  // May block.
@@ -47,7 +48,8 @@ struct HttpService {
   // Counts the open connections that HttpExchange::DetachSocket has taken. Must not block.
   std::function<size_t()> count_detached_connections = [] { return 0; };
   MemoryBudget* memory_budget = nullptr;
-  ResourceBudget* request_budget = nullptr;  // Counts running handlers, each of which has a thread.
+  ResourceBudget* request_budget =
+      nullptr;  // Counts running handlers, each of which can need a thread.
   // For holders of a writer lock, once the requests that wait for it have used `request_budget`.
   ResourceBudget* writer_request_budget = nullptr;
 };
@@ -66,11 +68,9 @@ class ClientConnection {
 
   // Transfers bytes up to the next event. After kRequestReceived, call RunHandler.
   Event Advance();
-  // Produces the response. May block.
-  void RunHandler();
-  // Lets Advance wait briefly for the socket, which is cheaper than epoll for a busy connection.
-  void AllowBlocking() { GetSocket().SetBlocking(true); }
-  // Prepares a wait without a thread: ends AllowBlocking, and frees unused buffers.
+  // Produces the response. May block. If it returns a wait, its next call blocks for that.
+  std::optional<InputWait> RunHandler();
+  // Prepares a wait without a thread, and frees unused buffers.
   void Suspend();
 
   Socket& GetSocket() { return connection_.GetSocket(); }
@@ -121,6 +121,8 @@ class ClientConnection {
   // Enters kRevocationCheck and returns true if the buffered body needs that.
   bool StartRevocationCheckIfDue();
   void RunRevocationCheck();
+  Status ReserveRunningRequest();
+  std::optional<InputWait> RunRouteHandler();
   void SetResponse(HttpResponse response);
   // As SetResponse, for a request whose handler does not run.
   void RefuseRequest(HttpResponse response);
@@ -135,6 +137,7 @@ class ClientConnection {
   std::optional<TimePoint> wait_start_time_;
   std::optional<HttpExchange> exchange_;
   HttpRoute route_;  // `handle` is set from routing until the response is sent.
+  std::unique_ptr<ResourceReservation> running_request_;  // Until the handler has ended.
   HttpResponse response_;
   // The times of the first and the next call of HttpService::handle_refused_body.
   TimePoint first_report_time_;

@@ -3,6 +3,7 @@
 #include "net/http_connection.h"
 #include "server/admission/memory_budget.h"
 #include "server/api/baton_scanner.h"
+#include "util/event_loop_pool.h"
 
 namespace coldpage {
 
@@ -72,6 +73,22 @@ class HttpExchange {
   // Leaves the response and the rest of the connection to the caller. That counts as streamed.
   Result<std::unique_ptr<Socket>> DetachSocket();
 
+  // A handler can wait without a thread, if its caller allows that. It calls SuspendHandler, and
+  // returns an empty response. After the wait it is called again, and must call ResumeHandler.
+  void AllowSuspension() { allows_suspension_ = true; }
+  bool AllowsSuspension() const { return allows_suspension_; }
+  void SuspendHandler(InputWait wait, std::shared_ptr<void> state) {
+    wait_ = wait;
+    handler_state_ = std::move(state);
+  }
+  // Returns nullopt unless the handler is suspended.
+  const std::optional<InputWait>& GetWait() const { return wait_; }
+  // Returns the state from SuspendHandler, or null in the handler's first call.
+  std::shared_ptr<void> ResumeHandler() {
+    wait_.reset();
+    return std::move(handler_state_);
+  }
+
   // Exempts the request from ConvertErrorForServerlessClient.
   void KeepHttpErrors() { keeps_http_errors_ = true; }
   bool KeepsHttpErrors() const { return keeps_http_errors_; }
@@ -98,6 +115,9 @@ class HttpExchange {
   bool has_started_body_ = false;
   bool is_streamed_ = false;
   bool keeps_http_errors_ = false;
+  bool allows_suspension_ = false;
+  std::optional<InputWait> wait_;
+  std::shared_ptr<void> handler_state_;  // It can use the other members.
 };
 
 }  // namespace coldpage

@@ -3,9 +3,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 
-#include <array>
+#include <algorithm>
 
 #include "util/exceptions.h"
 #include "util/log.h"
@@ -13,10 +12,8 @@
 namespace coldpage {
 namespace {
 
-// I/O workers only parse and run TLS handshakes, so more of them than CPUs gain nothing.
-constexpr size_t kMaxIoWorkerCount = 16;
 constexpr std::chrono::milliseconds kDeadlineScanInterval = std::chrono::seconds(1);
-// After the system has refused a descriptor or a thread.
+// After the system has refused a descriptor.
 constexpr std::chrono::milliseconds kResourceRetryDelay(10);
 constexpr int kListenBacklog = 8192;
 // Bounds the connections that can be evicted before any of them is read.
@@ -26,22 +23,15 @@ constexpr Duration kFinalResponseTimeout = std::chrono::seconds(2);
 // With a whole send buffer of unsent bytes, a slow reader's progress would cause no event in time.
 constexpr int kMaxUnsentBytes = 128 * kKiB;
 
-bool WatchDescriptor(int epoll, int operation, int descriptor, uint32_t events, uint64_t event_id) {
-  epoll_event event{.events = events, .data = {.u64 = event_id}};
-  return epoll_ctl(epoll, operation, descriptor, &event) == 0;
-}
-
 }  // namespace
 
-Result<std::unique_ptr<HttpServer>> HttpServer::Bind(const Address& address,
-                                                     TlsContext tls_context) {
+Result<std::unique_ptr<HttpServer>> HttpServer::Bind(const Address& address, TlsContext tls_context,
+                                                     size_t max_loop_count) {
   ASSIGN_OR_RETURN(const ResolvedAddresses resolved, ResolveAddress(address));
-  std::unique_ptr<HttpServer> server(new HttpServer);
+  std::unique_ptr<HttpServer> server(new HttpServer(max_loop_count));
   server->SetTlsContext(std::move(tls_context));
   server->is_loopback_ = IsLoopbackAddress(*resolved->ai_addr);
   server->is_wildcard_ = IsWildcardAddress(*resolved->ai_addr);
-  server->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
-  server->wake_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
   server->listener_ =
       FileDescriptor(socket(resolved->ai_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   const int listener = server->listener_.get();
@@ -57,7 +47,15 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Bind(const Address& address,
   return server;
 }
 
-HttpServer::~HttpServer() { Stop(); }
+HttpServer::~HttpServer() {
+  Stop();
+  loops_.Stop();
+}
+
+size_t HttpServer::GetWorkerCount() const {
+  const MutexLock lock(mutex_);
+  return worker_count_;
+}
 
 size_t HttpServer::GetConnectionCount() const {
   const MutexLock lock(mutex_);
@@ -71,7 +69,7 @@ bool HttpServer::HasRequests(ConnectionId last_id) const {
     if (!is_selected(connection_id)) continue;
     if (!waiting_connections_.Contains(connection_id) || client.HasRoutedRequest()) return true;
   }
-  return std::ranges::any_of(ready_connection_ids_, is_selected);
+  return std::ranges::any_of(scheduled_connection_ids_, is_selected);
 }
 
 ConnectionId HttpServer::GetLastConnectionId() const {
@@ -82,78 +80,65 @@ ConnectionId HttpServer::GetLastConnectionId() const {
 Status HttpServer::Start(HttpService service, const HttpServerLimits& limits) {
   service_ = std::move(service);
   limits_ = limits;
-  if (listen(listener_.get(), kListenBacklog) != 0 ||
-      !WatchDescriptor(epoll_.get(), EPOLL_CTL_ADD, listener_.get(), EPOLLIN, kListenerId) ||
-      !WatchDescriptor(epoll_.get(), EPOLL_CTL_ADD, wake_event_.get(), EPOLLIN | EPOLLET,
-                       kWakeEventId)) {
+  if (listen(listener_.get(), kListenBacklog) != 0 || !WatchListener()) {
     return MakeErrnoError(fmt::format("listen on port {}", port_));
   }
-  const MutexLock lock(mutex_);
-  is_event_loop_running_ = true;
-  GetSystemRuntime().Spawn([this] {
-    while (!CatchExceptions([this] { RunEventLoop(); }).ok()) {
-      GetSystemRuntime().SleepFor(kResourceRetryDelay);
-    }
-  });
-  return {};
+  deadline_checker_.emplace(kDeadlineScanInterval, [this] { CheckDeadlines(); });
+  return loops_.Start();
 }
 
 void HttpServer::StopAccepting() {
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, listener_.get(), nullptr);
+  {
+    const MutexLock lock(mutex_);
+    is_accepting_ = false;
+  }
   // The shutdown resets the connections that are still in the backlog.
-  while (AcceptConnection()) StartWorker();
+  while (AcceptConnection()) {
+  }
   shutdown(listener_.get(), SHUT_RDWR);
 }
 
 void HttpServer::Stop() {
   DisableKeepAlive();
   StopAccepting();
+  deadline_checker_.reset();
   MutexLock lock(mutex_);
   is_stopping_ = true;
-  eventfd_write(wake_event_.get(), 1);
   for (auto& [connection_id, client] : clients_)
     shutdown(client.GetSocket().GetDescriptor(), SHUT_RD);
   const auto deadline = std::chrono::steady_clock::now() + kFinalResponseTimeout;
-  while (worker_count_ != 0 && task_ended_.wait_until(lock, deadline) != std::cv_status::timeout) {
+  while (worker_count_ != 0 &&
+         workers_ended_.wait_until(lock, deadline) != std::cv_status::timeout) {
   }
   for (auto& [connection_id, client] : clients_) {
     shutdown(client.GetSocket().GetDescriptor(), SHUT_RDWR);
   }
-  while (is_event_loop_running_ || worker_count_ != 0) task_ended_.wait(lock);
+  while (worker_count_ != 0) workers_ended_.wait(lock);
   while (!clients_.empty()) CloseConnection(clients_.begin()->first);
 }
 
-void HttpServer::RunEventLoop() {
-  std::array<epoll_event, 64> events{};
-  TimePoint scan_time = GetSystemRuntime().GetTime();
-  for (;;) {
-    const auto timeout = is_out_of_threads_ ? kResourceRetryDelay : kDeadlineScanInterval;
-    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout.count());
-    int accept_count = 0;
-    MutexLock lock(mutex_);
-    if (is_stopping_) {
-      is_event_loop_running_ = false;
-      return task_ended_.notify_all();
+bool HttpServer::WatchListener() {
+  return loops_.WatchDescriptor(listener_.get(), EPOLLIN, [this] { HandleListenerEvent(); });
+}
+
+void HttpServer::HandleListenerEvent() {
+  LogExceptions([this] {
+    for (int count = 0; count < kMaxAcceptBatchCount && AcceptConnection(); ++count) {
     }
-    for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
-      const ConnectionId connection_id = event.data.u64;
-      if (connection_id == kListenerId) accept_count = kMaxAcceptBatchCount;
-      if (connection_id > kWakeEventId) ready_connection_ids_.push_back(connection_id);
+  });
+  const MutexLock lock(mutex_);
+  if (is_accepting_) WatchListener();
+}
+
+void HttpServer::CheckDeadlines() {
+  const TimePoint now = GetSystemRuntime().GetTime();
+  const MutexLock lock(mutex_);
+  for (const ConnectionId expired_id : waiting_connections_.ListExpired(now)) {
+    if (clients_.at(expired_id).GetResumeTime() <= now) {
+      ScheduleConnection(expired_id);
+    } else {
+      CloseConnection(expired_id);
     }
-    if (const TimePoint now = GetSystemRuntime().GetTime();
-        now - scan_time >= kDeadlineScanInterval) {
-      scan_time = now;
-      for (const ConnectionId expired_id : waiting_connections_.ListExpired(now)) {
-        if (clients_.at(expired_id).GetResumeTime() <= now) {
-          ready_connection_ids_.push_back(expired_id);
-        } else {
-          CloseConnection(expired_id);
-        }
-      }
-    }
-    lock.unlock();
-    StartWorker();
-    for (; accept_count > 0 && AcceptConnection(); --accept_count) StartWorker();
   }
 }
 
@@ -165,8 +150,7 @@ bool HttpServer::ReclaimMemory(const std::string& tenant) {
   }
   if (largest.first < MemoryAccount::kGranuleBytes) return false;
   clients_.at(largest.second).ReclaimMemory();
-  ready_connection_ids_.push_back(largest.second);
-  eventfd_write(wake_event_.get(), 1);
+  ScheduleConnection(largest.second);
   return true;
 }
 
@@ -186,93 +170,66 @@ bool HttpServer::AcceptConnection() {
   setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
   auto socket = std::make_unique<Socket>(descriptor);
   const MutexLock lock(mutex_);
-  if (tls_context_ && !socket->AcceptTls(tls_context_).ok()) return true;
+  if (is_stopping_ || (tls_context_ && !socket->AcceptTls(tls_context_).ok())) return true;
   const ConnectionId connection_id = ++last_connection_id_;
   ClientConnection& client =
       clients_.try_emplace(connection_id, std::move(socket), service_, allows_keep_alive_)
           .first->second;
   client.Suspend();
-  ready_connection_ids_.push_back(connection_id);
+  ScheduleConnection(connection_id);
   AddWaitingConnection(connection_id, client);
   return true;
 }
 
-void HttpServer::StartWorker() {
+void HttpServer::ScheduleConnection(ConnectionId connection_id) {
+  loops_.PostTask([this, connection_id] { ServeConnection(connection_id); });
+  scheduled_connection_ids_.insert(connection_id);
+}
+
+void HttpServer::ServeConnection(ConnectionId connection_id) {
   MutexLock lock(mutex_);
-  if (ready_connection_ids_.size() <= starting_worker_count_ ||
-      io_worker_count_ >= kMaxIoWorkerCount) {
-    is_out_of_threads_ = false;
-    return;
-  }
+  if (is_stopping_ || !waiting_connections_.Remove(connection_id)) return;
+  scheduled_connection_ids_.erase(connection_id);
+  ClientEntry& entry = *clients_.find(connection_id);
   ++worker_count_;
-  ++io_worker_count_;
-  ++starting_worker_count_;
   lock.unlock();
-  if (GetSystemRuntime().TrySpawn([this] { RunWorker(); })) return;
-  lock.lock();
-  --starting_worker_count_;
-  --io_worker_count_;
-  --worker_count_;
-  if (!is_out_of_threads_.exchange(true)) eventfd_write(wake_event_.get(), 1);
+  AdvanceConnection(entry);
 }
 
-void HttpServer::RunWorker() {
-  MutexLock lock(mutex_);
-  --starting_worker_count_;
-  while (!ready_connection_ids_.empty() && io_worker_count_ <= kMaxIoWorkerCount) {
-    const ConnectionId connection_id = ready_connection_ids_.front();
-    ready_connection_ids_.pop_front();
-    if (!waiting_connections_.Remove(connection_id)) continue;
-    ClientConnection& client = clients_.at(connection_id);
-    lock.unlock();
-    StartWorker();
-    bool is_io_worker = true;
-    bool is_open = false;
-    LogExceptions([&] { is_open = ServeConnection(client, is_io_worker); });
-    lock.lock();
-    if (!is_io_worker) ++io_worker_count_;
-    if (is_open) {
-      ParkConnection(connection_id, client);
-    } else {
-      CloseConnection(connection_id);
-    }
-  }
-  --io_worker_count_;
-  if (--worker_count_ == 0) task_ended_.notify_all();
-}
-
-bool HttpServer::ServeConnection(ClientConnection& client, bool& is_io_worker) {
+void HttpServer::AdvanceConnection(ClientEntry& entry) {
+  ClientConnection& client = entry.second;
   using Event = ClientConnection::Event;
-  for (Event event = client.Advance(); event != Event::kClosed; event = client.Advance()) {
-    if (event == Event::kRequestReceived) {
-      if (std::exchange(is_io_worker, false)) {
-        MutexLock lock(mutex_);
-        --io_worker_count_;
-        lock.unlock();
-        StartWorker();
-      }
-      client.RunHandler();
-    } else if (event == Event::kResponseSent && !is_io_worker && !is_out_of_threads_ &&
-               worker_count_ <= limits_.max_keep_alive_worker_count) {
-      client.AllowBlocking();
-    } else {
-      client.Suspend();
-      return GetSystemRuntime().GetTime() < client.GetDeadline();
+  bool is_open = false;
+  bool is_suspended = false;
+  const auto resume = [this, &entry] { AdvanceConnection(entry); };
+  LogExceptions([&] {
+    Event event = client.Advance();
+    for (; event == Event::kRequestReceived; event = client.Advance()) {
+      const std::optional<InputWait> wait = client.RunHandler();
+      is_suspended = wait ? loops_.TryResumeAfterWait(*wait, resume) : loops_.TryDeferTask(resume);
+      if (is_suspended) return;
     }
+    if (event == Event::kClosed) return;
+    client.Suspend();
+    is_open = event == Event::kResponseSent || GetSystemRuntime().GetTime() < client.GetDeadline();
+  });
+  if (is_suspended) return;
+  const MutexLock lock(mutex_);
+  if (--worker_count_ == 0 && is_stopping_) workers_ended_.notify_all();
+  if (is_open) {
+    ParkConnection(entry.first, client);
+  } else {
+    CloseConnection(entry.first);
   }
-  return false;
 }
 
 void HttpServer::ParkConnection(ConnectionId connection_id, ClientConnection& client) {
-  const auto watch_socket = [&](int operation) {
-    return WatchDescriptor(epoll_.get(), operation, client.GetSocket().GetDescriptor(),
-                           (client.IsWaitingToSend() ? EPOLLOUT : EPOLLIN) | EPOLLONESHOT,
-                           connection_id);
-  };
   if (client.HasBufferedRequest()) {
-    ready_connection_ids_.push_back(connection_id);
-  } else if (!client.IsWaitingForTimer() && !watch_socket(EPOLL_CTL_MOD) &&
-             !watch_socket(EPOLL_CTL_ADD)) {
+    ScheduleConnection(connection_id);
+  } else if (!client.IsWaitingForTimer() &&
+             !loops_.WatchDescriptor(client.GetSocket().GetDescriptor(),
+                                     client.IsWaitingToSend() ? EPOLLOUT : EPOLLIN,
+                                     [this, connection_id] { ServeConnection(connection_id); })) {
     return CloseConnection(connection_id);
   }
   AddWaitingConnection(connection_id, client);
@@ -300,6 +257,7 @@ void HttpServer::EvictConnections() {
 
 void HttpServer::CloseConnection(ConnectionId connection_id) {
   waiting_connections_.Remove(connection_id);
+  scheduled_connection_ids_.erase(connection_id);
   clients_.erase(connection_id);
 }
 

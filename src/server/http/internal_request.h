@@ -22,14 +22,21 @@ class InternalRequest {
   }
   // Sets the response. Blocks. The caller counts as a running request of `service`.
   void Run(const HttpService& service);
+  // As Run, but the handler can suspend. The result is then its wait, after which another call
+  // continues.
+  std::optional<InputWait> RunUntilWait(const HttpService& service);
   HttpResponse& GetResponse() { return response_; }
   // Moves the response, and its charge if that still fits, to the request of `account`.
   HttpResponse TakeResponse(MemoryAccount& account);
 
  private:
+  Status RunHandler(const HttpService& service);
+
   const HttpHead head_;
   HttpExchange exchange_;
+  HttpRouteOrResponse route_;
   HttpResponse response_;
+  bool allows_suspension_ = false;
   uint64_t deferred_byte_count_ = 0;
   std::function<std::string()> make_body_;
 };

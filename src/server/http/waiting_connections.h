@@ -19,6 +19,8 @@ class WaitingConnections {
     uint64_t weight = 1;  // What the connection costs the node.
     TimePoint start_time;
     TimePoint deadline = kNoDeadline;
+
+    bool operator==(const Entry&) const = default;
   };
 
   // Requires that `connection_id` is absent.

@@ -1,10 +1,10 @@
 #pragma once
 
 // The two sides of a WebSocket inside a node: the transport, and the protocol on top of it. Both
-// run on the thread of WebSocketServer, and must not block.
+// run on the socket's Strand, and must not block.
 
 #include "server/admission/memory_budget.h"
-#include "util/runtime.h"
+#include "util/event_loop_pool.h"
 
 namespace coldpage {
 
@@ -15,6 +15,8 @@ enum class CloseCode : uint16_t {
   kPolicyViolation = 1008,
   kTryAgainLater = 1013,
 };
+
+using ResumableTask = std::function<std::optional<InputWait>()>;
 
 class WebSocket {
  public:
@@ -30,9 +32,10 @@ class WebSocket {
   virtual void SetTenant(const std::string& tenant) = 0;
   // Requires SetTenant. The account outlives the handler.
   virtual MemoryAccount& GetAccount() = 0;
-  // Runs `work` on another thread as a running request of the tenant, and then `completion` on this
-  // one. After kOverloaded, neither runs.
-  virtual Status StartTask(Task work, Task completion, bool holds_writer_lock) = 0;
+  // Runs `work` outside the strand as a running request of the tenant, and then `completion` on the
+  // strand. `work` may block. It runs again after each wait that it returns. After kOverloaded,
+  // neither runs.
+  virtual Status StartTask(ResumableTask work, Task completion, bool holds_writer_lock) = 0;
   // Thread-safe.
   virtual bool IsDisconnected() const = 0;
 };

@@ -2,15 +2,17 @@
 
 #include <poll.h>
 
-#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/io_context.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/websocket/stream.hpp>
+#include <condition_variable>
 #include <list>
 
 #include "server/admission/limits.h"
 #include "server/http/async_socket.h"
 #include "server/http/waiting_connections.h"
 #include "util/exceptions.h"
+#include "util/periodic_task.h"
 
 namespace coldpage {
 namespace {
@@ -37,48 +39,76 @@ bool HasFieldToken(const HttpHead& head, std::string_view name, std::string_view
 
 }  // namespace
 
-// The event loop, and the connections on it. Only `context` may be used by other threads.
-class WebSocketLoop : public std::enable_shared_from_this<WebSocketLoop> {
+// The connections of a WebSocketServer. Thread-safe.
+class WebSocketClients {
  public:
-  explicit WebSocketLoop(WebSocketServer& server) : server_(server) { ScheduleScan(); }
+  explicit WebSocketClients(WebSocketServer& server) : server_(server) {}
+  // Disconnects every client, and waits for its destruction.
+  ~WebSocketClients();
 
   void AddConnection(std::shared_ptr<Socket> socket, const HttpHead& head,
                      const std::string& subprotocol, const WebSocketHandlerFactory& create_handler);
-  // Makes `context` run out of work.
-  void Stop();
-
-  asio::io_context context{1};
 
  private:
   class Client;
 
-  std::vector<std::shared_ptr<Client>> ListClients() const;
-  void ScheduleScan();
-  void EvictClients();
+  // Counts a client until all of its other members are destroyed.
+  class Registration {
+   public:
+    explicit Registration(WebSocketClients& clients) : clients_(clients) {
+      ++clients_.server_.connection_count_;
+    }
+    Registration(const Registration&) = delete;
+    Registration& operator=(const Registration&) = delete;
+    ~Registration() {
+      const MutexLock lock(clients_.mutex_);
+      if (--clients_.server_.connection_count_ == 0) clients_.clients_destroyed_.notify_all();
+    }
+
+   private:
+    WebSocketClients& clients_;
+  };
+
+  std::vector<std::shared_ptr<Client>> ListClients();
+  void CheckTimers();
+  // Returns null if the client is already removed.
+  std::shared_ptr<Client> RemoveClient(ConnectionId connection_id) REQUIRES(mutex_);
+  // Also evicts clients.
+  void SetEvictionEntry(ConnectionId connection_id, WaitingConnections::Entry entry);
 
   WebSocketServer& server_;
-  asio::steady_timer scan_timer_{context};
-  bool is_stopped_ = false;
-  ConnectionId last_connection_id_ = 0;
-  std::unordered_map<ConnectionId, std::shared_ptr<Client>> clients_;
-  WaitingConnections eviction_order_;
+  asio::io_context context_;  // It never runs. See StrandExecutor.
+  std::atomic<ConnectionId> last_connection_id_ = 0;
+  Mutex mutex_;
+  std::condition_variable clients_destroyed_;
+  std::unordered_map<ConnectionId, std::shared_ptr<Client>> clients_ GUARDED_BY(mutex_);
+  WaitingConnections eviction_order_ GUARDED_BY(mutex_);
+  const PeriodicTask timer_checker_{kSocketScanInterval, [this] { CheckTimers(); }};
 };
 
-// One WebSocket. Each pending operation and task holds a reference to it.
-class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_from_this<Client> {
+// One WebSocket. Each pending operation and task holds a reference to it. Its functions run on its
+// strand, unless they are thread-safe.
+class WebSocketClients::Client final : public WebSocket,
+                                       public std::enable_shared_from_this<Client> {
  public:
-  Client(WebSocketLoop& loop, ConnectionId connection_id, std::shared_ptr<Socket> socket,
+  Client(WebSocketClients& clients, ConnectionId connection_id, std::shared_ptr<Socket> socket,
          const WebSocketHandlerFactory& create_handler)
-      : loop_(loop),
+      : registration_(clients),
+        clients_(clients),
         connection_id_(connection_id),
-        stream_(loop.context.get_executor(), std::move(socket),
+        stream_(server_.loops_, StrandExecutor{strand_.get(), &clients.context_}, std::move(socket),
                 [this] { LogExceptions([this] { ReportPartialMessage(); }); }),
-        handler_(create_handler(*this)) {
-    ++loop_.server_.connection_count_;
+        handler_(create_handler(*this)) {}
+
+  // Thread-safe.
+  Strand& GetStrand() { return *strand_; }
+  // Thread-safe.
+  void PostDisconnect() {
+    strand_->PostFunction([self = shared_from_this()] { self->Disconnect(); });
   }
-  ~Client() override { --loop_.server_.connection_count_; }
 
   void StartHandshake(const HttpHead& head, const std::string& subprotocol) {
+    stream_.next_layer().SetOwner(shared_from_this());
     beast::http::request<beast::http::empty_body> request(beast::http::verb::get, head.target, 11);
     for (const auto& [name, value] : head.fields) request.insert(name, value);
     stream_.set_option(beast::websocket::stream_base::decorator(
@@ -115,31 +145,20 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
 
   void SetTenant(const std::string& tenant) override {
     tenant_ = tenant;
-    account_.emplace(*loop_.server_.service_.memory_budget, tenant);
+    account_.emplace(*server_.service_.memory_budget, tenant);
     stream_.read_message_max(kMaxRequestBodyBytes);
     deadline_ = kNoDeadline;
   }
 
   MemoryAccount& GetAccount() override { return *account_; }
 
-  Status StartTask(Task work, Task completion, bool holds_writer_lock) override {
-    ASSIGN_OR_RETURN(std::shared_ptr<ResourceReservation> running_request,
-                     loop_.server_.service_.ReserveRunningRequest(tenant_, holds_writer_lock));
-    // The worker gives up its reference to the client, which only the loop's thread may destroy.
-    const bool is_started = GetSystemRuntime().TrySpawn(
-        [loop = loop_.shared_from_this(), self = shared_from_this(), work = std::move(work),
-         running_request = std::move(running_request),
-         completion = std::move(completion)]() mutable {
-          std::exchange(work, nullptr)();
-          running_request.reset();
-          asio::post(loop->context, [self = std::move(self),
-                                     completion = std::exchange(completion, nullptr)]() mutable {
-            self->HandleEvent(std::exchange(completion, nullptr));
-            self->stream_.get_executor().on_work_finished();
-          });
-        });
-    if (!is_started) return {StatusCode::kOverloaded, "the system refused another thread"};
-    stream_.get_executor().on_work_started();
+  Status StartTask(ResumableTask work, Task completion, bool holds_writer_lock) override {
+    ASSIGN_OR_RETURN(auto running_request,
+                     server_.service_.ReserveRunningRequest(tenant_, holds_writer_lock));
+    server_.loops_.PostTask(std::bind_front(
+        &Client::ContinueTask, std::make_shared<RunningTask>(RunningTask{
+                                   shared_from_this(), std::move(work), std::move(completion),
+                                   std::move(running_request)})));
     return {};
   }
 
@@ -152,12 +171,16 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   void Disconnect() {
     if (is_disconnected_.exchange(true)) return;
     stream_.next_layer().Shutdown();
-    loop_.eviction_order_.Remove(connection_id_);
-    loop_.clients_.erase(connection_id_);
+    {
+      const MutexLock lock(clients_.mutex_);
+      clients_.RemoveClient(connection_id_);
+    }
     handler_->HandleDisconnect();
   }
 
-  void CheckTimers(TimePoint now) {
+  void CheckTimers() {
+    if (is_disconnected_) return;
+    const TimePoint now = GetSystemRuntime().GetTime();
     const AsyncSocket& socket = stream_.next_layer();
     const TimePoint input_time = std::max(socket.GetLastReceiveTime(), last_message_time_);
     if (now > deadline_ || (is_reading_ && now - input_time > kConnectionIdleTimeout) ||
@@ -195,6 +218,13 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
     TimePoint queue_time = GetSystemRuntime().GetTime();
   };
 
+  struct RunningTask {
+    std::shared_ptr<Client> client;
+    ResumableTask work;
+    Task completion;
+    std::unique_ptr<ResourceReservation> running_request;
+  };
+
   // The completion handler of every operation. One type keeps Beast's instantiations few.
   struct Completion {
     void operator()(beast::error_code error, size_t byte_count = 0) const {
@@ -205,6 +235,23 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
     std::shared_ptr<Client> client;
     std::function<void(size_t byte_count)> handle_success;
   };
+
+  // Runs outside the strand.
+  static void ContinueTask(const std::shared_ptr<RunningTask>& task) {
+    EventLoopPool& loops = task->client->server_.loops_;
+    while (const std::optional<InputWait> wait = task->work()) {
+      if (loops.TryResumeAfterWait(*wait, [task] { ContinueTask(task); })) return;
+    }
+    task->running_request.reset();
+    if (!loops.TryDeferTask([task] { FinishTask(task); })) FinishTask(task);
+  }
+
+  static void FinishTask(const std::shared_ptr<RunningTask>& task) {
+    task->client->strand_->DispatchFunction([task] {
+      task->work = nullptr;  // Only the strand may destroy what the handler has passed.
+      task->client->HandleEvent(std::exchange(task->completion, nullptr));
+    });
+  }
 
   Completion MakeCompletion(std::function<void(size_t)> handle_success) {
     return {shared_from_this(), std::move(handle_success)};
@@ -275,7 +322,7 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   }
 
   bool IsReadyToDrain(TimePoint now) const {
-    const TimePoint start_time = loop_.server_.drain_start_time_;
+    const TimePoint start_time = server_.drain_start_time_;
     return now >= start_time && !handler_->HasPendingRequests() && !handler_->HasState() &&
            (now - last_message_time_ > kSocketScanInterval ||
             now - start_time > kDrainPauseTimeout);
@@ -288,20 +335,24 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
     const uint64_t byte_count = kWebSocketOverheadBytes + uncounted_bytes +
                                 uncounted_output_bytes_ +
                                 stream_.next_layer().GetSocket().EstimateMemoryBytes();
-    const WebSocketLimits& limits = loop_.server_.limits_;
-    loop_.eviction_order_.Remove(connection_id_);
-    loop_.eviction_order_.Add(
-        connection_id_,
-        {.tenant = tenant_,
-         .weight = std::max(byte_count, limits.max_buffer_bytes / limits.max_connection_count),
-         .start_time = handler_->HasPendingRequests() ? kNoDeadline : last_message_time_});
-    loop_.EvictClients();
+    const WebSocketLimits& limits = server_.limits_;
+    WaitingConnections::Entry entry{
+        .tenant = tenant_,
+        .weight = std::max(byte_count, limits.max_buffer_bytes / limits.max_connection_count),
+        .start_time = handler_->HasPendingRequests() ? kNoDeadline : last_message_time_};
+    if (entry == eviction_entry_) return;
+    eviction_entry_ = entry;
+    clients_.SetEvictionEntry(connection_id_, std::move(entry));
   }
 
-  WebSocketLoop& loop_;
+  const Registration registration_;
+  WebSocketClients& clients_;
+  WebSocketServer& server_ = clients_.server_;
   const ConnectionId connection_id_;
+  const std::shared_ptr<Strand> strand_ = std::make_shared<Strand>(server_.loops_);
   beast::websocket::stream<AsyncSocket, /*deflateSupported=*/false> stream_;
   std::string tenant_;
+  WaitingConnections::Entry eviction_entry_;
   std::optional<MemoryAccount> account_;
   std::string input_;
   size_t input_size_ = 0;              // The received part of `input_`.
@@ -321,43 +372,59 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   const std::unique_ptr<WebSocketHandler> handler_;
 };
 
-void WebSocketLoop::AddConnection(std::shared_ptr<Socket> socket, const HttpHead& head,
-                                  const std::string& subprotocol,
-                                  const WebSocketHandlerFactory& create_handler) {
+WebSocketClients::~WebSocketClients() {
+  for (const auto& client : ListClients()) client->PostDisconnect();
+  MutexLock lock(mutex_);
+  while (server_.connection_count_ != 0) clients_destroyed_.wait(lock);
+}
+
+void WebSocketClients::AddConnection(std::shared_ptr<Socket> socket, const HttpHead& head,
+                                     const std::string& subprotocol,
+                                     const WebSocketHandlerFactory& create_handler) {
   const ConnectionId connection_id = ++last_connection_id_;
   const auto client =
       std::make_shared<Client>(*this, connection_id, std::move(socket), create_handler);
-  clients_.emplace(connection_id, client);
-  client->StartHandshake(head, subprotocol);
+  client->GetStrand().DispatchFunction([this, connection_id, client, head, subprotocol] {
+    {
+      const MutexLock lock(mutex_);
+      clients_.emplace(connection_id, client);
+    }
+    client->StartHandshake(head, subprotocol);
+  });
 }
 
-std::vector<std::shared_ptr<WebSocketLoop::Client>> WebSocketLoop::ListClients() const {
+std::vector<std::shared_ptr<WebSocketClients::Client>> WebSocketClients::ListClients() {
   std::vector<std::shared_ptr<Client>> clients;
+  const MutexLock lock(mutex_);
   clients.reserve(clients_.size());
   for (const auto& [connection_id, client] : clients_) clients.push_back(client);
   return clients;
 }
 
-void WebSocketLoop::ScheduleScan() {
-  scan_timer_.expires_after(kSocketScanInterval);
-  scan_timer_.async_wait([this](beast::error_code) {
-    if (is_stopped_) return;
-    ScheduleScan();
-    const TimePoint now = GetSystemRuntime().GetTime();
-    for (const auto& client : ListClients()) client->CheckTimers(now);
-  });
-}
-
-void WebSocketLoop::EvictClients() {
-  while (eviction_order_.GetTotalWeight() > server_.limits_.max_buffer_bytes) {
-    std::shared_ptr(clients_.at(*eviction_order_.FindEvictionCandidate()))->Disconnect();
+void WebSocketClients::CheckTimers() {
+  for (const auto& client : ListClients()) {
+    client->GetStrand().DispatchFunction([client] { client->CheckTimers(); });
   }
 }
 
-void WebSocketLoop::Stop() {
-  is_stopped_ = true;
-  scan_timer_.cancel();
-  for (const auto& client : ListClients()) client->Disconnect();
+std::shared_ptr<WebSocketClients::Client> WebSocketClients::RemoveClient(
+    ConnectionId connection_id) {
+  eviction_order_.Remove(connection_id);
+  const auto entry = clients_.extract(connection_id);
+  return entry ? entry.mapped() : nullptr;
+}
+
+void WebSocketClients::SetEvictionEntry(ConnectionId connection_id,
+                                        WaitingConnections::Entry entry) {
+  MutexLock lock(mutex_);
+  if (!clients_.contains(connection_id)) return;
+  eviction_order_.Remove(connection_id);
+  eviction_order_.Add(connection_id, std::move(entry));
+  while (eviction_order_.GetTotalWeight() > server_.limits_.max_buffer_bytes) {
+    std::shared_ptr<Client> client = RemoveClient(*eviction_order_.FindEvictionCandidate());
+    const ScopedUnlock unlock(mutex_);
+    std::exchange(client, nullptr)->PostDisconnect();
+  }
 }
 
 bool IsWebSocketUpgrade(const HttpHead& head) {
@@ -373,19 +440,18 @@ Status WebSocketServer::AcceptConnection(HttpExchange& exchange, const std::stri
   if (drain_start_time_.load() != kNoDeadline) {
     return {StatusCode::kUnavailable, "the node is shutting down; connect to another node"};
   }
-  const MutexLock lock(mutex_);
-  if (!thread_.joinable()) {
-    loop_ = std::make_shared<WebSocketLoop>(*this);
-    thread_ = std::thread([&context = loop_->context] {
-      while (!context.stopped()) LogExceptions([&context] { context.run(); });
-    });
-  }
+  MutexLock lock(mutex_);
+  if (!clients_) clients_ = std::make_unique<WebSocketClients>(*this);
+  WebSocketClients& clients = *clients_;
+  lock.unlock();
   ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, exchange.DetachSocket());
-  asio::post(loop_->context,
-             std::bind_front(&WebSocketLoop::AddConnection, loop_.get(), std::move(socket),
-                             exchange.GetHead(), subprotocol, create_handler));
+  clients.AddConnection(std::move(socket), exchange.GetHead(), subprotocol, create_handler);
   return {};
 }
+
+WebSocketServer::WebSocketServer(const HttpService& service, EventLoopPool& loops,
+                                 WebSocketLimits limits)
+    : service_(service), loops_(loops), limits_(limits) {}
 
 WebSocketServer::~WebSocketServer() {
   LogExceptions([this] { Stop(); });
@@ -393,9 +459,7 @@ WebSocketServer::~WebSocketServer() {
 
 void WebSocketServer::Stop() {
   const MutexLock lock(mutex_);
-  if (!thread_.joinable()) return;
-  asio::post(loop_->context, std::bind_front(&WebSocketLoop::Stop, loop_.get()));
-  thread_.join();
+  clients_.reset();
 }
 
 }  // namespace coldpage

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <thread>
-
 #include "server/http/client_connection.h"
 #include "server/http/websocket.h"
 
@@ -18,14 +16,13 @@ using WebSocketHandlerFactory = std::function<std::unique_ptr<WebSocketHandler>(
 bool IsWebSocketUpgrade(const HttpHead& head);
 bool OffersSubprotocol(const HttpHead& head, std::string_view subprotocol);
 
-class WebSocketLoop;
+class WebSocketClients;
 
-// Serves all WebSockets of a node on one thread, which starts with the first. Thread-safe.
+// Serves all WebSockets of a node on its event loops. Thread-safe.
 class WebSocketServer {
  public:
   // Only the budgets of `service` are used.
-  WebSocketServer(const HttpService& service, WebSocketLimits limits)
-      : service_(service), limits_(limits) {}
+  WebSocketServer(const HttpService& service, EventLoopPool& loops, WebSocketLimits limits);
   ~WebSocketServer();
 
   // Takes over the connection of an upgrade request, and answers that request.
@@ -39,15 +36,15 @@ class WebSocketServer {
   void Stop();
 
  private:
-  friend class WebSocketLoop;
+  friend class WebSocketClients;
 
   const HttpService& service_;
+  EventLoopPool& loops_;
   const WebSocketLimits limits_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<TimePoint> drain_start_time_ = kNoDeadline;
   Mutex mutex_;
-  std::shared_ptr<WebSocketLoop> loop_ GUARDED_BY(mutex_);
-  std::thread thread_ GUARDED_BY(mutex_);
+  std::unique_ptr<WebSocketClients> clients_ GUARDED_BY(mutex_);  // Null before the first.
 };
 
 }  // namespace coldpage

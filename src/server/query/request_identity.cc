@@ -58,8 +58,7 @@ Result<std::optional<RequestIdentity>> ReadRequestIdentity(const HttpHead& head,
                                                            FetchScheduler& scheduler) {
   if (is_forwarded) return ParseIdentityField(head.FindField(kIdentityField));
   RequestIdentity identity{
-      .id = {ToWholeMilliseconds(scheduler.GetClock().GetTime().time_since_epoch()),
-             scheduler.GetRuntime().GenerateRandom()},
+      .id = {ToWholeMilliseconds(scheduler.GetClock().GetTime().time_since_epoch())},
       .creation_time = GetSystemRuntime().GetTime()};
   ASSIGN_OR_RETURN(identity.key, ReadIdempotencyKey(head, body));
   return identity;

@@ -8,8 +8,9 @@
 
 namespace coldpage {
 
-// For a client's request, generates an id and reads the Idempotency-Key. `body` must be as the
-// client sent it. For a forwarded request, returns the sender's identity, if it sent one.
+// For a client's request, reads the Idempotency-Key. The caller generates the id's nonce if it
+// needs the id. `body` must be as the client sent it. For a forwarded request, returns the sender's
+// identity, if it sent one.
 Result<std::optional<RequestIdentity>> ReadRequestIdentity(const HttpHead& head,
                                                            std::string_view body, bool is_forwarded,
                                                            FetchScheduler& scheduler);
