@@ -116,6 +116,29 @@ def test_haproxy_drains_node_without_failed_write(haproxy_url: str, nodes: list[
         assert client.execute("SELECT count(*) FROM items") == [(row_count,)]
 
 
+def test_haproxy_sends_requests_to_owner(haproxy_url: str, nodes: list[Node]) -> None:
+    def count_forwarded_requests() -> float:
+        return sum(node.read_metric('coldpage_query_duration_seconds_count{path="forwarded"}')
+                   for node in nodes)
+
+    clients = [HranaClient(haproxy_url, "tenant", TOKEN)]
+    for node in nodes:
+        name = node.find_placed_name()
+        node.create_items_database(name)
+        clients.append(HranaClient(haproxy_url, name, TOKEN))
+
+    def has_round_without_forwarding() -> bool:
+        forwarded_count = count_forwarded_requests()
+        for client in clients * 4:
+            assert client.execute("SELECT id FROM items") == [(1,)]
+        return count_forwarded_requests() == forwarded_count
+
+    wait_until(has_round_without_forwarding)
+    response = send_request("POST", f"{haproxy_url}/db/tenant/v3/pipeline", b'{"requests": []}',
+                            token=TOKEN)
+    assert response.status == 200 and "Coldpage-Affinity" not in response.headers
+
+
 def test_haproxy_does_not_retry_sent_request(haproxy_url: str, nodes: list[Node]) -> None:
     # The first request goes to the first node.
     with closing(start_endless_query(haproxy_url, nodes[1])) as connection:

@@ -273,7 +273,8 @@ def test_killed_entry_node_behind_haproxy_saves_nothing(deployment: Deployment, 
     process_id = entry_node.process.pid
     pause = (f"process.kill({process_id}, 'SIGSTOP');"
              f"setTimeout(() => process.kill({process_id}, 'SIGKILL'), 500)")
-    with run_haproxy([entry_node, owner], deployment.work_directory, uses_tls=True) as url:
+    with run_haproxy([entry_node, owner], deployment.work_directory, uses_tls=True,
+                     has_affinity=False) as url:
         error = run_transaction(deployment, f"{url}/db/{name}/", api_name, pause * is_killed)
     assert (error is not None) == is_killed
     first_labels = [] if is_killed else ["first", "run", "exec", "batch", "last"]

@@ -138,7 +138,8 @@ def test_native_rollback_reaches_failed_node(deployment: Deployment) -> None:
     owner_node, other_node = deployment.start_nodes(2, *LONG_IDLE_TIMEOUT)
     name = owner_node.find_placed_name()
     owner_node.create_database(name, SCHEMA)
-    with run_haproxy([owner_node, other_node], deployment.work_directory) as url:
+    with run_haproxy([owner_node, other_node], deployment.work_directory,
+                     has_affinity=False) as url:
         client = NativeClient(deployment, url, name)
         # After these statements, round-robin balancing selects `other_node`.
         assert set(client.run_statements("BEGIN", "INSERT INTO items VALUES (1)",

@@ -13,10 +13,12 @@ from support.cluster import Node
 
 
 @contextmanager
-def run_haproxy(nodes: Sequence[Node], directory: Path, uses_tls: bool = False) -> Iterator[str]:
+def run_haproxy(nodes: Sequence[Node], directory: Path, uses_tls: bool = False,
+                has_affinity: bool = True) -> Iterator[str]:
     """Runs packaging/haproxy.cfg with only its addresses replaced, and returns its URL.
 
-    With `uses_tls`, clients must trust certificate.pem in `directory`.
+    With `uses_tls`, clients must trust certificate.pem in `directory`. Without `has_affinity`,
+    each request is balanced like a database's first one.
     """
     executable = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
     assert executable, "haproxy is not installed"
@@ -27,6 +29,8 @@ def run_haproxy(nodes: Sequence[Node], directory: Path, uses_tls: bool = False) 
             _, certificate, _, key, *_ = create_certificate(directory, "127.0.0.1")
             shutil.copy(key, f"{certificate}.key")
             replacements["bind :80"] += f" ssl crt {certificate}"
+        if not has_affinity:
+            replacements["http-request set-header Coldpage-Affinity true"] = ""
         for number, node in enumerate(nodes[:2], 1):
             replacements[f"node-{number}.internal:8080"] = node.address
         if len(nodes) == 1:
