@@ -6,6 +6,7 @@
 #include <span>
 
 #include "keys/cipher.h"
+#include "keys/key_server.h"
 
 namespace coldpage {
 namespace {
@@ -53,9 +54,16 @@ Result<std::unique_ptr<MasterKey>> OpenMasterKey(std::string_view variable_name,
   if (const std::optional<SecretKey> key = ParseHexadecimalKey(value)) {
     return std::make_unique<LocalMasterKey>(*key);
   }
+  for (const auto& [prefix, open_key] :
+       {std::pair(std::string_view("aws-kms://"), &OpenAwsKmsKey), {"vault://", &OpenVaultKey}}) {
+    if (!value.starts_with(prefix)) continue;
+    auto key = open_key(value.substr(prefix.size()), GetProcessVariable);
+    if (!key.ok()) return key.status().AddContext(variable_name);
+    return key;
+  }
   return MakeError(StatusCode::kInvalidArgument,
-                   "{} must be 64 hexadecimal digits, such as the output of `openssl rand -hex "
-                   "32`, but has {} characters",
+                   "{} must be aws-kms://KEY, vault://KEY or 64 hexadecimal digits, such as the "
+                   "output of `openssl rand -hex 32`, but has {} characters",
                    variable_name, value.size());
 }
 

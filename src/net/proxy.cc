@@ -1,9 +1,8 @@
 #include "net/proxy.h"
 
-#include <openssl/evp.h>
-
 #include <sstream>
 
+#include "net/base64.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -71,11 +70,7 @@ Result<std::optional<Url>> SelectProxy(const Url& server, const Environment& env
 }
 
 std::string FormatProxyAuthorization(const Url& proxy) {
-  const std::string credentials = fmt::format("{}:{}", proxy.user, proxy.password);
-  std::string encoded((credentials.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(encoded.data()),
-                  reinterpret_cast<const unsigned char*>(credentials.data()), credentials.size());
-  return "Basic " + encoded;
+  return "Basic " + EncodeBase64(fmt::format("{}:{}", proxy.user, proxy.password));
 }
 
 }  // namespace coldpage

@@ -182,12 +182,13 @@ CredentialSource MakeInstanceSource(std::string url) {
 
 // Returns an empty string if no instance role applies.
 std::string GetInstanceMetadataUrl(const Environment& environment, const AwsProfile& profile,
-                                   const S3Config& config) {
+                                   const AwsClientSettings& client) {
   if (ConvertToLowerCase(environment("AWS_EC2_METADATA_DISABLED")) == "true") return {};
   std::string url = GetAwsSetting(environment, profile, "AWS_EC2_METADATA_SERVICE_ENDPOINT",
                                   "ec2_metadata_service_endpoint");
-  // An interface endpoint for S3 is explicit, but accepts no unsigned request.
-  if (!url.empty() || (config.has_explicit_endpoint && !IsAmazonUrl(config.bucket_url))) return url;
+  // An interface endpoint is explicit, but accepts no unsigned request.
+  if (!url.empty() || (client.has_explicit_endpoint && !IsAmazonUrl(client.endpoint_url)))
+    return url;
   const std::string mode =
       GetAwsSetting(environment, profile, "AWS_EC2_METADATA_SERVICE_ENDPOINT_MODE",
                     "ec2_metadata_service_endpoint_mode");
@@ -221,14 +222,15 @@ Result<CredentialSource> SelectProfileSource(const AwsProfile& profile, std::str
 }  // namespace
 
 Result<CredentialSource> SelectCredentialSource(const Environment& environment,
-                                                const AwsProfile& profile, const S3Config& config) {
+                                                const AwsProfile& profile,
+                                                const AwsClientSettings& client) {
   if (!GetFirstVariable(environment, {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}).empty()) {
     return MakeStaticSource({environment("AWS_ACCESS_KEY_ID"), environment("AWS_SECRET_ACCESS_KEY"),
                              environment("AWS_SESSION_TOKEN")});
   }
   std::string sts_url = GetConfiguredEndpoint(AwsService::kSts, environment, profile);
   if (sts_url.empty())
-    sts_url = GetPublicEndpoint(AwsService::kSts, config.region, environment, profile);
+    sts_url = GetPublicEndpoint(AwsService::kSts, client.region, environment, profile);
   if (std::string path = environment("AWS_WEB_IDENTITY_TOKEN_FILE"); !path.empty()) {
     return MakeWebIdentitySource(sts_url, std::move(path), environment("AWS_ROLE_ARN"),
                                  environment("AWS_ROLE_SESSION_NAME"));
@@ -241,10 +243,10 @@ Result<CredentialSource> SelectCredentialSource(const Environment& environment,
   if (std::string url = environment("AWS_CONTAINER_CREDENTIALS_FULL_URI"); !url.empty()) {
     return MakeContainerSource(environment, std::move(url));
   }
-  if (std::string url = GetInstanceMetadataUrl(environment, profile, config); !url.empty()) {
+  if (std::string url = GetInstanceMetadataUrl(environment, profile, client); !url.empty()) {
     return MakeInstanceSource(std::move(url));
   }
-  if (config.has_explicit_endpoint) return [](const HttpExecutor&) { return AwsCredentials{}; };
+  if (client.has_explicit_endpoint) return [](const HttpExecutor&) { return AwsCredentials{}; };
   return Status(StatusCode::kPermissionDenied,
                 "no AWS credentials are configured: set AWS_ACCESS_KEY_ID and "
                 "AWS_SECRET_ACCESS_KEY, or AWS_PROFILE");

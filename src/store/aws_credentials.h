@@ -1,6 +1,7 @@
 #pragma once
 
-#include "store/s3_config.h"
+#include "net/http_client_message.h"
+#include "store/aws_profile.h"
 
 namespace coldpage {
 
@@ -13,14 +14,22 @@ struct AwsCredentials {
   bool is_usable_after_expiration = false;
 };
 
+// The service for which credentials are needed.
+struct AwsClientSettings {
+  std::string region;
+  std::string endpoint_url;
+  bool has_explicit_endpoint = false;
+};
+
 using HttpExecutor = std::function<Result<HttpClientResponse>(HttpClientRequest)>;
 // Obtains credentials, with blocking requests through its argument if the source is a service.
 using CredentialSource = std::function<Result<AwsCredentials>(const HttpExecutor&)>;
 
 // Returns the first source that is configured: the environment's keys, its web identity, the
-// profile, the container role, and the instance role. With an S3 endpoint outside Amazon, the
+// profile, the container role, and the instance role. With an endpoint outside Amazon, the
 // instance role applies only if its own endpoint is explicit too; otherwise requests are unsigned.
 Result<CredentialSource> SelectCredentialSource(const Environment& environment,
-                                                const AwsProfile& profile, const S3Config& config);
+                                                const AwsProfile& profile,
+                                                const AwsClientSettings& client);
 
 }  // namespace coldpage

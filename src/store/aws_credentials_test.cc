@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/credential_cache.h"
+#include "store/s3_config.h"
 #include "tests/support/manual_runtime.h"
 #include "tests/support/store_requests.h"
 #include "tests/support/test_files.h"
@@ -25,7 +26,9 @@ class AwsCredentialsTest : public testing::Test {
     const Environment environment = MakeEnvironment(variables_);
     ASSIGN_OR_RETURN(const AwsProfile profile, LoadAwsProfile(environment));
     ASSIGN_OR_RETURN(const S3Config config, LoadS3Config("s3://bucket", environment, profile));
-    ASSIGN_OR_RETURN(const auto source, SelectCredentialSource(environment, profile, config));
+    ASSIGN_OR_RETURN(const auto source, SelectCredentialSource(environment, profile,
+                                                               {config.region, config.bucket_url,
+                                                                config.has_explicit_endpoint}));
     requests_.clear();
     return source([&](HttpClientRequest request) {
       requests_.push_back(std::move(request));

@@ -17,6 +17,16 @@ constexpr Partition kPartitions[] = {{"cn-", "amazonaws.com.cn", "api.amazonwebs
                                      {"eusc-", "amazonaws.eu", "api.amazonwebservices.eu"},
                                      {"", "amazonaws.com", "api.aws"}};
 
+struct ServiceNames {
+  const char* name;
+  const char* endpoint_variable;
+};
+
+// In the order of AwsService.
+constexpr ServiceNames kServiceNames[] = {{"s3", "AWS_ENDPOINT_URL_S3"},
+                                          {"sts", "AWS_ENDPOINT_URL_STS"},
+                                          {"kms", "AWS_ENDPOINT_URL_KMS"}};
+
 bool IsEnabled(const Environment& environment, const AwsProfile& profile, const char* variable_name,
                const std::string& setting_name) {
   return ConvertToLowerCase(GetAwsSetting(environment, profile, variable_name, setting_name)) ==
@@ -25,17 +35,25 @@ bool IsEnabled(const Environment& environment, const AwsProfile& profile, const 
 
 }  // namespace
 
+Result<std::string> GetAwsRegion(const Environment& environment, const AwsProfile& profile) {
+  std::string region = GetFirstVariable(environment, {"AWS_REGION", "AWS_DEFAULT_REGION"});
+  if (region.empty()) region = profile.GetSetting("region");
+  if (region.empty()) region = "us-east-1";
+  if (EncodeUriComponent(region) == region) return region;
+  return MakeError(StatusCode::kInvalidArgument, "AWS_REGION '{}' is not a region name",
+                   EncodeUriComponent(region));
+}
+
 std::string GetConfiguredEndpoint(AwsService service, const Environment& environment,
                                   const AwsProfile& profile) {
   if (IsEnabled(environment, profile, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS",
                 "ignore_configured_endpoint_urls")) {
     return {};
   }
-  const bool is_s3 = service == AwsService::kS3;
+  const ServiceNames& names = kServiceNames[static_cast<size_t>(service)];
   for (const std::string& url :
-       {environment(is_s3 ? "AWS_ENDPOINT_URL_S3" : "AWS_ENDPOINT_URL_STS"),
-        environment("AWS_ENDPOINT_URL"),
-        profile.GetSetting(is_s3 ? "services.s3.endpoint_url" : "services.sts.endpoint_url"),
+       {environment(names.endpoint_variable), environment("AWS_ENDPOINT_URL"),
+        profile.GetSetting(fmt::format("services.{}.endpoint_url", names.name)),
         profile.GetSetting("endpoint_url")}) {
     if (!url.empty()) return url;
   }
@@ -56,8 +74,10 @@ std::string GetPublicEndpoint(AwsService service, std::string_view region,
                        is_dual_stack ? ".dualstack" : "", region, partition.domain);
   }
   // In GovCloud the ordinary IPv4 endpoint of STS is the FIPS endpoint.
-  const bool has_fips_label = uses_fips && (is_dual_stack || !region.starts_with("us-gov-"));
-  return fmt::format("https://sts{}.{}.{}", has_fips_label ? "-fips" : "", region,
+  const bool has_fips_label =
+      uses_fips && (service != AwsService::kSts || is_dual_stack || !region.starts_with("us-gov-"));
+  return fmt::format("https://{}{}.{}.{}", kServiceNames[static_cast<size_t>(service)].name,
+                     has_fips_label ? "-fips" : "", region,
                      is_dual_stack ? partition.dual_stack_domain : partition.domain);
 }
 

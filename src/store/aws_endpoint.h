@@ -4,7 +4,10 @@
 
 namespace coldpage {
 
-enum class AwsService { kS3, kSts };
+enum class AwsService { kS3, kSts, kKms };
+
+// Returns the region that the environment or the profile sets, or else us-east-1.
+Result<std::string> GetAwsRegion(const Environment& environment, const AwsProfile& profile);
 
 // Returns the endpoint URL that the environment or the profile sets for `service`, or an empty
 // string. The order of precedence is that of the AWS SDKs.

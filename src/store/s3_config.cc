@@ -89,13 +89,7 @@ Result<S3Config> LoadS3Config(std::string_view url, const Environment& environme
                               const AwsProfile& profile) {
   S3Config config;
   RETURN_IF_ERROR(ParseStoreUrl(url, config));
-  config.region = GetFirstVariable(environment, {"AWS_REGION", "AWS_DEFAULT_REGION"});
-  if (config.region.empty()) config.region = profile.GetSetting("region");
-  if (config.region.empty()) config.region = "us-east-1";
-  if (!IsUnreservedText(config.region)) {
-    return MakeError(StatusCode::kInvalidArgument, "AWS_REGION '{}' is not a region name",
-                     EncodeUriComponent(config.region));
-  }
+  ASSIGN_OR_RETURN(config.region, GetAwsRegion(environment, profile));
   RETURN_IF_ERROR(SetBucketUrl(environment, profile, config));
   config.ca_bundle_path = GetAwsSetting(environment, profile, "AWS_CA_BUNDLE", "ca_bundle");
   ASSIGN_OR_RETURN(config.encryption_headers, GetEncryptionHeaders(environment));

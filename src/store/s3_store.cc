@@ -141,8 +141,10 @@ Result<std::shared_ptr<ObjectStore>> OpenS3Store(const std::string& url,
                                                  const Environment& environment) {
   ASSIGN_OR_RETURN(const AwsProfile profile, LoadAwsProfile(environment));
   ASSIGN_OR_RETURN(S3Config config, LoadS3Config(url, environment, profile));
-  ASSIGN_OR_RETURN(const CredentialSource source,
-                   SelectCredentialSource(environment, profile, config));
+  ASSIGN_OR_RETURN(
+      const CredentialSource source,
+      SelectCredentialSource(environment, profile,
+                             {config.region, config.bucket_url, config.has_explicit_endpoint}));
   HttpClientOptions client_options{options.user_agent, config.ca_bundle_path, environment};
   GrowDescriptorTable();
   ASSIGN_OR_RETURN(auto credential_cache,

@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "net/base64.h"
+
 namespace coldpage {
 namespace {
 
@@ -66,8 +68,7 @@ std::string ComputeMd5Base64(std::string_view bytes) {
   size_t digest_size = 0;
   COLDPAGE_CHECK(
       EVP_Q_digest(nullptr, "MD5", "-fips", bytes.data(), bytes.size(), digest, &digest_size) == 1);
-  unsigned char text[2 * EVP_MAX_MD_SIZE];
-  return {text, text + EVP_EncodeBlock(text, digest, static_cast<int>(digest_size))};
+  return EncodeBase64({reinterpret_cast<const char*>(digest), digest_size});
 }
 
 void RequestSigner::SignRequest(HttpClientRequest& request, std::string_view payload_hash,
@@ -99,7 +100,7 @@ void RequestSigner::SignRequest(HttpClientRequest& request, std::string_view pay
                                                     url.substr(path_start, path_end - path_start),
                                                     url.substr(std::min(path_end + 1, url.size())),
                                                     canonical_headers, header_names, payload_hash);
-  const std::string scope = fmt::format("{}/{}/s3/aws4_request", date, region_);
+  const std::string scope = fmt::format("{}/{}/{}/aws4_request", date, region_, service_name_);
   const std::string signature =
       EncodeHex(ComputeHmac(GetSigningKey(credentials.secret_access_key, date),
                             fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", timestamp, scope,
@@ -116,7 +117,8 @@ HmacKey RequestSigner::GetSigningKey(const std::string& secret_access_key, std::
     key_secret_ = secret_access_key;
     key_date_ = date;
     signing_key_ = CreateHmacKey("AWS4" + secret_access_key);
-    for (const std::string_view part : {key_date_.c_str(), region_.c_str(), "s3", "aws4_request"}) {
+    for (const std::string_view part :
+         {key_date_.c_str(), region_.c_str(), service_name_, "aws4_request"}) {
       signing_key_ = CreateHmacKey(ComputeHmac(signing_key_, part));
     }
   }

@@ -13,10 +13,11 @@ std::string ComputeSha256Hex(std::string_view bytes);
 // Returns the value of Content-MD5, which protects the body of a request without a signature.
 std::string ComputeMd5Base64(std::string_view bytes);
 
-// Signs S3 requests with AWS Signature Version 4. Thread-safe.
+// Signs requests with AWS Signature Version 4. Thread-safe.
 class RequestSigner {
  public:
-  explicit RequestSigner(std::string region) : region_(std::move(region)) {}
+  explicit RequestSigner(std::string region, const char* service_name = "s3")
+      : region_(std::move(region)), service_name_(service_name) {}
 
   // Adds the host, date, payload hash, session token and authorization headers, and signs all
   // headers. The path and query of `request.url` must be canonical: encoded, and sorted by name.
@@ -27,6 +28,7 @@ class RequestSigner {
   HmacKey GetSigningKey(const std::string& secret_access_key, std::string_view date);
 
   const std::string region_;
+  const char* const service_name_;
   Mutex mutex_;
   // The last signing key, and what it was derived from.
   HmacKey signing_key_ GUARDED_BY(mutex_);

@@ -37,8 +37,9 @@ async function openReplica(options = {}) {
 }
 
 async function callAdmin(method, path, body) {
+  const headers = { Authorization: `Bearer ${adminToken}` };
   const response = await fetch(`${primaryUrl}/admin/databases/acme${path}`,
-                               { method, body, headers: { Authorization: `Bearer ${adminToken}` } });
+                               { method, body, headers });
   assert.equal(response.status, 200);
   return response.json();
 }

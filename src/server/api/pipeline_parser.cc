@@ -26,7 +26,7 @@ void RequireAtMost(size_t count, size_t max_count, std::string_view subject) {
   throw ParseError{MakeError(StatusCode::kLimitExceeded, "{} exceeds {}", subject, max_count)};
 }
 
-std::string DecodeBase64(std::string_view text) {
+std::string DecodeBlobArgument(std::string_view text) {
   std::string padded(text.substr(0, text.find_last_not_of('=') + 1));
   const size_t digit_count = padded.size();
   Require(digit_count % 4 != 1 && padded.find_first_of("= \t\r\n") == std::string::npos,
@@ -69,7 +69,7 @@ SqlValue ParseValue(json::object object) {
   });
   if (type == "text" && text) return std::string(*text);
   if (type == "float" && number) return *number;
-  if (type == "blob" && base64) return Blob{DecodeBase64(*base64)};
+  if (type == "blob" && base64) return Blob{DecodeBlobArgument(*base64)};
   if (type == "integer" && text) {
     int64_t integer = 0;
     const auto [end, error] = std::from_chars(text->begin(), text->end(), integer);

@@ -22,11 +22,7 @@ constexpr Duration kRefreshPollInterval = std::chrono::milliseconds(20);
 
 Status CheckKeySetUrl(const std::string& text) {
   ASSIGN_OR_RETURN(const Url url, ParseUrl(text));
-  const std::string& host = url.address.host;
-  if (url.UsesTls() ||
-      (url.scheme == "http" && (host == "localhost" || host == "127.0.0.1" || host == "::1"))) {
-    return {};
-  }
+  if (url.IsConfidential()) return {};
   return {StatusCode::kInvalidArgument, "it must start with https://, unless it names localhost"};
 }
 

@@ -3,7 +3,7 @@
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
 
-#include <boost/beast/core/detail/base64.hpp>
+#include "net/base64.h"
 
 namespace coldpage {
 namespace {
@@ -24,9 +24,7 @@ std::string ComputeHmac(std::string_view message, std::string_view key) {
 }  // namespace
 
 std::string EncodeBase64Url(std::string_view bytes) {
-  namespace base64 = boost::beast::detail::base64;
-  std::string text(base64::encoded_size(bytes.size()), '\0');
-  base64::encode(text.data(), bytes.data(), bytes.size());
+  std::string text = EncodeBase64(bytes);
   std::ranges::replace(text, '+', '-');
   std::ranges::replace(text, '/', '_');
   std::erase(text, '=');
@@ -34,14 +32,11 @@ std::string EncodeBase64Url(std::string_view bytes) {
 }
 
 std::optional<std::string> DecodeBase64Url(std::string_view text) {
-  while (text.ends_with('=')) text.remove_suffix(1);
+  if (text.find_first_of("+/") != std::string_view::npos) return std::nullopt;
   std::string standard_text(text);
   std::ranges::replace(standard_text, '-', '+');
   std::ranges::replace(standard_text, '_', '/');
-  std::string bytes(text.size(), '\0');
-  bytes.resize(
-      boost::beast::detail::base64::decode(bytes.data(), standard_text.data(), text.size()).first);
-  return EncodeBase64Url(bytes) == text ? std::optional(std::move(bytes)) : std::nullopt;
+  return DecodeBase64(standard_text);
 }
 
 std::string GetStringMember(const nlohmann::json& object, const char* name) {

@@ -1,0 +1,80 @@
+#include "keys/key_server.h"
+
+#include "net/base64.h"
+#include "net/url.h"
+#include "store/text_formats.h"
+#include "util/backoff.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::chrono::seconds kKeyServerTimeout(5);
+constexpr int kMaxKeyServerAttemptCount = 5;
+constexpr Backoff kKeyServerBackoff{std::chrono::milliseconds(200), std::chrono::seconds(2)};
+constexpr size_t kMaxErrorDetailBytes = 300;
+
+Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
+                                            const HttpClientOptions& options) {
+  request.timeout = kKeyServerTimeout;
+  const Result<HttpClientResponse> response = ExecuteHttpRequest(request, options);
+  if (!response.ok()) return response.status().AddContext(request.url);
+  auto reply = nlohmann::json::parse(response->body.view(), nullptr, /*allow_exceptions=*/false);
+  const int code = response->status_code;
+  if (code == 200) return reply;
+  // Only these fields are shown, since an unknown server could repeat the request's key.
+  std::string details;
+  for (const char* pointer : {"/__type", "/message", "/Message", "/errors/0"}) {
+    if (const auto text = GetReplyField(reply, pointer); text.ok()) details += " " + *text;
+  }
+  // KMS reports throttling with status 400.
+  const bool is_transient =
+      code >= 500 || code == 429 || details.find("ThrottlingException") != std::string::npos;
+  return MakeError(is_transient ? StatusCode::kUnavailable : StatusCode::kPermissionDenied,
+                   "{} replied with HTTP {}: {:?}", request.url, code,
+                   TrimWhitespace(details).substr(0, kMaxErrorDetailBytes));
+}
+
+}  // namespace
+
+Result<std::string> CheckKeyServerUrl(std::string_view variable_name, std::string url) {
+  while (url.ends_with('/')) url.pop_back();
+  if (const Result<Url> parsed = ParseUrl(url); parsed.ok() && parsed->IsConfidential() &&
+                                                EncodeUriComponent(url, ":/[]") == url &&
+                                                url.starts_with(parsed->scheme + "://")) {
+    return url;
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} must have the form https://HOST[:PORT], or http:// with localhost",
+                   variable_name);
+}
+
+Result<nlohmann::json> CallKeyServer(
+    const std::function<Result<HttpClientRequest>()>& build_request,
+    const HttpClientOptions& options) {
+  Runtime& runtime = GetSystemRuntime();
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<HttpClientRequest> request = build_request();
+    Result<nlohmann::json> reply = request.ok() ? SendKeyServerRequest(*std::move(request), options)
+                                                : Result<nlohmann::json>(request.status());
+    if (reply.status().code() != StatusCode::kUnavailable ||
+        attempt_count == kMaxKeyServerAttemptCount) {
+      return reply;
+    }
+    runtime.SleepFor(kKeyServerBackoff.ComputeDelay(attempt_count, runtime.GenerateRandom()));
+  }
+}
+
+Result<std::string> GetReplyField(const nlohmann::json& reply, const std::string& pointer) {
+  const nlohmann::json::json_pointer path(pointer);
+  if (reply.contains(path) && reply.at(path).is_string()) return reply.at(path).get<std::string>();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the key server's reply has no field {:?}; check the server's URL", path.back());
+}
+
+Result<std::string> DecodeReplyField(const nlohmann::json& reply, const std::string& pointer) {
+  ASSIGN_OR_RETURN(const std::string text, GetReplyField(reply, pointer));
+  if (std::optional<std::string> bytes = DecodeBase64(text)) return *std::move(bytes);
+  return Status(StatusCode::kCorrupt, "the key server's reply is not base64");
+}
+
+}  // namespace coldpage
