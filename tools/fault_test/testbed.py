@@ -38,6 +38,7 @@ class Node:
         self.url = f"http://{host}:0"
         self.advertise_arguments: list[str] = []
         self.limit_arguments: list[str] = []
+        self.retention_arguments = RETENTION_ARGUMENTS
         self.cache_directory = work_directory / "caches" / node_id
         self.log_path = work_directory / f"{node_id}.log"
         self.unexpected_exit_codes: list[int] = []
@@ -48,7 +49,7 @@ class Node:
         arguments = ["env", "--ignore-signal=XFSZ", "COLDPAGE_KEEP_CACHE_ON_EXIT=1",
                      str(self.executable), "serve", "--node-id", self.node_id, "--listen",
                      self.url.removeprefix("http://"), "--cache-dir", str(self.cache_directory),
-                     *self.advertise_arguments, *RETENTION_ARGUMENTS, *CLEANUP_ARGUMENTS,
+                     *self.advertise_arguments, *self.retention_arguments, *CLEANUP_ARGUMENTS,
                      *self.limit_arguments]
         for attempt in range(1, MAX_START_ATTEMPT_COUNT + 1):
             try:

@@ -1,0 +1,1 @@
+"""A consumer rebuilds every tenant from the two change feeds. See docs/change-feeds.md."""
