@@ -10,6 +10,7 @@ describes the present.
 - [section-prediction.md](section-prediction.md): Predicting sections
 - [section-parts.md](section-parts.md): Sections in parts
 - [format-4.md](format-4.md): A boot segment in parts by table
+- [encryption.md](encryption.md): Encryption below the formats, in blocks
 - [index-preload.md](index-preload.md): Index preload
 - [hydration.md](hydration.md): Hydration
 - [whole-pages.md](whole-pages.md): The time of a hydrated page

@@ -1,4 +1,4 @@
-coldpage_add_module(cache DEPENDENCIES coldpage_util Boost::headers)
+coldpage_add_module(cache DEPENDENCIES coldpage_keys Boost::headers)
 
 # For tests/support/failing_allocator.h.
 if(TARGET cache_test)

@@ -14,8 +14,11 @@ namespace coldpage {
 
 // At its start, every release deletes the files with this extension that it does not use.
 inline constexpr std::string_view kCacheFileExtension = ".coldpage-cache";
-// Precedes that extension in the name of a file of the PreloadStore.
-inline constexpr std::string_view kPreloadStemSuffix = ".preload";
+// Precedes that extension in the name of a file of the PreloadStore. Encrypted files have other
+// names than plain ones, so a process deletes those of the other kind.
+constexpr std::string_view GetPreloadStemSuffix(bool is_encrypted) {
+  return is_encrypted ? ".encrypted-preload" : ".preload";
+}
 
 // An append-only file of checksummed records. Appends are not synced: a record that is torn or
 // damaged reads as absent. ReadRecord and EraseRecords are thread-safe, and one thread at a time

@@ -17,10 +17,15 @@ constexpr uint64_t kIndexBytesPerRecord = 256;
 // Writes start after the query that fetched the values has ended, and are batched.
 constexpr Duration kWriteDelay = std::chrono::milliseconds(250);
 
+std::string_view GetValueContext(const CacheKey& key) {
+  return {reinterpret_cast<const char*>(&key), sizeof(key)};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<DiskCache>> DiskCache::Open(Runtime& runtime, const std::string& directory,
-                                                   uint64_t capacity_bytes) {
+                                                   uint64_t capacity_bytes,
+                                                   std::shared_ptr<KeyRingCache> key_rings) {
   std::error_code error;
   if (std::filesystem::create_directories(directory, error)) {
     std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
@@ -35,15 +40,18 @@ Result<std::unique_ptr<DiskCache>> DiskCache::Open(Runtime& runtime, const std::
     return MakeError(StatusCode::kBusy, "cache directory {} is in use by another process",
                      directory);
   }
-  return std::make_unique<DiskCache>(runtime, directory, std::move(directory_lock), capacity_bytes);
+  return std::make_unique<DiskCache>(runtime, directory, std::move(directory_lock), capacity_bytes,
+                                     std::move(key_rings));
 }
 
 DiskCache::DiskCache(Runtime& runtime, std::filesystem::path directory,
-                     FileDescriptor directory_lock, uint64_t capacity_bytes)
+                     FileDescriptor directory_lock, uint64_t capacity_bytes,
+                     std::shared_ptr<KeyRingCache> key_rings)
     : runtime_(runtime),
       directory_(std::move(directory)),
       directory_lock_(std::move(directory_lock)),
       capacity_bytes_(capacity_bytes),
+      key_rings_(std::move(key_rings)),
       writer_changed_(runtime.CreateCondition()) {
   LoadFiles();
 }
@@ -58,7 +66,7 @@ void DiskCache::LoadFiles() {
        entry.increment(error)) {
     if (entry->path().extension() != kCacheFileExtension) continue;
     const std::string stem = entry->path().stem();
-    if (stem.ends_with(kPreloadStemSuffix)) continue;
+    if (stem.ends_with(GetPreloadStemSuffix(key_rings_ != nullptr))) continue;
     if (!stem.starts_with(metadata_.file_prefix)) {
       unlink(entry->path().c_str());
       continue;
@@ -122,6 +130,7 @@ bool DiskCache::HasQueueSpace() const {
 }
 
 std::optional<Bytes> DiskCache::Find(const CacheKey& key) {
+  if (IsKeyMissing(key)) return std::nullopt;
   MutexLock lock(mutex_);
   const auto found = index_.find(key);
   if (found == index_.end()) return std::nullopt;
@@ -133,6 +142,9 @@ std::optional<Bytes> DiskCache::Find(const CacheKey& key) {
                   [&](const PoolFile& old) { return old.file == entry.file; });
   lock.unlock();
   std::optional<Bytes> value = entry.file->ReadRecord(entry.record);
+  if (value && key_rings_) {
+    value = key_rings_->DecryptCachedValue(key.database_id, GetValueContext(key), value->view());
+  }
   if (!value) {
     Erase(key);
   } else if (is_near_eviction) {
@@ -142,6 +154,7 @@ std::optional<Bytes> DiskCache::Find(const CacheKey& key) {
 }
 
 bool DiskCache::Contains(const CacheKey& key) const {
+  if (IsKeyMissing(key)) return false;
   const MutexLock lock(mutex_);
   return index_.contains(key);
 }
@@ -269,6 +282,10 @@ void DiskCache::WriteBatch(Pool& pool) {
   std::vector<CacheFile::Record> records;
   {
     const ScopedUnlock unlock(mutex_);
+    for (auto& [key, value] : values) {
+      if (!key_rings_) break;
+      value = key_rings_->EncryptCachedValue(key.database_id, GetValueContext(key), value.view());
+    }
     records = file->AppendRecords(values);
     values.clear();
   }

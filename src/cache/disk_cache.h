@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "cache/cache_file.h"
+#include "keys/key_ring_cache.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -16,12 +17,14 @@ namespace coldpage {
 // I/O error or a full disk makes entries absent and has no other effect.
 class DiskCache {
  public:
-  // Creates `directory` if it is missing. Fails if another process uses it.
+  // Creates `directory` if it is missing. Fails if another process uses it. With `key_rings`,
+  // values are encrypted, and absent until their database's ring has been read.
   static Result<std::unique_ptr<DiskCache>> Open(Runtime& runtime, const std::string& directory,
-                                                 uint64_t capacity_bytes);
+                                                 uint64_t capacity_bytes,
+                                                 std::shared_ptr<KeyRingCache> key_rings = nullptr);
 
   DiskCache(Runtime& runtime, std::filesystem::path directory, FileDescriptor directory_lock,
-            uint64_t capacity_bytes);
+            uint64_t capacity_bytes, std::shared_ptr<KeyRingCache> key_rings = nullptr);
   ~DiskCache();
 
   // Also evicts entries while their index takes more than `byte_count` of memory.
@@ -74,6 +77,9 @@ class DiskCache {
     return key.kind == EntryKind::kFrame || key.kind == EntryKind::kObjectBlock ? frames_
                                                                                 : metadata_;
   }
+  bool IsKeyMissing(const CacheKey& key) const {
+    return key_rings_ && !key_rings_->ContainsRing(key.database_id);
+  }
   void LoadFiles();
   void QueueValue(const CacheKey& key, Bytes value) REQUIRES(mutex_);
   void WriteQueuedValues();
@@ -91,12 +97,13 @@ class DiskCache {
   const std::filesystem::path directory_;
   const FileDescriptor directory_lock_;
   const uint64_t capacity_bytes_;
+  const std::shared_ptr<KeyRingCache> key_rings_;
 
   mutable Mutex mutex_;
   const std::unique_ptr<Condition> writer_changed_;
   boost::unordered_flat_map<CacheKey, IndexEntry, CacheKeyHash> index_ GUARDED_BY(mutex_);
   Pool frames_ GUARDED_BY(mutex_){.file_prefix = "frames"};
-  Pool metadata_ GUARDED_BY(mutex_){.file_prefix = "metadata"};
+  Pool metadata_ GUARDED_BY(mutex_){.file_prefix = key_rings_ ? "encrypted-metadata" : "metadata"};
   size_t max_record_count_ GUARDED_BY(mutex_) = SIZE_MAX;
   uint64_t next_file_number_ GUARDED_BY(mutex_) = 0;
   uint64_t reserved_bytes_ GUARDED_BY(mutex_) = 0;

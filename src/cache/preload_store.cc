@@ -75,12 +75,7 @@ std::optional<PreloadIndex> ReadPreloadIndex(const FileDescriptor& file) {
   return index;
 }
 
-Bytes ReadVerifiedBlob(const FileDescriptor& file, ByteRange range, uint64_t checksum) {
-  const std::shared_ptr<char[]> buffer(new char[range.length]);
-  const Result<size_t> size = ReadAt(file, range.offset, {buffer.get(), range.length});
-  const std::string_view bytes(buffer.get(), size.ok() ? *size : 0);
-  return ComputeChecksum(bytes) == checksum ? Bytes(buffer, bytes) : Bytes();
-}
+constexpr std::string_view kBlobContext = "preload";
 
 }  // namespace
 
@@ -105,6 +100,11 @@ Status PreloadStore::Writer::AppendBlob(uint64_t checksum, std::string_view byte
     file_ = FileDescriptor(
         open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
     if (!file_.IsOpen()) return MakeErrnoError("cannot create " + temporary_path_.string());
+  }
+  Bytes ciphertext;
+  if (store_.key_rings_) {
+    ciphertext = store_.key_rings_->EncryptCachedValue(database_id_, kBlobContext, bytes);
+    bytes = ciphertext.view();
   }
   RETURN_IF_ERROR(WriteAt(file_, size_, bytes));
   blobs_[checksum] = {size_, bytes.size()};
@@ -144,7 +144,8 @@ Status PreloadStore::Writer::Commit(PreloadIndex index, std::string_view manifes
   return {};
 }
 
-PreloadStore::PreloadStore(std::filesystem::path directory) : directory_(std::move(directory)) {
+PreloadStore::PreloadStore(std::filesystem::path directory, std::shared_ptr<KeyRingCache> key_rings)
+    : directory_(std::move(directory)), key_rings_(std::move(key_rings)) {
   const MutexLock lock(mutex_);
   std::error_code error;
   mkdir(directory_.c_str(), S_IRWXU);
@@ -154,6 +155,7 @@ PreloadStore::PreloadStore(std::filesystem::path directory) : directory_(std::mo
        entry.increment(error)) {
     const std::filesystem::path& path = entry->path();
     if (path.extension() == ".coldpage-preload") {
+      if (key_rings_) unlink(path.c_str());
       std::filesystem::rename(path, GetPath(ParseDatabaseId(path)), error);
     }
     if (path.filename() == fmt::format("{:016x}.new", ParseDatabaseId(path))) unlink(path.c_str());
@@ -180,15 +182,29 @@ std::optional<PreloadIndex> PreloadStore::ReadIndex(uint64_t database_id) {
 }
 
 Bytes PreloadStore::ReadBlob(uint64_t database_id, const PreloadIndex& index, uint64_t checksum) {
-  if (!index.blobs.contains(checksum)) return {};
-  Bytes bytes = ReadVerifiedBlob(OpenFile(database_id), index.blobs.at(checksum), checksum);
+  if (!index.blobs.contains(checksum) || (key_rings_ && !key_rings_->ContainsRing(database_id)))
+    return {};
+  Bytes bytes = ReadVerifiedBlob(database_id, index.blobs.at(checksum), checksum);
   if (!bytes.empty()) return bytes;
   // The file can have been replaced since `index` was read.
   const std::optional<PreloadIndex> current_index = ReadIndex(database_id);
   if (!current_index || !current_index->blobs.contains(checksum)) return {};
-  bytes = ReadVerifiedBlob(OpenFile(database_id), current_index->blobs.at(checksum), checksum);
+  bytes = ReadVerifiedBlob(database_id, current_index->blobs.at(checksum), checksum);
   if (bytes.empty()) EraseDatabases({database_id});
   return bytes;
+}
+
+Bytes PreloadStore::ReadVerifiedBlob(uint64_t database_id, ByteRange range,
+                                     uint64_t checksum) const {
+  const std::shared_ptr<char[]> buffer(new char[range.length]);
+  const Result<size_t> size =
+      ReadAt(OpenFile(database_id), range.offset, {buffer.get(), range.length});
+  Bytes bytes(buffer, {buffer.get(), size.ok() ? *size : 0});
+  if (key_rings_) {
+    bytes =
+        key_rings_->DecryptCachedValue(database_id, kBlobContext, bytes.view()).value_or(Bytes());
+  }
+  return ComputeChecksum(bytes.view()) == checksum ? bytes : Bytes();
 }
 
 void PreloadStore::ReadAhead(uint64_t database_id, const PreloadIndex& index,
@@ -238,8 +254,8 @@ uint64_t PreloadStore::GetUsedBytes() const {
 }
 
 std::filesystem::path PreloadStore::GetPath(uint64_t database_id) const {
-  return directory_ /
-         fmt::format("{:016x}{}{}", database_id, kPreloadStemSuffix, kCacheFileExtension);
+  return directory_ / fmt::format("{:016x}{}{}", database_id,
+                                  GetPreloadStemSuffix(key_rings_ != nullptr), kCacheFileExtension);
 }
 
 FileDescriptor PreloadStore::OpenFile(uint64_t database_id) const {

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "cache/cache_key.h"
+#include "keys/key_ring_cache.h"
 #include "util/bytes.h"
 #include "util/file_descriptor.h"
 #include "util/mutex.h"
@@ -69,7 +70,9 @@ class PreloadStore {
     uint64_t size_ = 0;
   };
 
-  explicit PreloadStore(std::filesystem::path directory);
+  // With `key_rings`, blobs are encrypted, and absent until their database's ring has been read.
+  explicit PreloadStore(std::filesystem::path directory,
+                        std::shared_ptr<KeyRingCache> key_rings = nullptr);
 
   // Returns an upper bound of the disk space of a file.
   static uint64_t EstimateFileBytes(size_t blob_count, uint64_t blob_bytes);
@@ -93,9 +96,11 @@ class PreloadStore {
  private:
   std::filesystem::path GetPath(uint64_t database_id) const;
   FileDescriptor OpenFile(uint64_t database_id) const;
+  Bytes ReadVerifiedBlob(uint64_t database_id, ByteRange range, uint64_t checksum) const;
   void SetFileBytes(uint64_t database_id, uint64_t file_bytes) REQUIRES(mutex_);
 
   const std::filesystem::path directory_;
+  const std::shared_ptr<KeyRingCache> key_rings_;
   mutable Mutex mutex_;
   std::unordered_map<uint64_t, uint64_t> file_bytes_ GUARDED_BY(mutex_);  // By database id.
   DatabaseIdSet writer_ids_ GUARDED_BY(mutex_);  // Of the writers that are not cancelled.

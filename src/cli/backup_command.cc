@@ -2,6 +2,7 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/transfer_meter.h"
+#include "db/base/key_store.h"
 #include "db/transfer/backup.h"
 #include "format/keys.h"
 
@@ -20,8 +21,13 @@ Status RunBackup(Engine& engine, const BackupArguments& arguments) {
   StoreOptions store_options = GetUnpooledStoreOptions();
   store_options.aws_profile = arguments.aws_profile;
   ASSIGN_OR_RETURN(auto store, OpenObjectStore(arguments.destination_url, store_options));
+  std::shared_ptr<KeyStore> keys;
+  if (const std::shared_ptr<KeyStore>& source_keys = engine.GetContext().options.keys) {
+    ASSIGN_OR_RETURN(keys, source_keys->OpenBackup(store));
+    store = keys->GetDecryptedStore();
+  }
   FetchScheduler destination(engine.GetRuntime(), std::move(store));
-  Backup backup(engine, destination, arguments.options);
+  Backup backup(engine, destination, arguments.options, keys.get());
   std::vector<std::string> names = arguments.database_names;
   for (const std::string& name : names) {
     RETURN_IF_ERROR(ValidateDatabaseName(name));

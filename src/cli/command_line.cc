@@ -84,9 +84,15 @@ CommandLine::CommandLine() : application_("SQLite databases in object storage.",
   application_.require_subcommand(0, 1);
 }
 
-CLI::App& CommandLine::AddCommand(const std::string& name, const std::string& description,
-                                  std::function<Status()> run) {
-  CLI::App* command = application_.add_subcommand(name, description);
+CLI::App& CommandLine::AddCommandGroup(const std::string& name, const std::string& description) {
+  CLI::App* group = application_.add_subcommand(name, description)->require_subcommand(1);
+  group->add_option("--store", store_url_, kStoreHelp)->type_name("URL")->check(RefuseEmptyValue);
+  return *group;
+}
+
+CLI::App& CommandLine::AddCommand(CLI::App& group, const std::string& name,
+                                  const std::string& description, std::function<Status()> run) {
+  CLI::App* command = group.add_subcommand(name, description);
   command->add_option("--store", store_url_, kStoreHelp)->type_name("URL")->check(RefuseEmptyValue);
   command
       ->add_option("--load-extension", sqlite_extensions_,

@@ -17,7 +17,13 @@ class CommandLine {
   // Adds a subcommand, to which the caller adds its options. `run` is called after parsing. An
   // error that it returns is printed, and selects the exit code.
   CLI::App& AddCommand(const std::string& name, const std::string& description,
+                       std::function<Status()> run) {
+    return AddCommand(application_, name, description, std::move(run));
+  }
+  // Likewise, inside a result of AddCommandGroup.
+  CLI::App& AddCommand(CLI::App& group, const std::string& name, const std::string& description,
                        std::function<Status()> run);
+  CLI::App& AddCommandGroup(const std::string& name, const std::string& description);
 
   // Logs each run of `command` for which `is_action` is null or returns true: those that change or
   // export something, as the admin API does.

@@ -21,6 +21,8 @@ void AddSettingsCommands(CommandLine& command_line);
 void AddActivityCommands(CommandLine& command_line);
 void AddChangesCommand(CommandLine& command_line);
 void AddNodesCommand(CommandLine& command_line);
+// key rotate, key destroy
+void AddKeyCommands(CommandLine& command_line);
 void AddBackupCommand(CommandLine& command_line);
 void AddUpgradeCommand(CommandLine& command_line);
 

@@ -42,6 +42,7 @@ int main(int argc, char** argv) {
   coldpage::AddSettingsCommands(command_line);
   coldpage::AddActivityCommands(command_line);
   coldpage::AddNodesCommand(command_line);
+  coldpage::AddKeyCommands(command_line);
   coldpage::AddBackupCommand(command_line);
   coldpage::AddUpgradeCommand(command_line);
   coldpage::AddServeCommand(command_line);

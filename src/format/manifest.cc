@@ -74,6 +74,12 @@ Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view databas
   if (!reader.ok() || magic != kManifestMagic || bytes.size() > kMaxManifestBytes) {
     return MakeCorruptError(database_name, "has an invalid header or size");
   }
+  if (format_version == kEncryptedFormatVersion) {
+    return MakeError(
+        StatusCode::kUnsupported,
+        "database {:?} is encrypted; set COLDPAGE_MASTER_KEY to the store's master key",
+        database_name);
+  }
   if (format_version > kNewestManifestFormatVersion) {
     return MakeError(StatusCode::kUnsupported,
                      "database {:?} has format version {}, but this build reads up to version {}",

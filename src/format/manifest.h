@@ -17,6 +17,9 @@ inline constexpr std::string_view kManifestMagic = "CPMF";
 inline constexpr uint32_t kManifestFormatVersion = 3;
 // See StoreFeatures::fences_old_releases.
 inline constexpr uint32_t kNewestManifestFormatVersion = 4;
+// Stands in place of the version in an encrypted object, so that every release without encryption
+// refuses its manifest. No plain manifest may have it. See keys/block_codec.h.
+inline constexpr uint32_t kEncryptedFormatVersion = 1001;
 inline constexpr int kMaxDeletedDatabaseCount = 64;
 inline constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
 inline constexpr int kMaxHistoryEpochCount = 256;

@@ -15,11 +15,11 @@ namespace {
 
 // Opening the cache deletes the files that do not survive a restart, as the next start would.
 Result<std::vector<uint64_t>> ScanCacheDirectory(const CacheOptions& options, bool erases_cache) {
-  ASSIGN_OR_RETURN(const auto cache,
-                   DiskCache::Open(GetSystemRuntime(), options.disk_directory, options.disk_bytes));
+  ASSIGN_OR_RETURN(const auto cache, DiskCache::Open(GetSystemRuntime(), options.disk_directory,
+                                                     options.disk_bytes, options.key_rings));
   if (erases_cache) {
     cache->Clear();
-    PreloadStore(options.disk_directory).Clear();
+    PreloadStore(options.disk_directory, options.key_rings).Clear();
   }
   // The caches ignore a failed unlink, as on a file system that has become read-only.
   const FileDescriptor directory(open(options.disk_directory.c_str(), O_RDONLY | O_CLOEXEC));
@@ -27,7 +27,7 @@ Result<std::vector<uint64_t>> ScanCacheDirectory(const CacheOptions& options, bo
     return MakeErrnoError("cannot delete files in cache directory " + options.disk_directory);
   }
   DatabaseIdSet database_ids = cache->ListDatabaseIds();
-  database_ids.merge(PreloadStore(options.disk_directory).ListDatabaseIds());
+  database_ids.merge(PreloadStore(options.disk_directory, options.key_rings).ListDatabaseIds());
   return std::vector<uint64_t>(database_ids.begin(), database_ids.end());
 }
 

@@ -15,7 +15,8 @@ Result<std::shared_ptr<TieredCache>> TieredCache::Open(Runtime& runtime,
                                                        const CacheOptions& options) {
   std::unique_ptr<DiskCache> disk;
   if (!options.disk_directory.empty()) {
-    ASSIGN_OR_RETURN(disk, DiskCache::Open(runtime, options.disk_directory, options.disk_bytes));
+    ASSIGN_OR_RETURN(disk, DiskCache::Open(runtime, options.disk_directory, options.disk_bytes,
+                                           options.key_rings));
     disk->SetMaxIndexBytes(std::max(options.memory_bytes / 8, kMinDiskIndexBytes));
   }
   return std::make_shared<TieredCache>(runtime, options, std::move(disk));

@@ -1,2 +1,2 @@
-coldpage_add_module(sqlite_file DEPENDENCIES coldpage_format
+coldpage_add_module(sqlite_file DEPENDENCIES coldpage_keys
   TEST_DEPENDENCIES coldpage_test_packed_database)

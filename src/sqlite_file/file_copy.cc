@@ -25,23 +25,14 @@ FileCopy::FileCopy(uint64_t max_memory_bytes, size_t concurrency)
     : max_memory_bytes_(CountFileChunks(max_memory_bytes) * kFileChunkBytes),
       concurrency_(concurrency) {}
 
-Status FileCopy::CreateTemporaryFile() {
-  std::error_code error;
-  std::string path = std::filesystem::temp_directory_path(error) / "coldpage-import-XXXXXX";
-  if (error) return MakeError(StatusCode::kIoError, "TMPDIR: {}", error.message());
-  temporary_file_ = FileDescriptor(mkostemp(path.data(), O_CLOEXEC));
-  if (temporary_file_.IsOpen() && unlink(path.c_str()) == 0) return {};
-  return MakeErrnoError(fmt::format("create {}", path));
-}
-
 Result<bool> FileCopy::CopyChangedChunks(const FileDescriptor& file) {
   struct stat status = {};
   if (fstat(file.get(), &status) != 0) return MakeErrnoError("stat file");
   const uint64_t previous_size = std::exchange(size_, status.st_size);
   std::atomic<bool> has_changed = size_ != previous_size;
   chunks_.resize(CountFileChunks(size_));
-  if (size_ > max_memory_bytes_ && !temporary_file_.IsOpen()) {
-    RETURN_IF_ERROR(CreateTemporaryFile());
+  if (size_ > max_memory_bytes_ && !temporary_file_) {
+    ASSIGN_OR_RETURN(temporary_file_, CreateTemporaryFile());
   }
   const auto copy_chunk = [&](size_t index) -> Status {
     const uint64_t offset = index * kFileChunkBytes;
@@ -54,7 +45,7 @@ Result<bool> FileCopy::CopyChangedChunks(const FileDescriptor& file) {
       chunks_[index].bytes = Bytes(std::move(bytes));
       return {};
     }
-    const Status written = WriteAt(temporary_file_, offset, bytes);
+    const Status written = temporary_file_->Write(offset, bytes);
     return written.ok() ? written : written.AddContext("copy to TMPDIR");
   };
   RETURN_IF_ERROR(RunInParallel(GetSystemRuntime(), chunks_.size(), concurrency_, copy_chunk));
@@ -67,7 +58,7 @@ Result<Bytes> FileCopy::ReadRange(uint64_t offset, size_t length) const {
   if (offset < max_memory_bytes_) {
     return chunks_[offset / kFileChunkBytes].bytes.Slice(offset % kFileChunkBytes, length);
   }
-  ASSIGN_OR_RETURN(std::string bytes, ReadAt(temporary_file_, offset, length));
+  ASSIGN_OR_RETURN(std::string bytes, temporary_file_->ReadRange(offset, length));
   return Bytes(std::move(bytes));
 }
 

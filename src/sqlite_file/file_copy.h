@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "keys/temporary_file.h"
 #include "util/bytes.h"
 #include "util/file_descriptor.h"
 #include "util/status.h"
@@ -29,13 +30,11 @@ class FileCopy {
     Bytes bytes;  // Empty if the chunk is in `temporary_file_`.
   };
 
-  Status CreateTemporaryFile();
-
   const uint64_t max_memory_bytes_;  // Whole chunks.
   const size_t concurrency_;
   uint64_t size_ = 0;
   std::vector<Chunk> chunks_;
-  FileDescriptor temporary_file_;
+  std::shared_ptr<TemporaryFile> temporary_file_;
 };
 
 }  // namespace coldpage

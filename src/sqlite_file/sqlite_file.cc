@@ -16,6 +16,7 @@
 #include "sqlite_file/scratch_directory.h"
 #include "sqlite_file/sqlite_file_reader.h"
 #include "sqlite_file/sqlite_locks.h"
+#include "sqlite_file/temporary_database.h"
 #include "sqlite_file/unlocked_copy.h"
 #include "sqlite_file/wal_pages.h"
 #include "util/file_io.h"
@@ -276,15 +277,12 @@ Status RunWithSqliteCopy(const std::string& path,
 
 Result<std::unique_ptr<PageSource>> CreateModifiedCopy(
     PageSource& pages, const std::function<Status(sqlite3*)>& modify) {
-  ScratchDirectory directory;
-  ASSIGN_OR_RETURN(const std::string path, directory.Create());
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file.IsOpen()) return MakeErrnoError(fmt::format("create {}", path));
+  ASSIGN_OR_RETURN(const std::shared_ptr<TemporaryFile> file, CreateTemporaryFile());
   for (PageNumber page_number = 1; page_number <= pages.GetPageCount(); ++page_number) {
     ASSIGN_OR_RETURN(const Bytes page, pages.ReadPage(page_number));
-    RETURN_IF_ERROR(WriteAt(file, uint64_t{page_number - 1} * page.size(), page.view()));
+    RETURN_IF_ERROR(file->Write(uint64_t{page_number - 1} * page.size(), page.view()));
   }
-  ASSIGN_OR_RETURN(const SqliteHandle connection, OpenConnection(path, SQLITE_OPEN_READWRITE));
+  ASSIGN_OR_RETURN(const SqliteHandle connection, OpenTemporaryConnection(file));
   const auto run_sql = [&](const char* sql) {
     const int code = sqlite3_exec(connection.get(), sql, nullptr, nullptr, nullptr);
     return code == SQLITE_OK ? Status() : MakeSqliteError(connection.get(), "change the copy");
@@ -292,7 +290,7 @@ Result<std::unique_ptr<PageSource>> CreateModifiedCopy(
   RETURN_IF_ERROR(run_sql("PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; BEGIN IMMEDIATE"));
   RETURN_IF_ERROR(modify(connection.get()));
   RETURN_IF_ERROR(run_sql("COMMIT"));
-  return CreateFileSource(std::move(file));
+  return OpenTemporaryPages(file);
 }
 
 }  // namespace coldpage

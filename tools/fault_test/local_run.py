@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+import secrets
 import shutil
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from fault_test.change_feed import FeedFollower
 from fault_test.handovers import run_handovers
 from fault_test.idle_phase import IdlePhase
 from fault_test.injector import Injector, LoadProcess
+from fault_test.key_rotations import KeyRotator
 from fault_test.local_clients import CliClient
 from fault_test.migrations import run_migrations
 from fault_test.observations import Violation
@@ -144,13 +146,23 @@ class LocalRun:
         self.print_phase("setup")
         setup_cli = CliClient(self.arguments.previous_build_directory
                               or self.arguments.build_directory)
+        names = self.tenants.get_loaded()
+        plain_names = names[::2] if self.arguments.encrypt else []
+        audit.create_tenants(setup_cli, self.recorder, plain_names)
+        if self.arguments.encrypt:
+            os.environ["COLDPAGE_MASTER_KEY"] = secrets.token_hex(32)
         for node in self.testbed.nodes:
             node.executable = setup_cli.executable
             self.testbed.start_node(node)
-        audit.create_tenants(setup_cli, self.recorder, self.tenants.get_loaded())
+        audit.create_tenants(setup_cli, self.recorder,
+                             [name for name in names if name not in plain_names])
+        rotator = self.arguments.encrypt and self.stack.enter_context(
+            contextlib.closing(KeyRotator(self.cli, names)))
         follower = self.stack.enter_context(contextlib.closing(
             FeedFollower(self.cli, is_upgrade=bool(self.arguments.previous_build_directory))))
         violations = self.inject_faults()
+        if rotator:
+            violations += rotator.check_tenants(self.testbed.rig.url)
         self.print_phase("cleanup")
         executor = self.stack.enter_context(ThreadPoolExecutor(2))
         idle_phase = executor.submit(self.prepare_idle_phase)  # Waiting would extend the cleanup.

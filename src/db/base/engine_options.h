@@ -11,8 +11,11 @@
 #include "db/base/store_format.h"
 #include "fleet/fleet_state.h"
 #include "pack/pack.h"
+#include "util/environment.h"
 
 namespace coldpage {
+
+class KeyStore;
 
 class Owner;
 struct EngineContext;
@@ -76,6 +79,10 @@ struct ProtocolLimits {
 struct EngineOptions {
   Runtime* runtime = &GetSystemRuntime();
   std::shared_ptr<ObjectStore> store;
+  // Unless `keys` is set, Engine::Create opens them with the master keys of this environment, if it
+  // has any, and replaces `store` by their decrypted store.
+  Environment key_environment = GetProcessVariable;
+  std::shared_ptr<KeyStore> keys;
   CacheOptions cache;
   FetchSchedulerOptions fetch;
   PackLimits pack_limits;

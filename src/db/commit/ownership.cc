@@ -1,5 +1,6 @@
 #include "db/commit/ownership.h"
 
+#include "db/commit/key_creation.h"
 #include "db/commit/release_requests.h"
 #include "util/log.h"
 #include "util/stop_flag.h"
@@ -290,6 +291,10 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
   if (!is_owner && IsReserved(manifest)) return nullptr;
   if (queue) queue->Close({StatusCode::kFenced, "the database has started a new epoch"});
   engine_.probe.Start();
+  // A new database has its key before its first upload.
+  if (engine_.options.keys && manifest.state() != Manifest::LIVE) {
+    RETURN_IF_ERROR(CreateDatabaseKey(engine_, manifest.database_name(), !latest->etag.empty()));
+  }
   const uint64_t epoch = manifest.epoch() + (is_owner && !request.starts_new_epoch ? 0 : 1);
   queue = std::make_shared<CommitQueue>(engine_, reader_, latest, identity, epoch);
   const MutexLock lock(mutex_);

@@ -6,6 +6,7 @@
 
 #include "db/commit/cleanup_markers.h"
 #include "format/keys.h"
+#include "keys/key_ring_cache.h"
 #include "util/checksum.h"
 #include "util/file_io.h"
 #include "util/log.h"
@@ -44,6 +45,7 @@ void ScheduleEarlierCleanups(EngineContext& engine, std::set<std::string> databa
 void EraseCachedBytes(EngineContext& engine, const std::vector<std::string>& database_names) {
   for (const std::string& name : database_names) {
     if (engine.preload_store) engine.preload_store->EraseDatabases({ComputeChecksum(name)});
+    if (const auto& key_rings = engine.options.cache.key_rings) key_rings->EraseRing(name);
   }
   if (!database_names.empty()) engine.cache->EraseDatabases(database_names);
 }

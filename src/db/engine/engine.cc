@@ -1,5 +1,6 @@
 #include "db/engine/engine.h"
 
+#include "db/base/key_store.h"
 #include "db/commit/cleanup_markers.h"
 #include "db/commit/feed_collector.h"
 #include "db/commit/release_requests.h"
@@ -67,6 +68,14 @@ Status ValidateOptions(const EngineOptions& options) {
 
 Result<std::unique_ptr<Engine>> Engine::Create(EngineOptions options) {
   RETURN_IF_ERROR(ValidateOptions(options));
+  if (!options.keys) {
+    ASSIGN_OR_RETURN(options.keys,
+                     KeyStore::Open(*options.runtime, options.store, options.key_environment));
+  }
+  if (options.keys) {
+    options.store = options.keys->GetDecryptedStore();
+    options.cache.key_rings = options.keys->GetRingCache();
+  }
   options.cache.disk_directory = MakeAbsolutePath(options.cache.disk_directory);
   ASSIGN_OR_RETURN(auto cache, TieredCache::Open(*options.runtime, options.cache));
   std::unique_ptr<Engine> engine(new Engine(std::move(options), std::move(cache)));
@@ -88,7 +97,8 @@ void Engine::OpenPreloadStore() {
   const EngineOptions& options = context_.options;
   if (options.cache.disk_directory.empty() || !options.lease || !options.lease->list_member_ids)
     return;
-  auto store = std::make_shared<PreloadStore>(options.cache.disk_directory);
+  auto store =
+      std::make_shared<PreloadStore>(options.cache.disk_directory, options.cache.key_rings);
   // Files of an earlier run would outlive the deletion of their databases.
   if (!options.preloads_indexes) return store->Clear();
   context_.cache->ReserveDiskBytes(store->GetUsedBytes());

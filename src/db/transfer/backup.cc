@@ -5,6 +5,7 @@
 #include "db/commit/manifest_writer.h"
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/catalog.h"
+#include "db/lifecycle/key_rotation.h"
 #include "db/manifest/backup_exclusion.h"
 #include "db/manifest/catalog_markers.h"
 #include "db/manifest/manifest_ancestry.h"
@@ -214,8 +215,17 @@ Status CheckSourceIsUnchanged(FetchScheduler& source, const Manifest& original) 
 
 }  // namespace
 
-Backup::Backup(Engine& source, FetchScheduler& destination, const BackupOptions& options)
-    : stores_{source.GetContext(), destination, options} {}
+Backup::Backup(Engine& source, FetchScheduler& destination, const BackupOptions& options,
+               KeyStore* destination_keys)
+    : stores_{source.GetContext(), destination, options}, destination_keys_(destination_keys) {
+  COLDPAGE_CHECK(!stores_.source.options.keys || destination_keys != nullptr);
+}
+
+Status Backup::CopyRingObjects(const std::string& ring_name,
+                               const std::function<Status()>& copy_objects) {
+  if (destination_keys_ == nullptr) return copy_objects();
+  return CopyWithKeys(stores_.source, *destination_keys_, ring_name, copy_objects);
+}
 
 Status Backup::CheckSourceIdentity() {
   ASSIGN_OR_RETURN(const std::string id, ReadOrCreateStoreId(stores_.source.scheduler));
@@ -253,12 +263,14 @@ Status Backup::Prepare() {
   if (!flags.ok() || (*flags & kHasChangeFeed) != 0) {
     RETURN_IF_ERROR(StopChangeFeed(stores_.destination));
   }
-  return stores_.source.scheduler.ListAll(
-      {.key = "fleet/"}, MakeBackupFetchOptions(), [&](const StoreResponse& page) {
-        return RunInParallel(stores_.source.runtime, page.objects.size(),
-                             BackupObjects::kConcurrency,
-                             [&](size_t index) { return stores_.CopyHint(page.objects[index]); });
-      });
+  return CopyRingObjects(std::string(kFleetRingName), [&] {
+    return stores_.source.scheduler.ListAll(
+        {.key = "fleet/"}, MakeBackupFetchOptions(), [&](const StoreResponse& page) {
+          return RunInParallel(stores_.source.runtime, page.objects.size(),
+                               BackupObjects::kConcurrency,
+                               [&](size_t index) { return stores_.CopyHint(page.objects[index]); });
+        });
+  });
 }
 
 Result<std::vector<std::string>> Backup::ListDatabaseNames(const NameShard& shard) const {
@@ -275,6 +287,15 @@ Result<std::vector<std::string>> Backup::ListDatabaseNames(const NameShard& shar
 }
 
 Result<bool> Backup::CopyDatabase(const std::string& database_name) {
+  Result<bool> is_copied = false;
+  RETURN_IF_ERROR(CopyRingObjects(database_name, [&] {
+    is_copied = CopyDatabaseObjects(database_name);
+    return is_copied.status();
+  }));
+  return is_copied;
+}
+
+Result<bool> Backup::CopyDatabaseObjects(const std::string& database_name) {
   for (int attempt_count = 1;; ++attempt_count) {
     Result<bool> result = TryCopyDatabase(database_name, attempt_count > 1);
     // An object can expire during the copy, a transfer can damage it, and another backup can run.

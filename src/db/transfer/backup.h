@@ -25,7 +25,9 @@ namespace coldpage {
 // Thread-safe after Prepare. Every function blocks.
 class Backup {
  public:
-  Backup(Engine& source, FetchScheduler& destination, const BackupOptions& options);
+  // If `source` has keys, `destination` must use the decrypted store of `destination_keys`.
+  Backup(Engine& source, FetchScheduler& destination, const BackupOptions& options,
+         KeyStore* destination_keys = nullptr);
 
   // Checks both stores, and copies the objects that belong to no database.
   Status Prepare();
@@ -38,12 +40,15 @@ class Backup {
 
  private:
   Status CheckSourceIdentity();
+  Status CopyRingObjects(const std::string& ring_name, const std::function<Status()>& copy_objects);
+  Result<bool> CopyDatabaseObjects(const std::string& database_name);
   Result<ManifestPointer> ReadAndFenceCopy(const std::string& database_name) const;
   Result<bool> TryCopyDatabase(const std::string& database_name, bool is_repeated);
   Result<ManifestPointer> WriteManifestCopy(const StoredManifest& previous, Manifest manifest,
                                             bool is_unfinished) const;
 
   BackupStores stores_;
+  KeyStore* const destination_keys_;
   StoreFeatures destination_features_;  // Set by Prepare.
 };
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "db/commit/engine_context.h"
 #include "util/file_descriptor.h"
 #include "util/fork_safety.h"
 #include "util/log.h"
@@ -213,6 +214,7 @@ Result<Engine*> GetOrCreateEngine(StoreSettings settings, bool checks_settings) 
   newest_created_engine =
       new CreatedEngine{key, settings, absolute_cache_directory, newest_created_engine};
   registered.settings = std::move(settings);
+  registered.store = engine->GetContext().options.store;  // Also closes the key store.
   registered.engine = std::move(engine);
   return registered.engine.get();
 }

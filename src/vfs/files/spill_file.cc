@@ -6,8 +6,6 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "util/file_io.h"
-
 namespace coldpage {
 namespace {
 
@@ -29,8 +27,8 @@ Status MakeFileError(std::string_view operation) {
   return is_full ? Status(StatusCode::kLimitExceeded, status.message()) : status;
 }
 
-Status WriteTemporaryFile(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
-  return WriteAt(file, offset, bytes).ok() ? Status() : MakeFileError("write a temporary file");
+Status WriteTemporaryFile(TemporaryFile& file, uint64_t offset, std::string_view bytes) {
+  return file.Write(offset, bytes).ok() ? Status() : MakeFileError("write a temporary file");
 }
 
 std::string GetDefaultDirectory() {
@@ -42,24 +40,21 @@ std::string GetDefaultDirectory() {
 }  // namespace
 
 Status SpillFile::Read(uint64_t offset, std::span<char> output) const {
-  if (!file_.IsOpen()) {
+  if (!file_) {
     memory_.copy(output.data(), output.size(), offset);
     return {};
   }
-  const Result<size_t> size = ReadAt(file_, offset, output);
-  if (!size.ok()) return MakeErrnoError("read a temporary file");
-  if (*size == output.size()) return {};
-  return {StatusCode::kIoError, "a temporary file is shorter than was written"};
+  return file_->Read(offset, output);
 }
 
 Status SpillFile::Write(uint64_t offset, std::string_view bytes) {
   const uint64_t previous_size = size_;
   if (offset + bytes.size() > size_) RETURN_IF_ERROR(SetSize(offset + bytes.size()));
-  if (!file_.IsOpen()) {
+  if (!file_) {
     std::memcpy(memory_.data() + offset, bytes.data(), bytes.size());
     return {};
   }
-  Status status = WriteTemporaryFile(file_, offset, bytes);
+  Status status = WriteTemporaryFile(*file_, offset, bytes);
   if (!status.ok()) RETURN_IF_ERROR(Resize(previous_size));
   return status;
 }
@@ -67,12 +62,12 @@ Status SpillFile::Write(uint64_t offset, std::string_view bytes) {
 Status SpillFile::Resize(uint64_t size) {
   // This must not fail, because SQLite empties its journal after the commit is saved.
   if (size == 0) {
-    file_ = FileDescriptor();
+    file_.reset();
     open_files_.TryResize(0);
     disk_bytes_.TryResize(0);
   }
   RETURN_IF_ERROR(SetSize(size));
-  if (file_.IsOpen() && ftruncate(file_.get(), static_cast<off_t>(size)) != 0) {
+  if (file_ && !file_->Resize(size).ok()) {
     return MakeFileError("resize a temporary file");
   }
   return {};
@@ -86,8 +81,7 @@ Status SpillFile::SetSize(uint64_t size) {
                      "the node's --temporary-limit",
                      space_->max_bytes);
   }
-  if (!file_.IsOpen() && size <= kMaxMemoryBytes &&
-      memory_bytes_.TryResize(GetCountedBytes(size))) {
+  if (!file_ && size <= kMaxMemoryBytes && memory_bytes_.TryResize(GetCountedBytes(size))) {
     memory_.resize(size);
     if (GetCountedBytes(size) < GetCountedBytes(size_)) memory_.shrink_to_fit();
   } else {
@@ -102,7 +96,7 @@ Status SpillFile::ReserveDiskSpace(uint64_t size) {
   if (!disk_bytes_.TryResize(GetCountedBytes(size))) {
     return MakeShareError(*space_->budgets.disk_bytes, "bytes for temporary files");
   }
-  return file_.IsOpen() ? Status() : MoveToDisk();
+  return file_ ? Status() : MoveToDisk();
 }
 
 Status SpillFile::MoveToDisk() {
@@ -114,8 +108,9 @@ Status SpillFile::MoveToDisk() {
   FileDescriptor file(mkostemp(path.data(), O_CLOEXEC));
   if (!file.IsOpen()) return MakeFileError("create a temporary file in " + directory);
   unlink(path.c_str());
-  RETURN_IF_ERROR(WriteTemporaryFile(file, 0, memory_));
-  file_ = std::move(file);
+  auto disk_file = std::make_unique<TemporaryFile>(std::move(file));
+  RETURN_IF_ERROR(WriteTemporaryFile(*disk_file, 0, memory_));
+  file_ = std::move(disk_file);
   std::string().swap(memory_);
   memory_bytes_.TryResize(0);
   return {};

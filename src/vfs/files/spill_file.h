@@ -5,8 +5,8 @@
 #include <span>
 #include <string>
 
+#include "keys/temporary_file.h"
 #include "util/bytes.h"
-#include "util/file_descriptor.h"
 #include "util/resource_budget.h"
 #include "util/status.h"
 
@@ -59,7 +59,7 @@ class SpillFile {
   ResourceReservation open_files_{space_->budgets.open_files, space_->tenant};
   uint64_t size_ = 0;
   std::string memory_;  // Empty once `file_` is open.
-  FileDescriptor file_;
+  std::unique_ptr<TemporaryFile> file_;
 };
 
 }  // namespace coldpage

@@ -1,0 +1,33 @@
+# Encryption below the formats, in blocks
+
+## Problem
+
+Whoever could read the bucket or a cache disk could read every tenant, and a purge did not reach a versioned bucket's old objects.
+Tenant bytes reach the store through a dozen writers: manifests, groups, segments, the archive, boot hints, parts, sections, bundles,
+the hydration copy, page checksums and backups. Most are read by range, and several are copies of others.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Encrypt each frame, segment, section and log record after its compression | Not built. It decrypts only the frames that SQLite reads, but every writer and reader needs the key, a new writer can forget it, and a rotation changes every checksum and so every manifest copy |
+| Encrypt whole objects in an `ObjectStore` | Rejected. A range could not be read |
+| **An `ObjectStore` that encrypts blocks of 4 KiB, each with its key's id and salt** | Chosen. One place covers every present and future object, and a rotation replaces an object by the same plaintext, so no reference changes |
+| Blocks with one header for the object | Rejected. A range would need the header first, or the manifest would need each object's salt |
+| AES-OCB | `openssl speed` decrypted 4 KiB blocks at 3.0 GB/s against GCM's 2.7, which does not justify a mode that FIPS lacks |
+
+## Decisions
+
+- **A rotation keeps the earlier keys in the ring.** Removing one would need a proof that no process still writes with it. Once the objects
+  are rewritten, it protects nothing in the store. Only a destruction removes keys, behind two purges: the first leaves a tombstone
+  without data, and the second fences every writer that lacks the tombstone's new key.
+- **A failed block reads as zeros.** Every stored byte is already under a checksum, which is inside the ciphertext. So retries, the
+  fallback from hints, `verify` and the repair by a backup all work unchanged. An error of its own would have needed a case in each.
+- **A range starts where a block would, in a plain object too.** The first bytes of the reply then show the encoding, so a reader needs no
+  notice that a rotation has encrypted the object since. An expiry of that knowledge was rejected, because it depends on timing.
+- **A plain PUT checks the ring afterwards.** A check before it would leave an upload that is in flight plain in a database that refuses plaintext.
+- **The manifest gets its new key by a barrier**, which fails no transaction. A busy owner can starve barriers, so a writer also rereads its ring every 2 s.
+- **Each copy of a cold manifest request has its own ring request.** One shared request would put the store's unhedged tail into round 1.
+- **Cache files use the database's key, which is never on the disk.** A key from the branch key would keep a restarted node's first wakes at one round,
+  but a destruction would not reach a stopped node's disk. A preloaded node has the rings in memory.
+- **A fork is encrypted again** with its own key. Sharing its source's keys would make a destruction miss, or break, the fork.

@@ -1,0 +1,246 @@
+#include "db/base/key_store.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "db/base/confirmed_read.h"
+#include "keys/encrypted_store.h"
+#include "util/checksum.h"
+#include "util/checksummed_payload.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::string_view kBranchKeyPrefix = "keys/branch/";
+constexpr uint64_t kBranchKeyLayoutVersion = 1;
+constexpr int kMaxRingUpdateCount = 32;
+
+FetchOptions MakeKeyFetchOptions() {
+  return {.context = {.priority = Priority::kLarge, .reason = "keys"}};
+}
+
+std::string GetBranchObjectKey(const MasterKey& master_key) {
+  return fmt::format("{}{:016x}", kBranchKeyPrefix, ComputeChecksum(master_key.GetIdentifier()));
+}
+
+// The reader's first string is the master key's identifier, and the rest is the wrapped key.
+Result<std::string> ReadBranchObject(FetchScheduler& scheduler, const std::string& object_key) {
+  const auto is_intact = [](std::string_view bytes) {
+    return OpenChecksummedPayload(bytes, kBranchKeyLayoutVersion).ok();
+  };
+  ASSIGN_OR_RETURN(const StoreResponse response,
+                   ReadConfirmedObject(scheduler, object_key, MakeKeyFetchOptions(), is_intact));
+  const ByteReader payload = OpenChecksummedPayload(response.body.view(), kBranchKeyLayoutVersion);
+  if (payload.ok()) return std::string(payload.GetRemaining());
+  return MakeError(StatusCode::kCorrupt,
+                   "the key object {} is damaged; copy it from a backup of the key store",
+                   object_key);
+}
+
+// Returns kNotFound only if the object is missing.
+Result<BranchKey> ReadBranchKey(FetchScheduler& scheduler, MasterKey& master_key) {
+  ASSIGN_OR_RETURN(const std::string payload,
+                   ReadBranchObject(scheduler, GetBranchObjectKey(master_key)));
+  ByteReader reader(payload);
+  reader.ReadLengthPrefixed();
+  BranchKey branch_key{.id = reader.ReadFixed<uint64_t>()};
+  const Result<std::string> secret = master_key.UnwrapKey(reader.GetRemaining());
+  if (secret.ok() && secret->size() == branch_key.secret.size()) {
+    std::ranges::copy(*secret, branch_key.secret.begin());
+    return branch_key;
+  }
+  const StatusCode code = secret.status().code();
+  return MakeError(secret.ok() || code == StatusCode::kNotFound ? StatusCode::kUnsupported : code,
+                   "master key {} cannot unwrap the store's branch key: {}",
+                   master_key.GetIdentifier(),
+                   secret.ok() ? "it has another size" : secret.status().message());
+}
+
+// Returns nullopt if the credentials allow only reads.
+Result<std::optional<BranchKey>> CreateBranchKey(FetchScheduler& scheduler, MasterKey& master_key) {
+  ASSIGN_OR_RETURN(const std::string wrapped_key,
+                   master_key.WrapKey(GenerateRandomBytes(sizeof(SecretKey))));
+  std::string payload;
+  AppendLengthPrefixed(payload, master_key.GetIdentifier());
+  payload += GenerateRandomBytes(sizeof(BranchKey::id)) + wrapped_key;
+  const Result<StoreResponse> response =
+      scheduler.Execute({.method = StoreMethod::kPut,
+                         .key = GetBranchObjectKey(master_key),
+                         .if_none_match = "*",
+                         .body = Bytes(PrependChecksum(payload, kBranchKeyLayoutVersion))},
+                        MakeKeyFetchOptions());
+  if (response.status().code() == StatusCode::kPermissionDenied) return std::nullopt;
+  if (response.status().code() != StatusCode::kPreconditionFailed) RETURN_IF_ERROR(response);
+  ASSIGN_OR_RETURN(const BranchKey branch_key, ReadBranchKey(scheduler, master_key));
+  return branch_key;
+}
+
+std::vector<BranchKey> ListPresentKeys(const std::vector<std::optional<BranchKey>>& branch_keys) {
+  std::vector<BranchKey> present_keys;
+  for (const std::optional<BranchKey>& key : branch_keys) {
+    if (key) present_keys.push_back(*key);
+  }
+  return present_keys;
+}
+
+}  // namespace
+
+KeyStore::KeyStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
+                   std::shared_ptr<ObjectStore> key_store,
+                   std::vector<std::shared_ptr<MasterKey>> master_keys)
+    : raw_store_(std::move(store)),
+      key_store_(std::move(key_store)),
+      scheduler_(runtime, key_store_),
+      master_keys_(std::move(master_keys)) {}
+
+Result<std::shared_ptr<KeyStore>> KeyStore::Open(Runtime& runtime,
+                                                 std::shared_ptr<ObjectStore> store,
+                                                 const Environment& environment) {
+  std::vector<std::shared_ptr<MasterKey>> master_keys;
+  for (const char* name : {"COLDPAGE_MASTER_KEY", "COLDPAGE_SECONDARY_MASTER_KEY"}) {
+    if (const std::string value = environment(name); !value.empty()) {
+      ASSIGN_OR_RETURN(master_keys.emplace_back(), OpenMasterKey(name, value));
+    }
+  }
+  const std::string key_store_url = environment("COLDPAGE_KEY_STORE");
+  if (environment("COLDPAGE_MASTER_KEY").empty()) {
+    if (master_keys.empty() && key_store_url.empty()) return nullptr;
+    return Status(StatusCode::kInvalidArgument,
+                  "COLDPAGE_SECONDARY_MASTER_KEY and COLDPAGE_KEY_STORE require "
+                  "COLDPAGE_MASTER_KEY, without which new databases would not be encrypted");
+  }
+  Result<std::shared_ptr<ObjectStore>> key_store = store;
+  if (!key_store_url.empty()) {
+    // Each wake sends as many requests to it as for the manifest.
+    constexpr size_t kIdleKeyConnectionCount = 16;
+    key_store = OpenObjectStore(key_store_url, {.idle_connection_count = kIdleKeyConnectionCount});
+    if (!key_store.ok()) return key_store.status().AddContext("COLDPAGE_KEY_STORE");
+  }
+  std::shared_ptr<KeyStore> keys(
+      new KeyStore(runtime, std::move(store), *std::move(key_store), std::move(master_keys)));
+  RETURN_IF_ERROR(keys->OpenBranchKeys());
+  return keys;
+}
+
+Result<std::shared_ptr<KeyStore>> KeyStore::OpenBackup(std::shared_ptr<ObjectStore> store) const {
+  std::shared_ptr<KeyStore> keys(new KeyStore(scheduler_.GetRuntime(), store, store, master_keys_));
+  if (const Status status = keys->OpenBranchKeys(); !status.ok()) {
+    return status.AddContext("the destination");
+  }
+  return keys;
+}
+
+Status KeyStore::OpenBranchKeys() {
+  for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
+    const Result<BranchKey> branch_key = ReadBranchKey(scheduler_, *master_key);
+    if (branch_key.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(branch_key);
+    branch_keys_.push_back(branch_key.ok() ? std::optional(*branch_key) : std::nullopt);
+  }
+  if (ListPresentKeys(branch_keys_).empty()) RETURN_IF_ERROR(CheckHasNoOtherMasterKey());
+  // A secondary key can become the primary one of other processes while this one runs.
+  for (size_t index = 0; index < master_keys_.size(); ++index) {
+    if (branch_keys_[index]) continue;
+    ASSIGN_OR_RETURN(branch_keys_[index], CreateBranchKey(scheduler_, *master_keys_[index]));
+  }
+  decrypted_store_ = std::make_shared<EncryptedStore>(
+      scheduler_.GetRuntime(), raw_store_, key_store_, ListPresentKeys(branch_keys_), rings_);
+  return {};
+}
+
+Status KeyStore::CheckHasNoOtherMasterKey() {
+  ASSIGN_OR_RETURN(
+      const StoreResponse page,
+      ReadConfirmedPage(scheduler_,
+                        {.method = StoreMethod::kList, .key = std::string(kBranchKeyPrefix)},
+                        MakeKeyFetchOptions(), nullptr));
+  std::vector<std::string> identifiers;
+  for (const ListedObject& object : page.objects) {
+    // Another process with the same key can have started at the same time.
+    for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
+      if (object.key == GetBranchObjectKey(*master_key)) return {};
+    }
+    ASSIGN_OR_RETURN(const std::string payload, ReadBranchObject(scheduler_, object.key));
+    identifiers.emplace_back(ByteReader(payload).ReadLengthPrefixed());
+  }
+  if (identifiers.empty()) return {};
+  return MakeError(
+      StatusCode::kUnsupported,
+      "COLDPAGE_MASTER_KEY is the wrong key: it is {}, but the store is encrypted with "
+      "{}. To change keys, also set COLDPAGE_SECONDARY_MASTER_KEY to the store's key",
+      master_keys_.front()->GetIdentifier(), fmt::join(identifiers, " or "));
+}
+
+Result<KeyStore::StoredRing> KeyStore::ReadStoredRing(const std::string& ring_name) {
+  const auto decode_ring = [&](std::string_view bytes) {
+    return DecodeKeyRing(bytes, ring_name, ListPresentKeys(branch_keys_));
+  };
+  const Result<StoreResponse> response =
+      ReadConfirmedObject(scheduler_, GetKeyRingKey(ring_name), MakeKeyFetchOptions(),
+                          [&](std::string_view bytes) { return decode_ring(bytes).ok(); });
+  if (response.status().code() == StatusCode::kNotFound) return StoredRing();
+  RETURN_IF_ERROR(response);
+  ASSIGN_OR_RETURN(KeyRing ring, decode_ring(response->body.view()));
+  return StoredRing{std::move(ring), response->etag};
+}
+
+Result<KeyRing> KeyStore::ReadRing(const std::string& ring_name) {
+  ASSIGN_OR_RETURN(StoredRing stored, ReadStoredRing(ring_name));
+  return std::move(stored.ring);
+}
+
+Result<KeyRing> KeyStore::UpdateRing(const std::string& ring_name, const RingEdit& edit) {
+  const std::optional<BranchKey>& branch_key = branch_keys_.front();
+  if (!branch_key) {
+    return Status(StatusCode::kPermissionDenied, "the key store refused to store a branch key");
+  }
+  Runtime& runtime = scheduler_.GetRuntime();
+  for (int attempt_count = 0; attempt_count < kMaxRingUpdateCount; ++attempt_count) {
+    ASSIGN_OR_RETURN(const StoredRing stored, ReadStoredRing(ring_name));
+    KeyRing ring = stored.ring;
+    RETURN_IF_ERROR(edit(ring));
+    if (!ring.IsEncrypted()) return ring;
+    ring.branch_key_id = branch_key->id;
+    if (ring != stored.ring) {
+      if (!is_probed_) RETURN_IF_ERROR(ProbeConditionalWrites(scheduler_));
+      is_probed_ = true;
+      ++ring.version;
+      const Result<StoreResponse> response =
+          scheduler_.Execute({.method = StoreMethod::kPut,
+                              .key = GetKeyRingKey(ring_name),
+                              .if_match = stored.etag,
+                              .if_none_match = stored.etag.empty() ? "*" : "",
+                              .body = Bytes(EncodeKeyRing(ring, ring_name, *branch_key))},
+                             MakeKeyFetchOptions());
+      if (response.status().code() == StatusCode::kPreconditionFailed) continue;
+      RETURN_IF_ERROR(response);
+    }
+    rings_->EraseRing(ring_name);
+    rings_->InsertRing({ring_name, ring, runtime.GetTime()}, runtime.GetTime());
+    return ring;
+  }
+  return MakeError(StatusCode::kBusy, "other processes keep changing the keys of database {:?}",
+                   ring_name);
+}
+
+Status KeyStore::CreateRing(const std::string& database_name, bool has_plain_objects) {
+  const auto add_first_key = [](bool allows_plaintext, KeyRing& ring) {
+    if (ring.IsEncrypted()) return Status();
+    ring.AddRandomKey();
+    ring.state = allows_plaintext ? KeyRing::State::kEncrypting : KeyRing::State::kComplete;
+    return Status();
+  };
+  if (!has_fleet_ring_) {
+    RETURN_IF_ERROR(UpdateRing(std::string(kFleetRingName), std::bind_front(add_first_key, true)));
+    has_fleet_ring_ = true;
+  }
+  return UpdateRing(database_name, std::bind_front(add_first_key, has_plain_objects)).status();
+}
+
+Status MakeMissingMasterKeyError() {
+  return {StatusCode::kInvalidArgument,
+          "COLDPAGE_MASTER_KEY is not set; set it to the store's master key, or for the first "
+          "time to the output of `openssl rand -hex 32`"};
+}
+
+}  // namespace coldpage

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "fetch/fetch_scheduler.h"
+#include "keys/key_ring_cache.h"
+#include "keys/master_key.h"
+#include "util/environment.h"
+
+namespace coldpage {
+
+// The wrapped keys of one store, and the branch keys that this process has unwrapped. Thread-safe.
+// Every function that returns a Status or Result blocks.
+class KeyStore {
+ public:
+  using RingEdit = std::function<Status(KeyRing&)>;
+
+  // Opens the keys of `store`. Returns null if `environment` has no COLDPAGE_MASTER_KEY.
+  static Result<std::shared_ptr<KeyStore>> Open(Runtime& runtime,
+                                                std::shared_ptr<ObjectStore> store,
+                                                const Environment& environment);
+  // Opens the keys of the backup `store`, which it holds itself, with the same master keys.
+  Result<std::shared_ptr<KeyStore>> OpenBackup(std::shared_ptr<ObjectStore> store) const;
+
+  // The store as plaintext, and as it is.
+  const std::shared_ptr<ObjectStore>& GetDecryptedStore() const { return decrypted_store_; }
+  const std::shared_ptr<ObjectStore>& GetRawStore() const { return raw_store_; }
+  const std::shared_ptr<KeyRingCache>& GetRingCache() const { return rings_; }
+
+  Result<KeyRing> ReadRing(const std::string& ring_name);
+  // Applies `edit`, again after each conflict. Stores the result under the primary master key,
+  // unless it has no keys or nothing changes.
+  Result<KeyRing> UpdateRing(const std::string& ring_name, const RingEdit& edit);
+  // Gives a database its first key, unless it has one. Also the fleet-wide state, in that case.
+  Status CreateRing(const std::string& database_name, bool has_plain_objects);
+
+ private:
+  struct StoredRing {
+    KeyRing ring;
+    std::string etag;
+  };
+
+  KeyStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
+           std::shared_ptr<ObjectStore> key_store,
+           std::vector<std::shared_ptr<MasterKey>> master_keys);
+
+  Status OpenBranchKeys();
+  Status CheckHasNoOtherMasterKey();
+  Result<StoredRing> ReadStoredRing(const std::string& ring_name);
+
+  const std::shared_ptr<ObjectStore> raw_store_;
+  const std::shared_ptr<ObjectStore> key_store_;
+  FetchScheduler scheduler_;                                   // For `key_store_`.
+  const std::vector<std::shared_ptr<MasterKey>> master_keys_;  // The primary one first.
+  std::vector<std::optional<BranchKey>> branch_keys_;  // Likewise. Missing in a read-only store.
+  const std::shared_ptr<KeyRingCache> rings_ = std::make_shared<KeyRingCache>();
+  std::shared_ptr<ObjectStore> decrypted_store_;
+  std::atomic<bool> has_fleet_ring_ = false;
+  std::atomic<bool> is_probed_ = key_store_ == raw_store_;  // Every writer probes the latter.
+};
+
+// Returns the error of an operation that needs a KeyStore, in a process without one.
+Status MakeMissingMasterKeyError();
+
+}  // namespace coldpage

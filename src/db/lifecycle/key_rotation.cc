@@ -1,0 +1,264 @@
+// A rotation:
+//  1. Add a key to the ring. Earlier keys stay, so no reader or writer needs to know.
+//  2. Have the manifest written with it. Every later writer then has the key.
+//  3. Replace each other object by the same plaintext under that key, if its ETag is unchanged, so
+//     that no deleted object returns.
+//  4. Mark the ring as complete, which refuses plaintext from then on.
+
+#include "db/lifecycle/key_rotation.h"
+
+#include <algorithm>
+
+#include "db/base/confirmed_read.h"
+#include "db/commit/key_creation.h"
+#include "db/commit/time_barrier.h"
+#include "db/manifest/manifest_store.h"
+#include "fetch/retry_policy.h"
+#include "format/keys.h"
+#include "keys/block_codec.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kReencryptionConcurrency = 8;
+constexpr int kMaxReencryptionAttemptCount = 10;
+// Two replies of this size are not damaged in the same way.
+constexpr uint64_t kMinRereadOnceBytes = kMiB;
+constexpr Duration kManifestRewriteTimeout = std::chrono::seconds(30);
+constexpr Duration kManifestRewriteDelay = std::chrono::milliseconds(100);
+
+FetchOptions MakeRotationFetchOptions(uint64_t expected_bytes = 0) {
+  return {.context = {.priority = Priority::kBackground, .reason = "key rotation"},
+          .expected_bytes = expected_bytes};
+}
+
+// Brings the objects of one ring to its current key.
+class Reencryptor {
+ public:
+  Reencryptor(EngineContext& engine, KeyStore& keys, std::string ring_name, KeyRing ring)
+      : engine_(engine),
+        keys_(keys),
+        raw_store_(engine.runtime, keys.GetRawStore()),
+        ring_name_(std::move(ring_name)),
+        ring_(std::move(ring)) {}
+
+  // The manifest of a store with writers changes only by a write of the protocol.
+  Status RewriteManifest() {
+    const TimePoint deadline = engine_.runtime.GetTime() + kManifestRewriteTimeout;
+    for (;; engine_.runtime.SleepFor(kManifestRewriteDelay)) {
+      ASSIGN_OR_RETURN(const bool is_current, HasCurrentKey(GetManifestKey(ring_name_)));
+      if (is_current) return {};
+      ASSIGN_OR_RETURN(const ManifestPointer stored,
+                       ReadManifest(engine_.scheduler, ring_name_, Priority::kLarge));
+      Status status = WriteBarrier(engine_, *stored).status();
+      if (status.code() != StatusCode::kPreconditionFailed && !IsTransientError(status.code())) {
+        return status;
+      }
+      if (engine_.runtime.GetTime() > deadline) {
+        return MakeError(StatusCode::kBusy,
+                         "a writer keeps replacing the manifest of database {:?} without its new "
+                         "key; check that every process has COLDPAGE_MASTER_KEY",
+                         ring_name_);
+      }
+    }
+  }
+
+  Status RewriteObjects() {
+    const std::string prefix =
+        ring_name_ == kFleetRingName ? ring_name_ : GetDatabasePrefix(ring_name_);
+    RETURN_IF_ERROR(ListConfirmedPages(
+        raw_store_, {.key = prefix}, MakeRotationFetchOptions(), nullptr,
+        [&](const StoreResponse& page) {
+          return RunInParallel(engine_.runtime, page.objects.size(), kReencryptionConcurrency,
+                               [&](size_t index) { return RewriteObject(page.objects[index]); });
+        }));
+    const auto mark_complete = [&](KeyRing& ring) {
+      if (ring.IsEncrypted() && ring.keys.back() == ring_.keys.back()) {
+        ring.state = KeyRing::State::kComplete;
+      }
+      return Status();
+    };
+    return keys_.UpdateRing(ring_name_, mark_complete).status();
+  }
+
+ private:
+  // A key that this ring lacks is that of a later rotation.
+  bool IsCurrentKey(std::optional<KeyId> key_id) const {
+    return key_id == ring_.keys.back().id || (key_id && ring_.FindKey(key_id) == nullptr);
+  }
+
+  Result<bool> HasCurrentKey(const std::string& object_key) {
+    const Result<StoreResponse> header = raw_store_.Execute(
+        {.key = object_key, .range = {{0, kBlockHeaderBytes}}}, MakeRotationFetchOptions());
+    if (header.status().code() == StatusCode::kNotFound) return true;
+    if (header.status().code() == StatusCode::kOutOfRange) return false;
+    RETURN_IF_ERROR(header);
+    return IsCurrentKey(ParseKeyId(header->body.view()));
+  }
+
+  Status RewriteObject(const ListedObject& object) {
+    for (int attempt_count = 1;; ++attempt_count) {
+      ASSIGN_OR_RETURN(const bool is_current, HasCurrentKey(object.key));
+      Status status = is_current ? Status() : TryRewriteObject(object);
+      if (status.code() == StatusCode::kNotFound) return {};
+      if (status.code() != StatusCode::kPreconditionFailed ||
+          attempt_count == kMaxReencryptionAttemptCount) {
+        return status;
+      }
+    }
+  }
+
+  Status TryRewriteObject(const ListedObject& object) {
+    ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                     engine_.bulk_memory.ReserveBytes(3 * object.size));
+    DecryptedBlocks blocks;
+    // Plaintext has no tag, so only equal replies show that it is undamaged.
+    uint64_t previous_checksum = 0;
+    const auto is_intact = [&](std::string_view bytes) {
+      blocks = DecryptBlocks(ring_, object.key, bytes, 0, bytes.size());
+      if (blocks.is_authentic || bytes.size() < kMinRereadOnceBytes) return blocks.is_authentic;
+      const uint64_t checksum = ComputeChecksum(bytes);
+      return std::exchange(previous_checksum, checksum) == checksum;
+    };
+    ASSIGN_OR_RETURN(const StoreResponse stored,
+                     ReadConfirmedObject(raw_store_, object.key,
+                                         MakeRotationFetchOptions(object.size), is_intact));
+    const std::optional<KeyId> key_id = ParseKeyId(stored.body.view());
+    if (IsCurrentKey(key_id)) return {};
+    if (!key_id && ring_.AllowsPlaintext()) {
+      blocks.plaintext = stored.body;
+    } else if (!blocks.is_authentic) {
+      // A damaged hint is ignored by its readers, and replaced by its next writer.
+      if (ring_name_ == kFleetRingName || !ParseObjectKey(ring_name_, object.key)) return {};
+      return MakeError(StatusCode::kCorrupt,
+                       "object {} {}; `coldpage verify` shows whether a version needs it",
+                       object.key,
+                       key_id ? "fails authentication"
+                              : "is not encrypted, so only a rotation with --force accepts it");
+    }
+    return raw_store_
+        .Execute({.method = StoreMethod::kPut,
+                  .key = object.key,
+                  .if_match = stored.etag,
+                  .body = EncryptObject(ring_.keys.back(), object.key, blocks.plaintext.view())},
+                 MakeRotationFetchOptions())
+        .status();
+  }
+
+  EngineContext& engine_;
+  KeyStore& keys_;
+  FetchScheduler raw_store_;
+  const std::string ring_name_;
+  const KeyRing ring_;
+};
+
+Result<KeyRing> AddKeyToRing(KeyStore& keys, const std::string& ring_name, bool accepts_plaintext) {
+  return keys.UpdateRing(ring_name, [&](KeyRing& ring) {
+    if (ring.IsEncrypted()) ring.AddRandomKey();
+    if (accepts_plaintext) ring.state = KeyRing::State::kEncrypting;
+    return Status();
+  });
+}
+
+}  // namespace
+
+Status RotateDatabaseKey(Engine& engine, const std::string& database_name, bool accepts_plaintext) {
+  EngineContext& context = engine.GetContext();
+  if (!context.options.keys) return MakeMissingMasterKeyError();
+  KeyStore& keys = *context.options.keys;
+  RETURN_IF_ERROR(ValidateDatabaseName(database_name));
+  if (accepts_plaintext) RETURN_IF_ERROR(AddKeyToRing(keys, database_name, true));
+  // This also refuses a database whose key is missing, before it would get another.
+  ASSIGN_OR_RETURN(const ManifestPointer stored,
+                   ReadManifest(context.scheduler, database_name, Priority::kLarge));
+  if (stored->manifest.state() == Manifest::ABSENT) return CheckIsLive(stored->manifest);
+  if (stored->manifest.owner().id() == kBackupOwnerId) {
+    return {StatusCode::kInvalidArgument,
+            "the store is a backup; rotate the keys of its source, and run the backup again"};
+  }
+  ASSIGN_OR_RETURN(KeyRing ring, AddKeyToRing(keys, database_name, false));
+  if (!ring.IsEncrypted()) {
+    RETURN_IF_ERROR(CreateDatabaseKey(context, database_name, /*has_plain_objects=*/true));
+    ASSIGN_OR_RETURN(ring, keys.ReadRing(database_name));
+  }
+  Reencryptor reencryptor(context, keys, database_name, std::move(ring));
+  RETURN_IF_ERROR(reencryptor.RewriteManifest());
+  return reencryptor.RewriteObjects();
+}
+
+Status RotateFleetKey(Engine& engine) {
+  EngineContext& context = engine.GetContext();
+  if (!context.options.keys) return MakeMissingMasterKeyError();
+  const std::string ring_name(kFleetRingName);
+  ASSIGN_OR_RETURN(KeyRing ring, AddKeyToRing(*context.options.keys, ring_name, false));
+  if (!ring.IsEncrypted()) return {};
+  return Reencryptor(context, *context.options.keys, ring_name, std::move(ring)).RewriteObjects();
+}
+
+Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& database_name) {
+  EngineContext& context = engine.GetContext();
+  if (!context.options.keys) return MakeMissingMasterKeyError();
+  KeyStore& keys = *context.options.keys;
+  RETURN_IF_ERROR(ValidateDatabaseName(database_name));
+  ASSIGN_OR_RETURN(const ManifestPointer stored,
+                   ReadReplaceableManifest(context.scheduler, database_name));
+  ASSIGN_OR_RETURN(const KeyRing first_ring, keys.ReadRing(database_name));
+  if (!first_ring.IsEncrypted()) {
+    if (stored->etag.empty()) return CheckIsLive(stored->manifest);
+    return MakeError(StatusCode::kInvalidArgument,
+                     "database {0:?} is not encrypted, so it has no key; `coldpage delete {0} "
+                     "--purge` erases it",
+                     database_name);
+  }
+  // The name's tombstone needs a key that has encrypted no data, so the first purge precedes it.
+  // The second fences every writer that does not have it.
+  ASSIGN_OR_RETURN(const PurgeReport first_report, PurgeDatabase(engine, database_name, true));
+  ASSIGN_OR_RETURN(const KeyRing ring, AddKeyToRing(keys, database_name, false));
+  ASSIGN_OR_RETURN(PurgeReport report, PurgeDatabase(engine, database_name, true));
+  report.deleted_object_count += first_report.deleted_object_count;
+  report.deleted_bytes += first_report.deleted_bytes;
+  RETURN_IF_ERROR(keys.UpdateRing(database_name, [&](KeyRing& current_ring) {
+    for (const DataKey& key : ring.keys) {
+      if (key != ring.keys.back()) current_ring.DestroyKey(key.id);
+    }
+    if (current_ring.IsEncrypted() && current_ring.keys.back() == ring.keys.back()) {
+      current_ring.state = KeyRing::State::kComplete;
+    }
+    return Status();
+  }));
+  // The nodes drop their copies of the ring.
+  RETURN_IF_ERROR(context.deletion_log.AppendName(database_name));
+  return report;
+}
+
+Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::string& ring_name,
+                    const std::function<Status()>& copy_objects) {
+  ASSIGN_OR_RETURN(const KeyRing original, source.options.keys->ReadRing(ring_name));
+  if (!original.IsEncrypted()) return copy_objects();
+  ASSIGN_OR_RETURN(KeyRing copy, destination.UpdateRing(ring_name, [&](KeyRing& ring) {
+    // A destruction creates a key, so an outdated source cannot bring a destroyed one back.
+    for (const DataKey& key : original.keys) {
+      if (ring.FindKey(key.id) == nullptr &&
+          std::ranges::count(ring.destroyed_key_ids, key.id) == 0) {
+        ring.SetCurrentKey(key);
+      }
+    }
+    return Status();
+  }));
+  RETURN_IF_ERROR(copy_objects());
+  if (copy.state != KeyRing::State::kComplete) {
+    RETURN_IF_ERROR(Reencryptor(source, destination, ring_name, copy).RewriteObjects());
+  }
+  if (std::ranges::none_of(original.destroyed_key_ids,
+                           [&](KeyId id) { return copy.FindKey(id); })) {
+    return {};
+  }
+  const auto destroy_keys = [&](KeyRing& ring) {
+    for (const KeyId key_id : original.destroyed_key_ids) ring.DestroyKey(key_id);
+    return Status();
+  };
+  return destination.UpdateRing(ring_name, destroy_keys).status();
+}
+
+}  // namespace coldpage

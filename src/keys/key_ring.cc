@@ -1,0 +1,103 @@
+#include "keys/key_ring.h"
+
+#include <algorithm>
+
+#include "format/keys.h"
+#include "util/checksummed_payload.h"
+
+namespace coldpage {
+namespace {
+
+constexpr uint64_t kKeyRingLayoutVersion = 1;
+
+std::string GetRingContext(std::string_view ring_name) {
+  return fmt::format("key ring {}", ring_name);
+}
+
+}  // namespace
+
+const DataKey* KeyRing::FindKey(std::optional<KeyId> key_id) const {
+  const auto found = std::find_if(keys.rbegin(), keys.rend(),
+                                  [&](const DataKey& key) { return key.id == key_id; });
+  return found == keys.rend() ? nullptr : &*found;
+}
+
+void KeyRing::SetCurrentKey(const DataKey& key) {
+  if (IsEncrypted() && keys.back() == key) return;
+  std::erase(keys, key);
+  keys.push_back(key);
+  state = std::min(state, State::kRotating);
+}
+
+void KeyRing::AddRandomKey() {
+  KeyId key_id = 0;
+  do {
+    key_id = ByteReader(GenerateRandomBytes(sizeof(key_id))).ReadFixed<KeyId>();
+  } while (FindKey(key_id) != nullptr || std::ranges::count(destroyed_key_ids, key_id) > 0);
+  SetCurrentKey({key_id, GenerateKey()});
+}
+
+void KeyRing::DestroyKey(KeyId key_id) {
+  std::erase_if(keys, [&](const DataKey& key) { return key.id == key_id; });
+  if (std::ranges::count(destroyed_key_ids, key_id) == 0) destroyed_key_ids.push_back(key_id);
+}
+
+std::optional<std::string> FindRingName(std::string_view object_key) {
+  const std::string_view prefix = object_key.substr(0, object_key.find('/') + 1);
+  return prefix == kFleetRingName ? std::string(prefix) : ParseDatabasePrefix(prefix);
+}
+
+std::string GetKeyRingKey(std::string_view ring_name) {
+  std::string prefix =
+      ring_name == kFleetRingName ? std::string(ring_name) : GetDatabasePrefix(ring_name);
+  prefix.pop_back();
+  return "keys/" + prefix;
+}
+
+std::string EncodeKeyRing(const KeyRing& ring, std::string_view ring_name,
+                          const BranchKey& branch_key) {
+  std::string plaintext;
+  AppendVarint(plaintext, ring.version);
+  AppendFixed(plaintext, ring.state);
+  AppendVarint(plaintext, ring.keys.size());
+  for (const DataKey& key : ring.keys) {
+    AppendFixed(plaintext, key.id);
+    AppendFixed(plaintext, key.secret);
+  }
+  for (const KeyId key_id : ring.destroyed_key_ids) AppendFixed(plaintext, key_id);
+  std::string payload;
+  AppendFixed(payload, branch_key.id);
+  payload += EncryptValue(branch_key.secret, GetRingContext(ring_name), plaintext);
+  return PrependChecksum(payload, kKeyRingLayoutVersion);
+}
+
+Result<KeyRing> DecodeKeyRing(std::string_view bytes, std::string_view ring_name,
+                              std::span<const BranchKey> branch_keys) {
+  ByteReader payload = OpenChecksummedPayload(bytes, kKeyRingLayoutVersion);
+  KeyRing ring{.branch_key_id = payload.ReadFixed<uint64_t>()};
+  const auto branch_key = std::ranges::find(branch_keys, ring.branch_key_id, &BranchKey::id);
+  if (payload.ok() && branch_key == branch_keys.end()) {
+    return MakeError(StatusCode::kUnsupported,
+                     "the key of database {:?} is wrapped by another master key; set "
+                     "COLDPAGE_MASTER_KEY or COLDPAGE_SECONDARY_MASTER_KEY to that key",
+                     ring_name);
+  }
+  const std::string plaintext =
+      payload.ok()
+          ? DecryptValue(branch_key->secret, GetRingContext(ring_name), payload.GetRemaining())
+                .value_or("")
+          : "";
+  ByteReader reader(plaintext);
+  ring.version = reader.ReadVarint();
+  ring.state = reader.ReadFixed<KeyRing::State>();
+  for (uint64_t key_count = reader.ReadVarint(); reader.ok() && key_count > 0; --key_count) {
+    ring.keys.push_back({reader.ReadFixed<KeyId>(), reader.ReadFixed<SecretKey>()});
+  }
+  while (!reader.IsAtEnd()) ring.destroyed_key_ids.push_back(reader.ReadFixed<KeyId>());
+  if (reader.ok() && ring.IsEncrypted() && ring.state <= KeyRing::State::kComplete) return ring;
+  return MakeError(StatusCode::kCorrupt,
+                   "the key object {} is damaged; copy it from a backup of the key store",
+                   GetKeyRingKey(ring_name));
+}
+
+}  // namespace coldpage
