@@ -32,7 +32,7 @@ WORKLOADS = {
     "large": "--tenants 300 --size-mb 2000 --wakes-per-minute 750",
     "capacity": "--tenants 3900 --wakes-per-minute 7800 --max-size-mb 200",
     # The share of 12 nodes in 4,500 wakes a minute on 200 nodes. The trace uses the first tenants.
-    "new-fleet": "--tenants 4000 --wakes-per-minute 270 --max-size-mb 200",
+    "new-fleet": "--tenants 1500 --wakes-per-minute 270 --max-size-mb 200",
     "fleet": "--tenants 1",
 }
 # Arguments of tools/workload/schedule.py, which replaces the trace of these workloads.
@@ -66,19 +66,25 @@ def format_partition_limits(node_count: int) -> str:
 HERD = "--node-arg=--threads=2"
 STEADY = "--nodes 4 --warm-up 100 --settle-s 2"
 ONE_CORE = "--nodes 1 --node-cpus 1 --settle-s 1"
+# Renewing the idle TLS connections of 45 nodes takes about 5 CPUs, on both of their ends.
+FLEET_CPU_COUNT = 13
 FAILURE_TIME_S = 40
 FAILURE_WINDOW_S = 15
 FLEET = (f"--nodes 45 --fail-at-s {FAILURE_TIME_S} --window-s {FAILURE_WINDOW_S} {HERD} "
          "--exclude-class scan_deals --node-arg=--cache-size=32MiB --node-arg=--memory-limit=1GiB")
 SCENARIOS = {
-    "third-killed": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 15 --failure kill"),
-    "third-paused": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 15 --failure pause"),
+    "third-killed": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 15 --failure kill",
+                             FLEET_CPU_COUNT),
+    "third-paused": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 15 --failure pause",
+                             FLEET_CPU_COUNT),
     "third-cut-off": Scenario("node-loss", "fleet",
-                              f"{FLEET} --failed-nodes 15 --failure store-partition"),
-    "tenth-paused": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 5 --failure pause"),
+                              f"{FLEET} --failed-nodes 15 --failure store-partition",
+                              FLEET_CPU_COUNT),
+    "tenth-paused": Scenario("node-loss", "fleet", f"{FLEET} --failed-nodes 5 --failure pause",
+                             FLEET_CPU_COUNT),
     "store-outage": Scenario("node-loss", "fleet",
                              f"{FLEET} --failed-nodes 0 {format_partition_limits(45)} "
-                             f"--window-fault={format_rule('error')}"),
+                             f"--window-fault={format_rule('error')}", FLEET_CPU_COUNT),
     "store-errors": Scenario("replay", "first",
                              f"{STEADY} --fault={format_rule('error', probability=0.1)}"),
     "new-fleet": Scenario("replay", "new-fleet",
