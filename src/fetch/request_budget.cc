@@ -43,6 +43,9 @@ constexpr double kMinBucketTokenCount = 8;
 constexpr double kQueryTokenShare = 0.5;
 // A commit can wait for a flush, and an admin request for background reads.
 constexpr double kGuaranteedRateShare = 1.0 / 6;
+constexpr Duration kMinOutageDuration = std::chrono::seconds(2);
+// A running preload sends requests with Priority::kDeferrable at least this often.
+constexpr Duration kMaxPreloadGap = std::chrono::seconds(5);
 constexpr Duration kMinDelay = std::chrono::milliseconds(1);
 
 double GetBucketTokenCount(double rate) {
@@ -119,7 +122,7 @@ bool AdaptiveRateLimit::IsLimitEffective(TimePoint now) const {
 }
 
 bool AdaptiveRateLimit::RecordReply(const std::string& tenant, bool is_throttled,
-                                    TimePoint send_time, TimePoint now) {
+                                    TimePoint send_time, TimePoint now, bool may_be_outage) {
   // The reply to an earlier request says nothing about the current rate.
   if (send_time < lowering_time_) return false;
   if (probe_reply_count_ < kProbeReplyCount) {
@@ -143,7 +146,7 @@ bool AdaptiveRateLimit::RecordReply(const std::string& tenant, bool is_throttled
   }
   const double accepted_rate = std::min(GetAcceptedRate(now), GetRate(now));
   lowered_rate_ = std::max(options_.min_rate, options_.accepted_rate_share * accepted_rate);
-  is_outage_limit_ = lowered_rate_ == options_.min_rate;
+  is_outage_limit_ = may_be_outage && lowered_rate_ == options_.min_rate;
   growth_start_time_ = now + (is_outage_limit_ ? Duration::zero() : options_.hold_time);
   probe_reply_count_ = throttled_probe_reply_count_ = 0;
   lowering_time_ = token_time_ = now;
@@ -189,10 +192,15 @@ bool RequestBudget::RecordReply(const Fetch& fetch, StatusCode code, TimePoint s
   const bool is_sample =
       fetch.failure_count == 0 || last_acceptance_time < fetch.attempts.front().start_time;
   if (!is_throttled) last_acceptance_time = now;
-  const bool is_lowered =
-      is_sample && limit.RecordReply(fetch.options.tenant, is_throttled, send_time, now);
+  // Deferrable requests lower only their own limit, or a starting preload would limit the queries.
+  const bool is_lowered = is_sample && !IsDeferrable(fetch) &&
+                          limit.RecordReply(fetch.options.tenant, is_throttled, send_time, now);
   if (fetch.IsWrite()) return false;
-  deferrable_limit_.RecordReply(fetch.options.tenant, is_throttled, send_time, now);
+  // A preload that got almost nothing of a shared limit would return to its full rate in seconds.
+  const bool is_preloading =
+      now < last_attempt_times_[0][static_cast<size_t>(Priority::kDeferrable)] + kMaxPreloadGap;
+  const bool may_be_outage = !is_preloading || now > last_acceptance_time + kMinOutageDuration;
+  deferrable_limit_.RecordReply(fetch.options.tenant, is_throttled, send_time, now, may_be_outage);
   return is_lowered;
 }
 

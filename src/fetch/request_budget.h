@@ -52,8 +52,9 @@ class AdaptiveRateLimit {
   // Records an unthrottled reply to a request that needed a token.
   void RecordAcceptedRequest(TimePoint now);
   // Records any reply that tells whether the store throttles. Returns whether the rate was lowered.
-  bool RecordReply(const std::string& tenant, bool is_throttled, TimePoint send_time,
-                   TimePoint now);
+  // Without `may_be_outage`, even `min_rate` is held.
+  bool RecordReply(const std::string& tenant, bool is_throttled, TimePoint send_time, TimePoint now,
+                   bool may_be_outage = true);
 
  private:
   double CountTokens(double rate, TimePoint now) const;

@@ -157,6 +157,28 @@ TEST_F(RequestBudgetTest, DeferrableRequestsStayBelowTheStoreLimit) {
   EXPECT_GT(outcomes_[Priority::kDeferrable].success_count, 2400);
 }
 
+TEST_F(RequestBudgetTest, PreloadThatStartsOnAnExhaustedLimitStaysSlowAndLimitsNoQuery) {
+  SendTraffic(1s, {{Priority::kInteractive, 20}});
+  ThrottleRequests([](const StoreRequest&) { return true; });  // Other nodes have started first.
+  SendTraffic(200ms, {{Priority::kDeferrable, 1000}});
+  LimitStoreRate(100);
+  SendTraffic(60s, {{Priority::kInteractive, 50}, {Priority::kDeferrable, 200}});
+  EXPECT_EQ(throttled_count_, 0);
+  EXPECT_EQ(outcomes_[Priority::kInteractive].slow_count, 0);
+  EXPECT_GT(outcomes_[Priority::kDeferrable].success_count, 200);
+}
+
+TEST_F(RequestBudgetTest, PreloadReturnsToItsRateAfterAnOutage) {
+  const std::vector<Traffic> mix = {{Priority::kDeferrable, 50}};
+  SendTraffic(1s, mix);
+  ThrottleRequests([](const StoreRequest&) { return true; });
+  SendTraffic(5s, mix);
+  store_->SetFaultHook(nullptr);
+  SendTraffic(10s, mix);
+  SendTraffic(2s, mix);
+  EXPECT_EQ(outcomes_[Priority::kDeferrable].slow_count, 0);
+}
+
 TEST_F(RequestBudgetTest, OneThrottledReplyDoesNotSlowOptionalWork) {
   ThrottleRequests([this](const StoreRequest&) { return throttled_count_ == 0; });
   SendTraffic(2s, {{Priority::kOptional, 200}});
