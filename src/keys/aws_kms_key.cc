@@ -1,4 +1,5 @@
-#include <ranges>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 
 #include "keys/key_server.h"
 #include "net/base64.h"
@@ -69,8 +70,9 @@ class AwsKmsKey final : public MasterKey {
 // An ARN has the form arn:PARTITION:kms:REGION:ACCOUNT:RESOURCE.
 std::string GetArnRegion(std::string_view key_id) {
   if (!key_id.starts_with("arn:")) return "";
-  auto parts = std::views::split(key_id, ':') | std::views::drop(3);
-  return parts.empty() ? "" : std::string(parts.front().begin(), parts.front().end());
+  std::vector<std::string> parts;
+  boost::split(parts, key_id, boost::is_any_of(":"));
+  return parts.size() > 3 ? parts[3] : "";
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "server/changes/history_endpoint.h"
 
-#include <ranges>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 
 #include "server/api/api_error.h"
 #include "server/audit/audit_log.h"
@@ -28,8 +29,9 @@ Result<std::optional<TableNames>> SelectTables(const HttpExchange& exchange, con
     for (const auto& [name, allows_writes] : *allowed_tables) table_names.insert(name);
   }
   for (const std::string& list : lists) {
-    for (const auto& part : std::views::split(list, ',')) {
-      const std::string name = ConvertToLowerCase({part.begin(), part.end()});
+    std::vector<std::string> parts;
+    for (const std::string& part : boost::split(parts, list, boost::is_any_of(","))) {
+      const std::string name = ConvertToLowerCase(part);
       if (allowed_tables != nullptr && !allowed_tables->contains(name)) {
         return MakeError(StatusCode::kPermissionDenied, "the token does not allow table {:?}",
                          name);

@@ -1,6 +1,8 @@
 #include "server/changes/libsql_replication.h"
 
-#include <ranges>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <span>
 
 #include "btree/sqlite_coding.h"
 #include "db/manifest/manifest_ancestry.h"
@@ -158,8 +160,10 @@ class FrameReader {
 Result<std::vector<uint32_t>> ParseReplicationPath(std::string_view endpoint) {
   std::vector<uint32_t> numbers;
   bool is_valid = true;
-  for (const auto& part : std::views::split(endpoint.substr(1), '/') | std::views::drop(1)) {
-    const auto number = ParseNumber<uint32_t>({part.begin(), part.end()});
+  std::vector<std::string> parts;
+  boost::split(parts, endpoint.substr(1), boost::is_any_of("/"));
+  for (const std::string& part : std::span(parts).subspan(1)) {
+    const auto number = ParseNumber<uint32_t>(part);
     is_valid &= number > 0U;
     numbers.push_back(number.value_or(0));
   }
