@@ -57,6 +57,8 @@ inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";
 inline constexpr std::string_view kJoinPath = "/internal/join";
 inline constexpr std::string_view kLeavePath = "/internal/leave";
 inline constexpr std::string_view kProbePath = "/internal/probe";
+// After status 101, the connection is a MultiplexedConnection. Release 0.3.0 replies with 404.
+inline constexpr std::string_view kMultiplexPath = "/internal/multiplex";
 inline constexpr std::string_view kIndirectProbePath = "/internal/indirect-probe";
 inline constexpr std::string_view kCrashesPath = "/internal/crashes";
 inline constexpr std::string_view kDatabaseCrashesPath = "/internal/database-crashes";

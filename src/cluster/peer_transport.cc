@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "cluster/peer_protocol.h"
+#include "util/exceptions.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -121,11 +122,22 @@ Result<bool> ReadResponse(HttpConnection& connection, const PendingPeerRequest& 
   return head->is_keep_alive;
 }
 
+// Returns null if there is none.
+std::unique_ptr<HttpConnection> TakeOpenConnection(IdlePool<HttpConnection>& pool,
+                                                   const std::string& url) {
+  std::unique_ptr<HttpConnection> connection = pool.Take(url);
+  // An idle connection is readable only if the peer has closed it.
+  while (connection && connection->GetSocket().HasEvents(POLLIN | POLLRDHUP)) {
+    connection = pool.Take(url);
+  }
+  return connection;
+}
+
 }  // namespace
 
 std::optional<InputWait> PendingPeerRequest::GetWait() const {
   if (!connection || !write_status.ok()) return std::nullopt;
-  return InputWait{connection->GetSocket().GetDescriptor(), acknowledgement_deadline};
+  return InputWait{&connection->GetSocket(), acknowledgement_deadline};
 }
 
 PeerRequest MakeProbeRequest(Duration timeout) {
@@ -137,31 +149,74 @@ PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context,
     : authorization_(token.empty() ? "" : "Bearer " + token),
       tls_context_(std::move(tls_context)),
       idle_timeout_(idle_timeout),
-      idle_connections_(runtime) {}
+      idle_connections_(runtime),
+      idle_channels_(runtime) {}
 
 PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   HandOffEventLoop();
   return FinishRequest(StartRequest(peer, std::move(request)));
 }
 
+void PeerTransport::AddPeerFields(const Member& peer, HttpFields& fields) const {
+  fields.Add("Host", std::string_view(peer.url).substr(peer.url.rfind('/') + 1));
+  fields.Add(kTargetNodeField, peer.node_id);
+  if (store_identity_ != 0) fields.Add(kStoreIdentityField, std::to_string(store_identity_));
+  if (!authorization_.empty()) fields.Add("Authorization", authorization_);
+}
+
+void PeerTransport::CloseIdleConnections() {
+  idle_connections_.Trim(0, idle_timeout_);
+  idle_channels_.Trim(0, idle_timeout_);
+}
+
+bool PeerTransport::CanUseChannel(const PeerRequest& request) const {
+  return loops_ != nullptr && request.can_multiplex &&
+         request.body.size() <= kMaxNonBlockingBodyBytes;
+}
+
+std::unique_ptr<HttpConnection> PeerTransport::TakeChannel(const std::string& url) {
+  idle_channels_.Trim(kMaxIdleConnectionCount, idle_timeout_);
+  if (auto connection = TakeOpenConnection(idle_channels_, url)) return connection;
+  std::unique_ptr<Socket> channel = multiplexed_peers_.OpenChannel(url);
+  return channel ? std::make_unique<HttpConnection>(std::move(channel)) : nullptr;
+}
+
+Status PeerTransport::StartMultiplexing(const Member& peer, Duration timeout) {
+  HandOffEventLoop();
+  ASSIGN_OR_RETURN(const std::shared_ptr<HttpConnection> connection, Connect(peer.url, timeout));
+  HttpFields fields;
+  AddPeerFields(peer, fields);
+  RETURN_IF_ERROR(connection->WriteRequest("GET", kMultiplexPath, fields, {}));
+  ASSIGN_OR_RETURN(const HttpHead* head, connection->ReadResponseHead());
+  if (head->status_code != 101) return {StatusCode::kUnsupported, "the node does not multiplex"};
+  const auto multiplexed = std::make_shared<MultiplexedConnection>(
+      *loops_, std::shared_ptr<Socket>(connection, &connection->GetSocket()), nullptr);
+  auto channel = std::make_unique<HttpConnection>(multiplexed->OpenChannel());
+  multiplexed->Start("");
+  multiplexed_peers_.SetConnection(peer.url, multiplexed);
+  idle_channels_.Add(peer.url, std::move(channel), 1);
+  return {};
+}
+
 PendingPeerRequest PeerTransport::StartRequest(Member peer, PeerRequest request) {
-  request.fields.Add("Host", std::string_view(peer.url).substr(peer.url.rfind('/') + 1));
-  request.fields.Add(kTargetNodeField, peer.node_id);
-  if (store_identity_ != 0)
-    request.fields.Add(kStoreIdentityField, std::to_string(store_identity_));
-  if (!authorization_.empty()) request.fields.Add("Authorization", authorization_);
+  AddPeerFields(peer, request.fields);
   if (request.waits_for_continue) request.fields.Add("Expect", "100-continue");
   PendingPeerRequest pending{std::move(peer), std::move(request)};
-  idle_connections_.Trim(kMaxIdleConnectionCount, idle_timeout_);
-  WriteOnIdleConnection(pending);
+  if (CanUseChannel(pending.request)) pending.connection = TakeChannel(pending.peer.url);
+  pending.is_channel = pending.connection != nullptr;
+  if (pending.is_channel) {
+    WriteRequest(pending);
+  } else {
+    WriteOnIdleConnection(pending);
+  }
   return pending;
 }
 
 void PeerTransport::WriteOnIdleConnection(PendingPeerRequest& pending) {
-  while ((pending.connection = idle_connections_.Take(pending.peer.url))) {
-    // An idle connection is readable only if the peer has closed it.
-    if (!pending.connection->GetSocket().HasEvents(POLLIN)) return WriteRequest(pending);
-  }
+  idle_connections_.Trim(kMaxIdleConnectionCount, idle_timeout_);
+  pending.connection = TakeOpenConnection(idle_connections_, pending.peer.url);
+  pending.is_channel = false;
+  if (pending.connection) WriteRequest(pending);
 }
 
 PeerReply PeerTransport::FinishRequest(PendingPeerRequest pending) {
@@ -207,7 +262,8 @@ PeerReply PeerTransport::ReadReply(PendingPeerRequest& pending) {
     return {reply.outcome, is_reusable.status(), {}, reply.acknowledgement_delay, reply.is_stalled};
   }
   if (*is_reusable && request.keeps_connection) {
-    idle_connections_.Add(peer.url, std::move(connection), 1);
+    (pending.is_channel ? idle_channels_ : idle_connections_)
+        .Add(peer.url, std::move(connection), 1);
   }
   if (reply.response.status_code == kNotServingStatusCode) {
     return {.outcome = PeerOutcome::kNotRun,
@@ -218,6 +274,13 @@ PeerReply PeerTransport::ReadReply(PendingPeerRequest& pending) {
             .load = reply.load};
   }
   reply.outcome = PeerOutcome::kReplied;
+  // The peer has just replied, so this takes about two round trips. Wakes never cause it.
+  if (const TimePoint now = GetSystemRuntime().GetTime();
+      !pending.is_channel && CanUseChannel(request) &&
+      now < pending.start_time + kAcknowledgementDelay &&
+      multiplexed_peers_.RecordRequest(peer.url, now)) {
+    LogExceptions([&] { return StartMultiplexing(peer, request.connect_timeout); });
+  }
   return reply;
 }
 

@@ -3,9 +3,9 @@
 #include <atomic>
 
 #include "cluster/member_build.h"
+#include "cluster/multiplexed_peers.h"
 #include "cluster/node_load.h"
 #include "net/http_connection.h"
-#include "util/event_loop_pool.h"
 #include "util/idle_pool.h"
 
 namespace coldpage {
@@ -30,6 +30,8 @@ struct PeerRequest {
   // If true, the body follows the peer's "100 Continue", so a peer that failed earlier is kNotRun.
   bool waits_for_continue = false;
   bool keeps_connection = true;
+  // If true, a small request to a busy peer can use a channel. Requires `is_repeatable`.
+  bool can_multiplex = false;
   // Optional. Called before a connect and at a timeout. True adds kCongestionTimeout.
   std::function<bool()> is_congested;
   // Optional. Called for each heartbeat with kStalledField. True abandons the request.
@@ -72,6 +74,7 @@ struct PendingPeerRequest {
   Member peer;
   PeerRequest request;
   std::unique_ptr<HttpConnection> connection;  // Null if none was idle.
+  bool is_channel = false;                     // Of a MultiplexedConnection.
   Status write_status;
   TimePoint start_time;
   TimePoint acknowledgement_deadline;
@@ -89,6 +92,9 @@ class PeerTransport {
 
   // Only nodes of the same store accept the later requests. See ReadStoreIdentity.
   void SetStoreIdentity(uint64_t identity) { store_identity_ = identity; }
+  // Call it before the first request. Call CloseIdleConnections before `loops` is destroyed.
+  void EnableMultiplexing(EventLoopPool& loops) { loops_ = &loops; }
+  void CloseIdleConnections();
   PeerReply Send(const Member& peer, PeerRequest request);
   // The two steps of Send, between which the caller can wait for the reply without a thread. Each
   // hands off its event loop only if it has to block.
@@ -97,6 +103,12 @@ class PeerTransport {
 
  private:
   Result<std::unique_ptr<HttpConnection>> Connect(const std::string& url, Duration timeout);
+  void AddPeerFields(const Member& peer, HttpFields& fields) const;
+  bool CanUseChannel(const PeerRequest& request) const;
+  // Returns null if the peer has no usable MultiplexedConnection.
+  std::unique_ptr<HttpConnection> TakeChannel(const std::string& url);
+  // Blocks.
+  Status StartMultiplexing(const Member& peer, Duration timeout);
   // Leaves `pending.connection` null if there is no such connection.
   void WriteOnIdleConnection(PendingPeerRequest& pending);
   // Takes `pending.connection`.
@@ -106,7 +118,10 @@ class PeerTransport {
   const TlsContext tls_context_;
   const Duration idle_timeout_;
   std::atomic<uint64_t> store_identity_ = 0;
-  IdlePool<HttpConnection> idle_connections_;  // By URL.
+  IdlePool<HttpConnection> idle_connections_;  // By URL, as is the next.
+  IdlePool<HttpConnection> idle_channels_;
+  EventLoopPool* loops_ = nullptr;
+  MultiplexedPeers multiplexed_peers_;
 };
 
 }  // namespace coldpage

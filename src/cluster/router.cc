@@ -325,7 +325,9 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
 
 PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
   if (std::exchange(request.can_suspend, false)) {
-    request.pending_copy = {hop, transport_.StartRequest(hop.peer, CreateCopy(hop, request))};
+    PeerRequest copy = CreateCopy(hop, request);
+    copy.can_multiplex = copy.is_repeatable;
+    request.pending_copy = {hop, transport_.StartRequest(hop.peer, std::move(copy))};
     if (request.pending_copy->request.GetWait()) return {};
   }
   std::optional<PendingCopy> pending_copy = std::exchange(request.pending_copy, std::nullopt);

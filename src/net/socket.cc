@@ -27,6 +27,7 @@ void ClearTlsErrors() {
 }
 
 void SetTimeoutOption(int descriptor, int option, Duration timeout) {
+  if (descriptor < 0) return;
   const int64_t microseconds = std::chrono::ceil<std::chrono::microseconds>(timeout).count();
   const timeval value{.tv_sec = microseconds / 1000000, .tv_usec = microseconds % 1000000};
   setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof(value));
@@ -41,7 +42,7 @@ Socket::Socket(int descriptor) : descriptor_(descriptor) {
 
 Socket::~Socket() {
   SSL_free(tls_);
-  close(descriptor_);
+  if (descriptor_ >= 0) close(descriptor_);
 }
 
 Result<std::unique_ptr<Socket>> Socket::Connect(const Address& address,
@@ -225,7 +226,7 @@ Status Socket::SendRemaining(std::string_view& bytes) {
   return {};
 }
 
-void Socket::ShutdownSending() const { shutdown(descriptor_, SHUT_WR); }
+void Socket::Shutdown(int direction) const { shutdown(descriptor_, direction); }
 
 bool Socket::HasBufferedInput() const { return tls_ != nullptr && SSL_pending(tls_) > 0; }
 

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <sys/socket.h>
+
 #include <span>
 
 #include "net/address.h"
 #include "net/tls_context.h"
+#include "util/event_loop_pool.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -16,7 +19,7 @@ class Socket {
   explicit Socket(int descriptor);
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
-  ~Socket();
+  virtual ~Socket();
 
   // With `tls_context`, the handshake verifies `address.host`.
   static Result<std::unique_ptr<Socket>> Connect(const Address& address,
@@ -44,14 +47,20 @@ class Socket {
   void SetReceiveThreshold(int byte_count);
 
   // Returns the number of bytes received, which is zero at the end of the stream.
-  Result<size_t> Receive(std::span<char> buffer);
+  virtual Result<size_t> Receive(std::span<char> buffer);
   Status Send(std::string_view bytes) { return SendRemaining(bytes); }
   // Removes what it has sent from `bytes`. After a timeout, a call with the rest continues.
-  Status SendRemaining(std::string_view& bytes);
-  void ShutdownSending() const;
+  virtual Status SendRemaining(std::string_view& bytes);
+  // `direction` is that of shutdown(2). Thread-safe.
+  virtual void Shutdown(int direction) const;
+  void ShutdownSending() const { Shutdown(SHUT_WR); }
+  // See EventLoopPool::WatchDescriptor.
+  virtual bool StartWatch(EventLoopPool& loops, uint32_t events, Task task, TimePoint deadline) {
+    return loops.WatchDescriptor(descriptor_, events, std::move(task), deadline);
+  }
 
   // Returns whether one of the poll(2) `events`, or an error, is pending. Does not block.
-  bool HasEvents(int events) const;
+  virtual bool HasEvents(int events) const;
   // Returns whether received bytes wait in the TLS layer, where poll(2) does not see them.
   bool HasBufferedInput() const;
   // Returns false only if Receive would find no input. That costs less than such a Receive.
@@ -65,6 +74,14 @@ class Socket {
   // Returns the IP address of the other end, or an empty string after a reset.
   std::string GetRemoteAddress() const;
   int GetDescriptor() const { return descriptor_; }
+
+ protected:
+  // For a channel of a MultiplexedConnection, which has no descriptor.
+  Socket() : descriptor_(-1) {}
+
+  bool IsBlocking() const { return is_blocking_; }
+  Duration GetReceiveTimeout() const { return receive_timeout_; }
+  Duration GetSendTimeout() const { return send_timeout_; }
 
  private:
   // Classifies a failed transfer. Returns success if it was interrupted and can be repeated.
@@ -80,6 +97,20 @@ class Socket {
   Duration receive_timeout_{0};
   Duration send_timeout_{0};
   bool is_blocking_ = true;
+};
+
+// A wait until `socket` is readable, for which a suspended request needs no thread.
+struct InputWait {
+  // Returns false if `function` will not run.
+  template <typename Function>
+  bool TryResumeAfter(EventLoopPool& loops, Function function) const try {
+    return socket->StartWatch(loops, EPOLLIN, std::move(function), deadline);
+  } catch (const std::bad_alloc&) {
+    return false;
+  }
+
+  Socket* socket = nullptr;
+  TimePoint deadline;
 };
 
 }  // namespace coldpage

@@ -202,6 +202,7 @@ Node::Node(NodeOptions options, Resources resources)
                       temporary_directory_),
       server_(std::move(resources.server)) {
   transport_.SetStoreIdentity(store_identity_);
+  transport_.EnableMultiplexing(server_->GetEventLoops());
   locator_->SetStoreIdentity(store_identity_);
 }
 
@@ -211,6 +212,7 @@ Node::~Node() {
   websockets_.Stop();
   periodic_tasks_.clear();
   rebalancer_.WaitForHandovers();
+  transport_.CloseIdleConnections();
 }
 
 bool Node::IsNodeIdInUse() {

@@ -183,6 +183,9 @@ HttpRouteOrResponse Node::RouteByToken(HttpExchange& exchange, bool may_refresh_
   }
   // A busy node must not fail a probe, so the reply needs no worker and no share of a budget.
   if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse();
+  if (access->is_admin && path == kMultiplexPath) {
+    return server_->AcceptMultiplexedConnection(exchange);
+  }
   if (access->is_admin && path == kProcessNamePath) {
     return HttpResponse{.content_type = "text/plain", .body = router_.GetProcessName()};
   }
@@ -248,7 +251,7 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access ac
       .has_revocable_token = !access.is_admin,
       .handle = [this, access = std::move(access), delay, is_dump,
                  reads_history](HttpExchange& exchange) {
-        if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
+        if (delay > Duration::zero() && !exchange.GetWait()) GetSystemRuntime().SleepFor(delay);
         std::optional<AuditedRequest> dump;
         if (is_dump) dump.emplace(exchange, access);
         const std::string_view path = exchange.GetPath();

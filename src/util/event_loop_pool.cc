@@ -28,6 +28,8 @@ void HandOffEventLoop() {
   thread->pool.HandOffLoop(*thread);
 }
 
+bool IsOnEventLoop() { return EventLoopPool::loop_thread != nullptr; }
+
 EventLoopPool::EventLoopPool(size_t max_loop_count, Runtime& runtime)
     : max_loop_count_(max_loop_count),
       runtime_(runtime),
@@ -75,7 +77,7 @@ bool EventLoopPool::WatchDescriptor(int descriptor, uint32_t events, Task task,
     return false;
   }
   // Any earlier, the task could close the descriptor before epoll_ctl.
-  LogExceptions([&]() REQUIRES(mutex_) { deadlines_.emplace_back(deadline, watch_id); });
+  LogExceptions([&]() NO_THREAD_SAFETY_ANALYSIS { deadlines_.emplace_back(deadline, watch_id); });
   StartWatchdog();
   return true;
 }
@@ -87,8 +89,9 @@ bool EventLoopPool::IsWatchPending(WatchId watch_id) const {
 
 void EventLoopPool::QueueWatchTask(WatchId watch_id) {
   if (!IsWatchPending(watch_id)) return;
-  LogExceptions(
-      [&]() REQUIRES(mutex_) { tasks_.emplace_back().swap(watches_[watch_id.descriptor].task); });
+  LogExceptions([&]() NO_THREAD_SAFETY_ANALYSIS {
+    tasks_.emplace_back().swap(watches_[watch_id.descriptor].task);
+  });
 }
 
 void EventLoopPool::PostTask(Task task) {
@@ -107,7 +110,7 @@ void EventLoopPool::RunThread() {
   MutexLock lock(mutex_);
   threads_.push_back(thread);
   --starting_loop_count_;
-  RunLoop(thread, lock);
+  RunLoop(thread);
   loop_count_ -= thread.runs_loop ? 1 : 0;
   threads_.erase(threads_.iterator_to(thread));
   if (!is_stopping_) return;
@@ -115,7 +118,7 @@ void EventLoopPool::RunThread() {
   thread_ended_.notify_all();
 }
 
-void EventLoopPool::RunLoop(Thread& thread, MutexLock& lock) {
+void EventLoopPool::RunLoop(Thread& thread) {
   while (!is_stopping_) {
     if (!thread.runs_loop) {
       if (loop_count_ >= max_loop_count_) return;
@@ -124,7 +127,7 @@ void EventLoopPool::RunLoop(Thread& thread, MutexLock& lock) {
     }
     if (tasks_.empty() || task_count_since_poll_ >= kMaxEventBatchCount) {
       if (loop_count_ > max_loop_count_) return;
-      ReceiveEvents(lock);
+      ReceiveEvents();
       continue;
     }
     Task task = std::move(tasks_.front());
@@ -134,24 +137,26 @@ void EventLoopPool::RunLoop(Thread& thread, MutexLock& lock) {
     thread.is_task_overdue = false;
     if (NeedsLoop() && loop_count_ < max_loop_count_) StartLoop();
     if (NeedsLoop()) StartWatchdog();
-    lock.unlock();
-    loop_thread = &thread;
-    LogExceptions(task);
-    task = nullptr;
-    loop_thread = nullptr;
-    lock.lock();
+    {
+      const ScopedUnlock unlock(mutex_);
+      loop_thread = &thread;
+      LogExceptions(std::exchange(task, nullptr));
+      loop_thread = nullptr;
+    }
     thread.runs_task = false;
   }
 }
 
-void EventLoopPool::ReceiveEvents(MutexLock& lock) {
+void EventLoopPool::ReceiveEvents() {
   std::array<epoll_event, kMaxEventBatchCount> events;
   const bool waits = tasks_.empty();
   task_count_since_poll_ = 0;
   waiting_loop_count_ += waits ? 1 : 0;
-  lock.unlock();
-  const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), waits ? -1 : 0);
-  lock.lock();
+  int event_count = 0;
+  {
+    const ScopedUnlock unlock(mutex_);
+    event_count = epoll_wait(epoll_.get(), events.data(), events.size(), waits ? -1 : 0);
+  }
   waiting_loop_count_ -= waits ? 1 : 0;
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     QueueWatchTask(std::bit_cast<WatchId>(uint64_t{event.data.u64}));
@@ -193,7 +198,7 @@ void EventLoopPool::StartWatchdog() {
 void EventLoopPool::RunWatchdog() {
   const MutexLock lock(mutex_);
   const TimePoint now = runtime_.GetTime();
-  std::erase_if(deadlines_, [&](const auto& entry) REQUIRES(mutex_) {
+  std::erase_if(deadlines_, [&](const auto& entry) NO_THREAD_SAFETY_ANALYSIS {
     if (entry.first <= now) QueueWatchTask(entry.second);
     return !IsWatchPending(entry.second);
   });

@@ -15,12 +15,8 @@ namespace coldpage {
 // If the calling thread runs an event loop, another thread continues that loop, and the caller's
 // task keeps this one. Call it before a wait or a long computation. Does not block.
 void HandOffEventLoop();
-
-// A wait until `descriptor` is readable, for which a suspended request needs no thread.
-struct InputWait {
-  int descriptor = -1;
-  TimePoint deadline;
-};
+// Returns whether the caller is a task of an event loop that has not called HandOffEventLoop.
+bool IsOnEventLoop();
 
 // Event loops that share one epoll set and one task queue. Thread-safe.
 //
@@ -47,13 +43,6 @@ class EventLoopPool {
   // failure.
   bool WatchDescriptor(int descriptor, uint32_t events, Task task,
                        TimePoint deadline = kNoDeadline);
-  // As WatchDescriptor, but it also returns false if an allocation fails.
-  template <typename Function>
-  bool TryResumeAfterWait(const InputWait& wait, Function function) try {
-    return WatchDescriptor(wait.descriptor, EPOLLIN, std::move(function), wait.deadline);
-  } catch (const std::bad_alloc&) {
-    return false;
-  }
   void PostTask(Task task);
   // Posts `task` only if the caller runs a loop that has queued tasks. Responses that are deferred
   // in this way are sent in succession, so their receiver wakes once for several of them.
@@ -70,6 +59,7 @@ class EventLoopPool {
 
  private:
   friend void HandOffEventLoop();
+  friend bool IsOnEventLoop();
 
   struct Thread : boost::intrusive::list_base_hook<> {
     explicit Thread(EventLoopPool& pool) : pool(pool) {}
@@ -95,9 +85,9 @@ class EventLoopPool {
   // Does nothing unless the watch is pending.
   void QueueWatchTask(WatchId watch_id) REQUIRES(mutex_);
   void RunThread();
-  void RunLoop(Thread& thread, MutexLock& lock) REQUIRES(mutex_);
+  void RunLoop(Thread& thread) REQUIRES(mutex_);
   // Waits only if no task is queued.
-  void ReceiveEvents(MutexLock& lock) REQUIRES(mutex_);
+  void ReceiveEvents() REQUIRES(mutex_);
   void HandOffLoop(Thread& thread) REQUIRES(mutex_);
   // Returns whether an event or a queued task could wait for a running task.
   bool NeedsLoop() const REQUIRES(mutex_);

@@ -59,7 +59,7 @@ class AsyncSocket {
   // Returns the start time of the pending write, which has at most kMaxWriteBytes.
   std::optional<TimePoint> GetWriteStartTime() const { return write_start_time_; }
   // Makes pending and later operations fail.
-  void Shutdown() const { shutdown(socket_->GetDescriptor(), SHUT_RDWR); }
+  void Shutdown() const { socket_->Shutdown(SHUT_RDWR); }
 
   executor_type get_executor() { return executor_; }
 

@@ -3,7 +3,6 @@
 #include "net/http_connection.h"
 #include "server/admission/memory_budget.h"
 #include "server/api/baton_scanner.h"
-#include "util/event_loop_pool.h"
 
 namespace coldpage {
 

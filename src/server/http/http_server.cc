@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "net/multiplexed_connection.h"
+#include "server/api/api_error.h"
 #include "util/exceptions.h"
 #include "util/log.h"
 
@@ -104,14 +106,13 @@ void HttpServer::Stop() {
   deadline_checker_.reset();
   MutexLock lock(mutex_);
   is_stopping_ = true;
-  for (auto& [connection_id, client] : clients_)
-    shutdown(client.GetSocket().GetDescriptor(), SHUT_RD);
+  for (auto& [connection_id, client] : clients_) client.GetSocket().Shutdown(SHUT_RD);
   const auto deadline = std::chrono::steady_clock::now() + kFinalResponseTimeout;
   while (worker_count_ != 0 &&
          workers_ended_.wait_until(lock, deadline) != std::cv_status::timeout) {
   }
   for (auto& [connection_id, client] : clients_) {
-    shutdown(client.GetSocket().GetDescriptor(), SHUT_RDWR);
+    client.GetSocket().Shutdown(SHUT_RDWR);
   }
   while (worker_count_ != 0) workers_ended_.wait(lock);
   while (!clients_.empty()) CloseConnection(clients_.begin()->first);
@@ -170,7 +171,24 @@ bool HttpServer::AcceptConnection() {
   setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
   auto socket = std::make_unique<Socket>(descriptor);
   const MutexLock lock(mutex_);
-  if (is_stopping_ || (tls_context_ && !socket->AcceptTls(tls_context_).ok())) return true;
+  if (!tls_context_ || socket->AcceptTls(tls_context_).ok()) AddConnection(std::move(socket));
+  return true;
+}
+
+HttpResponse HttpServer::AcceptMultiplexedConnection(HttpExchange& exchange) {
+  Result<std::unique_ptr<Socket>> socket = exchange.DetachSocket();
+  if (!socket.ok()) return MakeErrorResponse(socket.status());
+  const auto accept_channel = [this](std::unique_ptr<Socket> channel) {
+    const MutexLock lock(mutex_);
+    if (is_accepting_) AddConnection(std::move(channel));
+  };
+  std::make_shared<MultiplexedConnection>(loops_, *std::move(socket), accept_channel)
+      ->Start("HTTP/1.1 101 Switching Protocols\r\n\r\n");
+  return {};
+}
+
+void HttpServer::AddConnection(std::unique_ptr<Socket> socket) {
+  if (is_stopping_) return;
   const ConnectionId connection_id = ++last_connection_id_;
   ClientConnection& client =
       clients_.try_emplace(connection_id, std::move(socket), service_, allows_keep_alive_)
@@ -178,7 +196,6 @@ bool HttpServer::AcceptConnection() {
   client.Suspend();
   ScheduleConnection(connection_id);
   AddWaitingConnection(connection_id, client);
-  return true;
 }
 
 void HttpServer::ScheduleConnection(ConnectionId connection_id) {
@@ -206,7 +223,7 @@ void HttpServer::AdvanceConnection(ClientEntry& entry) {
     Event event = client.Advance();
     for (; event == Event::kRequestReceived; event = client.Advance()) {
       const std::optional<InputWait> wait = client.RunHandler();
-      is_suspended = wait ? loops_.TryResumeAfterWait(*wait, resume) : loops_.TryDeferTask(resume);
+      is_suspended = wait ? wait->TryResumeAfter(loops_, resume) : loops_.TryDeferTask(resume);
       if (is_suspended) return;
     }
     if (event == Event::kClosed) return;
@@ -227,9 +244,9 @@ void HttpServer::ParkConnection(ConnectionId connection_id, ClientConnection& cl
   if (client.HasBufferedRequest()) {
     ScheduleConnection(connection_id);
   } else if (!client.IsWaitingForTimer() &&
-             !loops_.WatchDescriptor(client.GetSocket().GetDescriptor(),
-                                     client.IsWaitingToSend() ? EPOLLOUT : EPOLLIN,
-                                     [this, connection_id] { ServeConnection(connection_id); })) {
+             !client.GetSocket().StartWatch(
+                 loops_, client.IsWaitingToSend() ? EPOLLOUT : EPOLLIN,
+                 [this, connection_id] { ServeConnection(connection_id); }, kNoDeadline)) {
     return CloseConnection(connection_id);
   }
   AddWaitingConnection(connection_id, client);

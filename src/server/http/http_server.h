@@ -46,6 +46,9 @@ class HttpServer {
   Status Start(HttpService service, const HttpServerLimits& limits);
   // Implements MemoryBudget::ReclaimFunction, with the requests that wait for their client.
   bool ReclaimMemory(const std::string& tenant);
+  // Takes over the connection of a request for kMultiplexPath. Each of its channels then counts as
+  // a connection.
+  HttpResponse AcceptMultiplexedConnection(HttpExchange& exchange);
   // Applies to new connections.
   void SetTlsContext(TlsContext tls_context);
   // Makes every later response close its connection.
@@ -64,6 +67,7 @@ class HttpServer {
   void HandleListenerEvent();
   // Returns false once the backlog is empty.
   bool AcceptConnection();
+  void AddConnection(std::unique_ptr<Socket> socket) REQUIRES(mutex_);
   void CheckDeadlines();
   // Makes a waiting connection advance without an event of its socket.
   void ScheduleConnection(ConnectionId connection_id) REQUIRES(mutex_);

@@ -3,8 +3,8 @@
 // The two sides of a WebSocket inside a node: the transport, and the protocol on top of it. Both
 // run on the socket's Strand, and must not block.
 
+#include "net/socket.h"
 #include "server/admission/memory_budget.h"
-#include "util/event_loop_pool.h"
 
 namespace coldpage {
 

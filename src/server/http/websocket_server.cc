@@ -240,7 +240,7 @@ class WebSocketClients::Client final : public WebSocket,
   static void ContinueTask(const std::shared_ptr<RunningTask>& task) {
     EventLoopPool& loops = task->client->server_.loops_;
     while (const std::optional<InputWait> wait = task->work()) {
-      if (loops.TryResumeAfterWait(*wait, [task] { ContinueTask(task); })) return;
+      if (wait->TryResumeAfter(loops, [task] { ContinueTask(task); })) return;
     }
     task->running_request.reset();
     if (!loops.TryDeferTask([task] { FinishTask(task); })) FinishTask(task);
