@@ -2,6 +2,7 @@
 
 #include "cluster/peer_protocol.h"
 #include "cluster/store_identity.h"
+#include "server/admin/fleet_feed_routes.h"
 #include "server/admission/slot_releasing_runtime.h"
 #include "server/monitoring/process_memory.h"
 #include "server/monitoring/structured_log.h"
@@ -161,6 +162,12 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     if (self->PurgeIfDue()) self->runner_.GetUsageMeter().StoreDueCounts();
   });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
+  self->periodic_tasks_.emplace_back(kFeedRelayInterval, [self] {
+    RelayFleetChanges(*self->engine_, *self->membership_, self->transport_);
+  });
+  self->periodic_tasks_.emplace_back(kFeedMaintenanceInterval, [self] {
+    if (self->is_serving_) MaintainFleetFeed(*self->engine_, *self->membership_);
+  });
   static_assert(FailureGossip::kRoundInterval == LoadMeter::kSampleInterval &&
                 LoadMeter::kReportInterval == HandoverPlanner::kPlanInterval);
   self->periodic_tasks_.emplace_back(FailureGossip::kRoundInterval, [self] {
