@@ -192,18 +192,20 @@ class StoredFleetState final : public FleetState {
     ObjectSizes objects;
     TableBucketSet buckets;
     GuessedSections guessed_sections;
+    const bool is_scattered = DecodeSize(entry.database_size) >= kMinScatteredDatabaseBytes;
     double step_count = 0;
     for (const StatementKeys& statement :
          statements.first(std::min(statements.size(), kMaxPredictedStatementCount))) {
       const uint64_t fingerprint = ComputeStatementFingerprint(statement.sql_text);
-      step_count += PredictStepCount(fingerprint).value_or(0);
+      // A statement that has woken no database yet is taken for a list.
+      step_count +=
+          PredictStepCount(fingerprint).value_or(is_scattered ? kMinScatteredStepCount : 0);
       if (!PredictObjects(fingerprint, statement.keys, entry.database_size, objects, buckets)) {
         guessed_sections.merge(GuessSections(statement, entry.database_size, buckets));
       }
     }
     if (!guessed_sections.empty())
       AddGuessedObjects(guessed_sections, scheduler_.GetCostModel(), objects);
-    const bool is_scattered = DecodeSize(entry.database_size) >= kMinScatteredDatabaseBytes;
     ColdStartHint hint{.copy_stripe_count = stripe_count,
                        .has_long_statement = step_count >= (is_scattered ? kMinScatteredStepCount
                                                                          : kMinLongStepCount)};

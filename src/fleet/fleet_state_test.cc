@@ -82,6 +82,7 @@ TEST_F(FleetStateTest, PredictsALongStatementFromItsStepCount) {
     node->RecordSizeClass("large", kLargeSize);
     node->RecordSizeClass("small", MakeSizeClass(32 * kMiB));
     RecordSection(*node, 8 * kMiB, true);
+    EXPECT_TRUE(Predict(*node, "large").has_long_statement);
     node->RecordStepCount(ComputeStatementFingerprint(kQuery), step_count);
     EXPECT_EQ(Predict(*node, "large").has_long_statement, step_count > 20);
     EXPECT_EQ(Predict(*node, "small").has_long_statement, step_count > 5000);
