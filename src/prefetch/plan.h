@@ -21,6 +21,11 @@ class Plan : public PageStream {
   PageBatch PredictBatch(size_t page_count) override { return PredictBatch(page_count, true); }
   // Without `waits_for_page`, it returns after a few milliseconds even if the batch is empty.
   PageBatch PredictBatch(size_t page_count, bool waits_for_page);
+  // Returns at the next comparison of costs at the latest, even if the batch is empty.
+  PageBatch PredictInterval(size_t page_count) {
+    RunInterval(page_count);
+    return TakeBatch("");
+  }
   Speculation ChooseSpeculation() {
     return coldpage::ChooseSpeculation(state_.prediction, state_.policy);
   }

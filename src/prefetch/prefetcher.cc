@@ -7,7 +7,6 @@
 #include "prefetch/compile_statements.h"
 #include "prefetch/plan.h"
 #include "prefetch/policy/miss_history.h"
-#include "prefetch/policy/plan_costs.h"
 #include "prefetch/policy/read_ahead.h"
 #include "util/cancellable_wait.h"
 #include "util/checksum.h"
@@ -24,6 +23,8 @@ constexpr int kMaxLoadPassCount = 4;
 // Decompressing this many frames takes about as long as a plan that names the others.
 constexpr uint64_t kMinScatteredDecodeCount = 96;
 constexpr size_t kDecodeBatchPageCount = 256;
+// SQLite waits for that plan, and decompresses a page in the time of about 600 steps.
+constexpr uint64_t kMaxStepsPerDecodedPage = 150;
 // Decoded frames have half of the cache share of prefetched ones, and hold other pages too.
 constexpr uint64_t kDecodedShareDivisor = 4;
 
@@ -133,6 +134,12 @@ class PlanningPrefetcher final : public Prefetcher {
   // Returns false if the request is stopped first.
   bool WaitForArrival(const Future<Status>& arrival) const {
     return WaitUnlessCancelled(scheduler_.GetRuntime(), arrival).ok();
+  }
+  std::vector<SectionInfo> ListRequestedSections(std::vector<SectionInfo> sections) const {
+    std::erase_if(sections, [&](const SectionInfo& section) {
+      return !snapshot_->IsSectionRequested(section);
+    });
+    return sections;
   }
   bool AreSectionsWorthARound(std::span<const SectionInfo> sections,
                               const Speculation& speculation) const;
@@ -249,10 +256,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
                         request_.pass_count == 0 ? &fleet_state_ : nullptr, context);
   *programs = std::move(compiled.programs);
   if (!options_.uses_join_index) compiled.sections = compiled.predicted_sections = {};
-  std::vector<SectionInfo> requested_sections;
-  for (const SectionInfo& section : compiled.sections) {
-    if (snapshot_->IsSectionRequested(section)) requested_sections.push_back(section);
-  }
+  const std::vector<SectionInfo> requested_sections = ListRequestedSections(compiled.sections);
   const FetchContext section_context{context.priority, context.trace, "join index"};
   // The request for a missed page overlaps the rest of a long plan.
   const auto predict_first_batch = [&] {
@@ -273,8 +277,20 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   // Learned frames can have made the sections unnecessary.
   if (!has_arrived &&
       (!pass.batch.is_last || !pass.batch.pages.empty() || pass.plan->HasUnknownSeeks())) {
-    if (!WaitForArrival(arrival)) return pass;
-    run_again();
+    // The extension requests all parts of a section, since round 1 precedes the statement's values.
+    const std::vector<SectionInfo> predicted_sections =
+        ListRequestedSections(compiled.predicted_sections);
+    const bool has_spare_parts =
+        !predicted_sections.empty() && predicted_sections.size() < requested_sections.size();
+    if (has_spare_parts) {
+      if (!WaitForArrival(snapshot_->FetchSections(predicted_sections, section_context)))
+        return pass;
+      run_again();
+    }
+    if (!has_spare_parts || !pass.batch.is_last || pass.plan->HasUnknownSeeks()) {
+      if (!WaitForArrival(arrival)) return pass;
+      run_again();
+    }
   }
   // A surge shows only after its first wakes have started to plan.
   if (HasLoadRisen(*pass.plan)) run_again();
@@ -379,7 +395,6 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
   }
 }
 
-// SQLite waits for this plan, so it ends after one batch of steps.
 void PlanningPrefetcher::DecodeStatementPages(const std::shared_ptr<Snapshot>& snapshot,
                                               std::span<const BoundStatement> statements,
                                               const FetchContext& context) {
@@ -395,9 +410,11 @@ void PlanningPrefetcher::DecodeStatementPages(const std::shared_ptr<Snapshot>& s
   if (programs->empty() || !programs->front().virtual_table_names.empty()) return;
   const uint64_t max_page_count =
       snapshot->GetMaxPrefetchBytes() / kDecodedShareDivisor / snapshot->GetPageSize();
-  while (plan.CanContinue() && plan.GetState().budget.GetStepCount() < kMinBatchStepCount &&
-         plan.GetState().prediction.GetAbsentPages().size() < max_page_count) {
-    snapshot->DecodePages(plan.PredictBatch(kDecodeBatchPageCount, false).pages);
+  for (uint64_t page_count = 0; plan.CanContinue() && page_count < max_page_count;) {
+    const PageBatch batch = plan.PredictInterval(kDecodeBatchPageCount);
+    snapshot->DecodePages(batch.pages);
+    page_count += batch.pages.size();
+    if (plan.GetState().budget.GetStepCount() > page_count * kMaxStepsPerDecodedPage) return;
   }
 }
 

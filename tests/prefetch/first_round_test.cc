@@ -4,6 +4,7 @@
 
 #include "prefetch/analysis/statement_keys.h"
 #include "prefetch/prefetcher.h"
+#include "snapshot/section_store.h"
 #include "tests/prefetch/page_trace.h"
 #include "tests/prefetch/replay.h"
 #include "tests/support/assertions.h"
@@ -146,6 +147,25 @@ TEST_F(FirstRoundTest, PlanWithoutPredictedSectionsRequestsOnlyThePartOfTheSeekK
   const WakeResult result = RunWakeWithHint({join_sql + "7000000"}, {}, scheduler);
   EXPECT_THAT(result.late_section_reasons, testing::Contains(is_event_part).Times(1));
   EXPECT_TRUE(result.has_all_pages);
+}
+
+TEST_F(FirstRoundTest, PlanDoesNotWaitForThePartsOfOtherKeys) {
+  const BoundStatement statement{kEventJoinSql + std::string("WHERE time = 7000000")};
+  RunWake(statement);
+  const std::vector<std::string> keyed_names = RunWake(statement).object_names;
+  const StatementKeys text_only{statement.sql};
+  const ColdStartHint hint = fleet_state_->PredictColdStart(database_.GetName(), {&text_only, 1});
+  ASSERT_GT(hint.sections.size(), keyed_names.size());
+  database_.GetStore().SetFaultHook([&](const StoreRequest& request) {
+    const std::string name = request.key.substr(request.key.rfind('/') + 1);
+    const bool is_spare = name.starts_with("events") && std::ranges::count(keyed_names, name) == 0;
+    return is_spare ? StoreFault::HoldReply() : StoreFault();
+  });
+  const TimePoint timeout_time = GetSystemRuntime().GetTime() + kHintTimeout;
+  EXPECT_TRUE(RunWakeWithHint(statement, hint, database_.GetScheduler()).has_two_rounds);
+  EXPECT_LT(GetSystemRuntime().GetTime(), timeout_time);
+  EXPECT_TRUE(database_.GetStore().WaitForHeldRequests(1));
+  database_.GetStore().ReleaseHeldRequests();
 }
 
 TEST(StatementKeysTest, NumbersParametersAsSqliteDoes) {

@@ -106,7 +106,7 @@ TEST_F(WorkLimitTest, ListsTheResidentPagesThatAStatementReadsAndNoWholeTree) {
     plan_.emplace(connection_, programs_, PlanOptions{.lists_all_reads = lists_all_reads});
     CompileStatement(statement);
     size_t page_count = 0;
-    while (plan_->CanContinue()) page_count += plan_->PredictBatch(16, false).pages.size();
+    while (plan_->CanContinue()) page_count += plan_->PredictInterval(16).pages.size();
     return page_count;
   };
   EXPECT_EQ(count_listed_pages(false), 0U);

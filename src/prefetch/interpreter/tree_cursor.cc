@@ -103,7 +103,11 @@ void TreeCursor::DescendToKey(TreePath& path, Key key, bool is_after_equal, bool
 void TreeCursor::LoadLeaf(bool decodes_cells) {
   const LeafAddress& leaf = path_.GetLeaf();
   state_.prediction.PredictPage(root_page_, leaf.leaf_page);
-  page_ = decodes_cells ? state_.reader.FindLeaf(leaf.leaf_page, leaf_buffer_) : nullptr;
+  // Such a plan is made so that other threads decompress the leaves of its tables.
+  const bool is_absent =
+      state_.prediction.IsAllAbsent() && IsTable() && !state_.reader.IsTreeEmbedded(root_page_);
+  page_ =
+      decodes_cells && !is_absent ? state_.reader.FindLeaf(leaf.leaf_page, leaf_buffer_) : nullptr;
   // A search and a range test read the overflow pages of the index entries that they compare. The
   // join index is slow for a leaf that many commits changed, so a resident leaf is checked first.
   if (!IsTable() && !key_.empty() && state_.reader.GetJoinIndex().MayHaveOverflowChains(leaf)) {

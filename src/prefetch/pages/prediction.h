@@ -34,6 +34,7 @@ class Prediction {
 
   PageReader& GetReader() const { return reader_; }
   StepBudget& GetBudget() const { return budget_; }
+  bool IsAllAbsent() const { return is_all_absent_; }
 
   // Sets the probability that SQLite performs the reads that follow.
   void SetReadProbability(double probability) {
