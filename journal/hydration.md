@@ -145,3 +145,21 @@ at 300 MB. Hydrated frames are decompressed on the query's thread. And one or tw
 
 Six dependent statements took 193, 340 and 929 at the median on 30 MB, 200 MB and 2 GB, and at most 359,
 960 and 1,131 (22, 15 and 23 pages on 2 nodes).
+
+## Databases of several gigabytes
+
+A wake of a 2 GB database fetched one round's worth, about 30 MB or 4% of its frames, and six dependent statements still took six rounds. At 10 GB, first queries had a p99 of 565 ms,
+and 426 without hydration. So the rule of the [hydration copy](hydration-copy.md) now applies to the wake too: below a tenth, nothing is fetched until a second transaction misses.
+
+## Scattered reads of hydrated frames
+
+Every page of the CRM application at 300 MB counts one user's emails. That reads 1,800 to 3,000 scattered pages, in 1 ms if they are decoded, and too sparsely for the scan detector.
+After 96 such first reads, the planner now lists the statement's pages for the workers. It ends when it needs over 150 steps for a page.
+
+| Version | Median CPU time of the statement's thread, ms |
+|---|---|
+| Before | 48 |
+| With the plan | 62. It decompressed each leaf itself, to evaluate the filters |
+| **With a plan that takes table leaves for absent** | 30 |
+
+Each is one run of 13 to 16 such statements, on 4 shared CPUs. Page times varied by more than the gain there.

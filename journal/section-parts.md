@@ -73,3 +73,15 @@ The later build also merges ranges and hedges by cost, so the latency gain of pa
 These are too few runs to show a p99 of 290 ms, and the median of the feed is 10 ms worse.
 What remains in round 1 of the feed is the boot segment (1.5 MB) and the second hop's section (0.7 MB).
 Parts of the boot segment for each tree, and stripes below 1 MiB, were not tried.
+
+## Part counts by cost
+
+Format 4 splits a section from 64 KiB, so every section of a 2 GB database had 16 parts. A section with rowid keys is read whole by each statement that reaches its table
+through an index or a join. And the 16 parts of one index could not have finer buckets within the limit on copied rows, so 10 of them were empty.
+
+The writer now tries each count, and minimizes the size of the largest part plus a price for each part: 64 KiB with rowid keys, and 2 KiB otherwise. Round 1 of
+the feed join fell from 25 to 13 requests, and that of the company join from 39 to 27, with the same bytes. A second, whole copy of each section would have left 10 and 12,
+and was rejected for its stored bytes, an estimated 1 to 2% of the file.
+
+At 10 GB, the sections of one table filled the builder's batch of 64 MiB, so its index on the time of insertion was in the next batch, and the table got rowid keys.
+The feed join then read 41 MB of its sections instead of 2. Such a table now shares its batch with its smallest indexes.

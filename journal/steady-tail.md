@@ -61,6 +61,44 @@ Both targets are still missed. The slowest scans spend 40 to 100 ms after their 
 Fewer requests need a new layout: 16 to 32 of those of round 1 are the parts of one or two whole sections.
 A table's extents in round 1 need an object with a fixed name for each table, which was not built.
 
+## Copies for the tail only
+
+On an idle machine, the policy above gave 299 to 310 ms at 2 GB, against 289 to 296 for 0.3.0, with twice the requests. A log of the 29 slowest of 200 wakes showed three causes:
+
+| Cause | Change |
+|---|---|
+| Round 1 of a join had 25 or 39 requests. Their copies took most connections, so a concurrent wake got one or two | [Fewer parts](section-parts.md#part-counts-by-cost): 13 or 27 requests |
+| A late round 2 of 90 ranges got one copy, since a second one saved 9 ms for a price of 22 | Without load, time past the sum of the 55th and 95th latency percentiles counts four times more. It includes the transfer of the largest range, and SQLite's reads |
+| Three wakes fetched a part of the boot segment again, in a third round. Its hint had arrived between the test of the cache and the test of the requests in flight | The cache is tested last |
+
+A list of 50 rows has a narrow round 1 and 40 ranges in round 2. Six copies of the former cost less than three of the latter. So a statement of 256 steps, or one
+without a step count, now gets them on a database of 128 MiB or more.
+
+Random draws of the reference delays for the 2 GB mix, with unlimited connections, separate the changes:
+
+| Policy | p99 ms | Requests |
+|---|---|---|
+| Before | 274 | 156 |
+| Fewer parts, which also get fewer copies | 280 | 122 |
+| And six copies for lists | 270 | 121 |
+| **And the weight of the tail** | 261 | 126 |
+| And a fourth copy in round 2; not built | 255 | 136 |
+
+One run each of 200 wakes over TLS, on 4 CPUs of a busy machine, before and after these three changes: p95 328 and 277 ms, p99 368 and 295, and 133 and 120 requests.
+
+## Tenants of 10 GB
+
+Each row is one run of 100 wakes on 3 nodes, which shared 4 CPUs with the store at a load average of 40 to 65. A p99 is the second slowest wake.
+
+| Change | Feed join: MB of round 1; query's CPU ms | Company join | MB for a wake | p95; p99 |
+|---|---|---|---|---|
+| Before | 52; 38 | 38; 36 | 71 | 433; 631 |
+| The [key of a large table's sections](section-parts.md#part-counts-by-cost), no section for a small tree, and [later hydration](hydration.md#databases-of-several-gigabytes) | 13; 40 | 28; 34 | 53 | 460; 475 |
+| Copies that fill the link for at most 0.4 of a round. The feed join had sent five of its 13 MB | 13; 40 | 28; 34 | 38 | 359; 369 |
+| The pages of a boot part are indexed on demand, instead of 2 million at each wake | 13; 20 | 28; 16 | 34 | 368; 465 |
+
+In the last run, the two slowest wakes were among the first four after the caches were dropped. The company join still reads 20 MB of index sections whole, for its second and third hop.
+
 ## A herd on a throttled store
 
 The budget for a [full link](full-link.md) sends 27 to 30 requests for a wake, and 0.3.0 sent 7. With a limit of 50 requests a second for each node, the

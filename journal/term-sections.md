@@ -92,3 +92,9 @@ An import of either takes about a tenth longer. An import, a rebuild and a fork 
 - A ranked search for a phrase of frequent words fetched only its best candidates, which lacked the phrase. At 200 MB, six such searches took 3 rounds, 344 to 408 ms and 8 to 11 MB.
   An idle node now fetches the content table for them: 2 rounds, 210 to 288 ms and 17 to 18 MB. Five phrases of rare words fetch the same bytes as before.
 - Each compaction counted the leaves of a kept patch again, so one changed row and then unrelated compactions caused a rebuild.
+
+## Updated rows
+
+A search for a word that an update had added to an old row took three rounds. The planner now adds all pages that have changed since the last compaction, if they cost less than an eighth of
+a round. Those hold the row and its size, whatever table has the content. After a compaction that does not rebuild the section, the search takes three rounds again.
+A list of the updated rowids in the directory would cover that, and was not built.

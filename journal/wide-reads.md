@@ -90,6 +90,10 @@ Wrong guess: that hydration delays these scans. In 200 first statements of two a
 the p99 was 340 against 336 ms. It already starts after a wide first statement, so it was not changed. Putting the scanned table into the
 hydration copy was not built: a writer cannot tell it from another table of the same size.
 
+Wrong guess: that a scan's overflow pages should go in its first batch. The planner requests the leaves first, and the overflow pages up to 25 ms later. With one batch, the medians
+of three such statements were 286, 296 and 301 ms instead of 257, 275 and 278, in three alternating runs of 24 wakes. The first request left later, and
+the hydration copy had delivered fewer of the pages. A decoding window of a tenth of the cache again gained nothing: 37 ms after the last reply, against 33.
+
 ### Results
 
 Commit 5195336, which also has other changes, alternated with bbfabad7 on 4 CPUs that nodes, rig and client shared. The machine's load average was 50 to 80.
