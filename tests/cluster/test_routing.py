@@ -179,13 +179,11 @@ def test_node_without_store_and_peers_stops_waiting(
     assert b"this node is cut off from the store" in response.body
 
 
-def test_read_runs_on_its_entry_node_after_one_timeout(nodes: list[Node]) -> None:
-    owner, *other_nodes = nodes
-    # Each node reads the same database, so one of them is not its next placement.
-    owner.pause()
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda node: node.connect("tenant").execute(COUNT_SQL), other_nodes))
-    assert [node.read_metric("coldpage_cold_loads_total") for node in other_nodes] == [1, 1]
+@pytest.mark.parametrize("entry_index", [1, 2])  # One of them is not the next placement node.
+def test_read_runs_on_its_entry_node_after_one_timeout(nodes: list[Node], entry_index: int) -> None:
+    nodes[0].pause()
+    assert nodes[entry_index].connect("tenant").execute(COUNT_SQL) == [(1,)]
+    assert nodes[entry_index].read_metric("coldpage_cold_loads_total") == 1
 
 
 @pytest.mark.parametrize("is_cold", [False, True])
