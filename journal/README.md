@@ -84,6 +84,7 @@ describes the present.
 - [store-outages.md](store-outages.md): A slow or absent store
 - [failure-detection.md](failure-detection.md): Failure detection and the slowest writes
 - [node-loss.md](node-loss.md): The loss of many nodes
+- [second-statement.md](second-statement.md): The second statement of a cold page
 - [placement-by-load.md](placement-by-load.md): Placement by load
 - [forwarding-and-membership.md](forwarding-and-membership.md): Forwarding and membership
 - [retention.md](retention.md): History, the reader grace period and cleanup markers
