@@ -15,8 +15,8 @@ LAYERS = """
     db/base db/manifest db/lease db/commit db/engine db/lifecycle db/transfer db/history
     prefetch vfs/files vfs/checks vfs vfs/application vfs/extension sqlite_guard cluster
     server/admission server/api server/auth server/monitoring server/http server/audit server/usage
-    server/sessions server/streams server/query server/hrana server/changes server/admin
-    server explain cli
+    server/sessions server/streams server/query server/hrana server/changes
+    server/migration server/jobs server/admin server explain cli
 """.split()
 
 # (including file, included header). Do not add entries: move the shared code to an earlier layer.

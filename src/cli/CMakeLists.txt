@@ -1,4 +1,4 @@
-coldpage_add_module(cli SUBDIRECTORIES migration DEPENDENCIES coldpage_explain coldpage_vfs CLI11::CLI11
+coldpage_add_module(cli DEPENDENCIES coldpage_explain coldpage_vfs CLI11::CLI11
                                      nlohmann_json::nlohmann_json)
 
 add_executable(coldpage main.cc)

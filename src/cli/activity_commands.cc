@@ -1,10 +1,10 @@
 #include "cli/bulk_job.h"
 #include "cli/command_engine.h"
 #include "cli/commands.h"
+#include "cli/jobs_command.h"
 #include "cli/row_printer.h"
 #include "cli/terminal.h"
 #include "db/lifecycle/catalog.h"
-#include "db/lifecycle/upgrade.h"
 #include "format/keys.h"
 #include "server/admin/cluster_activity.h"
 #include "server/api/json_writer.h"
@@ -22,15 +22,6 @@ struct ActivityArguments {
   std::string cancelled_query_id;
   bool prints_json = false;
 };
-
-Result<std::vector<Member>> ListRunningNodes(Engine& engine) {
-  ASSIGN_OR_RETURN(const UpgradeStatus status, ReadUpgradeStatus(engine));
-  std::vector<Member> members;
-  for (const LeaseRecord& lease : status.leases) {
-    if (!lease.url.empty()) members.push_back({lease.node_id, lease.url});
-  }
-  return members;
-}
 
 Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArguments& arguments) {
   if (arguments.selects_all != arguments.database_name.empty()) {
@@ -139,6 +130,8 @@ void AddActivityCommands(CommandLine& command_line) {
       ->type_name("ID")
       ->check(RefuseEmptyValue)
       ->excludes("--json");
+
+  AddJobsCommand(command_line);
 }
 
 }  // namespace coldpage

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "db/lifecycle/lifecycle.h"
+#include "server/migration/migration_runner.h"
 
 namespace coldpage {
 
@@ -25,8 +26,6 @@ CLI::Option* AddShardOption(CLI::App& command, NameShard& shard);
 
 // The exit code of a command on many databases is that of its most severe failure.
 int GetFailureSeverity(StatusCode code);
-
-enum class ItemOutcome { kDone, kSkipped };
 
 struct BulkLabels {
   std::string_view action;   // Such as "import".

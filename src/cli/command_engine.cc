@@ -2,6 +2,7 @@
 
 #include "cli/transfer_meter.h"
 #include "db/lifecycle/lifecycle.h"
+#include "db/lifecycle/upgrade.h"
 #include "db/manifest/version_selector.h"
 #include "util/log.h"
 #include "version/build_version.h"
@@ -51,6 +52,28 @@ void LoadObservedColumns(Engine& engine) {
   if (const Status status = engine.GetFleetState().LoadJoinColumns(); !status.ok()) {
     GetLogger().info("cannot load the observed join columns: {}", status.ToString());
   }
+}
+
+Result<std::vector<Member>> ListRunningNodes(Engine& engine) {
+  ASSIGN_OR_RETURN(const UpgradeStatus status, ReadUpgradeStatus(engine));
+  std::vector<Member> members;
+  for (const LeaseRecord& lease : status.leases) {
+    if (!lease.url.empty()) members.push_back({lease.node_id, lease.url});
+  }
+  return members;
+}
+
+CLI::Option* AddAllFlag(CLI::App& command, bool& selects_all,
+                        const std::vector<std::string>& positional_names,
+                        const std::string& description) {
+  CLI::Option* const all = command.add_flag("--all", selects_all, description);
+  for (const std::string& name : positional_names) all->excludes(name);
+  command.parse_complete_callback([&command, &selects_all, positional_names] {
+    for (const std::string& name : positional_names) {
+      if (!selects_all && command.count(name) == 0) throw CLI::RequiredError(name);
+    }
+  });
+  return all;
 }
 
 void AddDatabaseArgument(CLI::App& command, std::string& database_name) {

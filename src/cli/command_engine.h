@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cli/command_line.h"
+#include "cluster/peer_transport.h"
 #include "db/engine/leased_engine.h"
 
 namespace coldpage {
@@ -22,6 +23,13 @@ CLI::App& AddEngineCommand(CommandLine& command_line, const std::string& name,
 // For a command that chooses join index sections. A failure costs only sections, and is logged.
 void LoadObservedColumns(Engine& engine);
 
+// Returns the nodes whose lease is not revoked.
+Result<std::vector<Member>> ListRunningNodes(Engine& engine);
+
+// Adds --all. The positional arguments with those names are required exactly without it.
+CLI::Option* AddAllFlag(CLI::App& command, bool& selects_all,
+                        const std::vector<std::string>& positional_names,
+                        const std::string& description);
 // Adds the required positional argument NAME.
 void AddDatabaseArgument(CLI::App& command, std::string& database_name);
 // Adds --at, which selects a retained version.

@@ -2,13 +2,13 @@
 
 #include "cli/command_engine.h"
 #include "cli/commands.h"
-#include "cli/script.h"
-#include "cli/script_validation.h"
 #include "cli/terminal.h"
 #include "cli/waterfall.h"
 #include "explain/index_advisor.h"
 #include "explain/statement_bound.h"
 #include "server/api/json_writer.h"
+#include "server/migration/script.h"
+#include "server/migration/script_validation.h"
 #include "util/log.h"
 
 namespace coldpage {

@@ -2,6 +2,7 @@
 
 #include "cli/command_engine.h"
 #include "cli/commands.h"
+#include "cli/restore_command.h"
 #include "cli/terminal.h"
 #include "db/manifest/version_selector.h"
 #include "server/admin/history_routes.h"
@@ -50,14 +51,6 @@ Status RunSnapshot(Engine& engine, const HistoryArguments& arguments) {
   return {};
 }
 
-Status RunRestore(Engine& engine, const HistoryArguments& arguments) {
-  ASSIGN_OR_RETURN(const RestoreReport report,
-                   RestoreDatabase(engine, arguments.database_name, arguments.selector));
-  PrintLine("selected {}", FormatVersion(report.source.version, report.source.time));
-  PrintLine("restored {} as version {}", arguments.selector, report.published.version);
-  return {};
-}
-
 }  // namespace
 
 void AddHistoryCommands(CommandLine& command_line) {
@@ -84,12 +77,7 @@ void AddHistoryCommands(CommandLine& command_line) {
   snapshot.add_flag("--delete", arguments->deletes_label, "Remove the label");
   command_line.LogAsAdminAction(snapshot);
 
-  CLI::App& restore =
-      add_command("restore", "Publish a retained version as the new current version", RunRestore);
-  command_line.LogAsAdminAction(restore);
-  restore
-      .add_option("VERSION", arguments->selector, "A label, a version number or an RFC 3339 time")
-      ->required();
+  AddRestoreCommand(command_line);
 }
 
 }  // namespace coldpage

@@ -1,5 +1,6 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
+#include "cli/job_execution.h"
 #include "cli/terminal.h"
 #include "server/admin/report_json.h"
 #include "server/api/json_writer.h"
@@ -10,6 +11,8 @@ namespace {
 struct InspectArguments {
   std::string database_name;
   bool prints_json = false;
+  bool selects_all = false;
+  JobArguments job{.spec = {.kind = JobKind::kVerify}};
 };
 
 void PrintInfoAsText(const DatabaseInfo& info) {
@@ -54,6 +57,12 @@ Status RunVerify(Engine& engine, const std::string& database_name) {
   return {};
 }
 
+Status VerifyAllDatabases(Engine& engine, const JobArguments& job) {
+  if (job.runs_on_nodes) return RunJobOnNodes(engine, job);
+  DiscardingRowSink rows;
+  return RunJobLocally({engine, nullptr, rows}, job, /*run_id=*/0, "deleted");
+}
+
 }  // namespace
 
 void AddInspectionCommands(CommandLine& command_line) {
@@ -66,8 +75,13 @@ void AddInspectionCommands(CommandLine& command_line) {
 
   CLI::App& verify = AddEngineCommand(
       command_line, "verify", "Read and check every object of every retained version",
-      [arguments](Engine& engine) { return RunVerify(engine, arguments->database_name); });
-  AddDatabaseArgument(verify, arguments->database_name);
+      [arguments](Engine& engine) {
+        return arguments->selects_all ? VerifyAllDatabases(engine, arguments->job)
+                                      : RunVerify(engine, arguments->database_name);
+      });
+  verify.add_option("NAME", arguments->database_name, "The database");
+  AddJobOptions(verify, AddAllFlag(verify, arguments->selects_all, {"NAME"}, "Every database"),
+                arguments->job);
 }
 
 }  // namespace coldpage

@@ -1,6 +1,6 @@
-#include "cli/bulk_job.h"
 #include "cli/command_engine.h"
 #include "cli/commands.h"
+#include "cli/job_execution.h"
 #include "cli/retention_options.h"
 #include "cli/terminal.h"
 #include "cli/transfer_meter.h"
@@ -13,6 +13,7 @@ struct MaintenanceArguments {
   bool selects_all = false;
   BulkCleanupOptions cleanup;
   EngineOptions engine;
+  JobArguments job{.spec = {.kind = JobKind::kCleanup}};
 };
 
 void PrintCleanupReport(std::string_view name, const CleanupReport& report, bool is_dry_run) {
@@ -49,7 +50,9 @@ Status CleanUpAllDatabases(Engine& engine, BulkCleanupOptions options) {
   return MakeError(error_code, "the cleanup of {} databases failed", failed_count);
 }
 
-Status RunCleanup(Engine& engine, const MaintenanceArguments& arguments) {
+Status RunCleanup(Engine& engine, MaintenanceArguments& arguments) {
+  arguments.job.spec.shard = arguments.cleanup.shard;
+  if (arguments.job.runs_on_nodes) return RunJobOnNodes(engine, arguments.job);
   if (arguments.selects_all) return CleanUpAllDatabases(engine, arguments.cleanup);
   ASSIGN_OR_RETURN(const CleanupReport report,
                    CollectGarbage(engine, arguments.database_name, arguments.cleanup.is_dry_run));
@@ -89,6 +92,11 @@ void AddMaintenanceCommands(CommandLine& command_line) {
   AddShardOption(cleanup, arguments->cleanup.shard)->needs(all);
   cleanup.add_flag("--dry-run", arguments->cleanup.is_dry_run, "Report, and change nothing");
   AddRetentionOptions(cleanup, arguments->engine.retention);
+  CLI::Option* const rate = cleanup.add_option("--rate", arguments->job.spec.max_items_per_second,
+                                               "Databases that each node starts a second, at most");
+  // Nodes apply their own retention.
+  rate->needs(AddNodeJobOptions(cleanup, all, arguments->job)
+                  ->excludes("--dry-run", "--restore-window", "--reader-grace-period"));
   command_line.LogAsAdminAction(cleanup, [arguments] { return !arguments->cleanup.is_dry_run; });
 }
 

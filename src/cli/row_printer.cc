@@ -85,6 +85,8 @@ void RowPrinter::PrintRow(std::string_view row) {
   has_rows_ = true;
 }
 
+Status RowPrinter::FlushRows() { return FlushOutput(); }
+
 void RowPrinter::Finish(bool has_succeeded) {
   const MutexLock lock(mutex_);
   if (prints_json_ && (has_rows_ || has_succeeded)) PrintText(has_rows_ ? "]\n" : "[]\n");

@@ -12,7 +12,7 @@ constexpr uint64_t kMaxBufferedRowBytes = kMiB;
 }  // namespace
 
 void ScriptOutput::AddRow(sqlite3_stmt* statement) {
-  std::string text = printer_.FormatRow(statement);
+  std::string text = printer_.FormatRow(statement, {});
   // The rows of an INSERT can be read again.
   waits_for_output_ = !TokenizeFirstStatement(sqlite3_sql(statement)).SkipToken("INSERT");
   if (sqlite3_stmt_readonly(statement) == 0 &&

@@ -4,14 +4,13 @@
 
 #include "cli/command_engine.h"
 #include "cli/commands.h"
-#include "cli/migration/migration_job.h"
-#include "cli/script.h"
+#include "cli/migration_job.h"
 #include "cli/script_output.h"
-#include "cli/script_validation.h"
 #include "cli/transfer_meter.h"
 #include "server/api/api_error.h"
+#include "server/migration/script.h"
+#include "server/migration/script_validation.h"
 #include "sql/analysis.h"
-#include "sql/page_limit.h"
 
 namespace coldpage {
 namespace {
@@ -121,34 +120,37 @@ Status ResolvePositionals(SqlArguments& arguments) {
   }
   if (!arguments.selects_all) job.database_name = first;
   if (!takes_sql) return {};
-  ASSIGN_OR_RETURN(job.sql, ReadSql(second ? *second : *first));
+  std::string& script = job.arguments.spec.migration.sql;
+  ASSIGN_OR_RETURN(script, ReadSql(second ? *second : *first));
   std::error_code error;
-  if (std::string_view sql = job.sql; ConsumeStatement(sql).kind == StatementKind::kInvalid &&
-                                      std::filesystem::exists(job.sql, error)) {
+  if (std::string_view sql = script; ConsumeStatement(sql).kind == StatementKind::kInvalid &&
+                                     std::filesystem::exists(script, error)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{:?} is a path, not SQL; pass '--migrations DIRECTORY' or '- < FILE'",
-                     job.sql);
+                     script);
   }
-  RETURN_IF_ERROR(ValidateScript(job.sql));
-  PageLimitCheck page_limit;
-  page_limit.AddSql(job.sql);
-  return page_limit.GetStatus();
+  return CheckScript(script);
 }
 
 // Keeps `has_later_write` true while a script has a write after its running statement.
 Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& arguments,
               std::atomic<bool>& has_later_write) {
   RETURN_IF_ERROR(ResolvePositionals(arguments));
-  const MigrationJob& job = arguments.job;
-  const bool is_script =
-      job.database_name && job.migration_id.empty() && job.directory.empty() && !job.prints_status;
-  // Standard output holds rows only.
-  RETURN_IF_ERROR(ReportSelectedVersion(engine, job.database_name.value_or(""),
-                                        arguments.connection.version_selector, stderr));
+  MigrationJob& job = arguments.job;
+  JobSpec& spec = job.arguments.spec;
+  const bool is_script = job.database_name && spec.migration.migration_id.empty() &&
+                         job.directory.empty() && !job.prints_status;
+  if (is_script) {
+    // Standard output holds rows only.
+    RETURN_IF_ERROR(ReportSelectedVersion(engine, *job.database_name,
+                                          arguments.connection.version_selector, stderr));
+  }
+  spec.version_selector = arguments.connection.version_selector;
   RowPrinter printer(arguments.prints_json);
-  Status status = is_script ? RunOnDatabase(engine, leased_engine, *job.database_name, job.sql,
-                                            arguments.connection, printer, has_later_write)
-                            : RunMigrationJob(engine, leased_engine, job, printer);
+  Status status = is_script
+                      ? RunOnDatabase(engine, leased_engine, *job.database_name, spec.migration.sql,
+                                      arguments.connection, printer, has_later_write)
+                      : RunMigrationJob(engine, leased_engine, job, printer);
   printer.Finish(status.ok());
   return status;
 }
@@ -172,10 +174,8 @@ void AddSqlCommand(CommandLine& command_line) {
   command.add_option("SQL", arguments->second_positional, "Statements, or - for standard input");
   command.add_flag("--json", arguments->prints_json, "Print one array of row objects");
   AddVersionOption(command, arguments->connection.version_selector);
-  CLI::Option* all =
-      command
-          .add_flag("--all", arguments->selects_all, "Run on each database, SQL as one transaction")
-          ->excludes("--at");
+  CLI::Option* all = command.add_flag("--all", arguments->selects_all,
+                                      "Run on each database, SQL as one transaction");
   AddMigrationOptions(command, all, arguments->job);
 }
 

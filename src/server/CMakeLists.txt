@@ -2,8 +2,8 @@ find_package(simdjson REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 
 coldpage_add_module(server
-  SUBDIRECTORIES admin admission api audit auth changes hrana http monitoring query sessions
-                 streams usage
+  SUBDIRECTORIES admin admission api audit auth changes hrana http jobs migration monitoring
+                 query sessions streams usage
   DEPENDENCIES coldpage_cluster coldpage_vfs coldpage_sqlite_guard coldpage_version CURL::libcurl
                coldpage_execution simdjson::simdjson nlohmann_json::nlohmann_json prometheus-cpp::core)
 

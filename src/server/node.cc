@@ -178,6 +178,8 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     self->memory_monitor_.CheckMemory();
     self->ReclaimMemory();
   });
+  self->periodic_tasks_.emplace_back(JobScheduler::kPollInterval,
+                                     [self] { self->job_scheduler_.StartDueJobs(); });
   return node;
 }
 
@@ -207,6 +209,10 @@ Node::Node(NodeOptions options, Resources resources)
                        stream_closer_, memory_budget_, metrics_}),
       admin_endpoint_(*engine_, *membership_, router_, heartbeats_, runner_.GetAdmission(),
                       temporary_directory_),
+      job_worker_({*engine_, router_, heartbeats_, runner_.GetAdmission(), quarantine_,
+                   memory_budget_,
+                   AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()).session,
+                   options_.query.query_timeout}),
       server_(std::move(resources.server)) {
   transport_.SetStoreIdentity(store_identity_);
   transport_.EnableMultiplexing(server_->GetEventLoops());

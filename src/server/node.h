@@ -7,6 +7,7 @@
 #include "server/changes/history_endpoint.h"
 #include "server/hrana/hrana_endpoint.h"
 #include "server/http/http_server.h"
+#include "server/jobs/job_scheduler.h"
 #include "server/monitoring/crash_reporter.h"
 #include "server/monitoring/memory_growth_monitor.h"
 #include "server/node_options.h"
@@ -123,6 +124,7 @@ class Node {
                                     options_.max_request_count};
   AdminEndpoint admin_endpoint_;
   ActivityEndpoint activity_endpoint_{*engine_, *membership_, transport_, runner_};
+  JobWorker job_worker_;
 
   Mutex state_mutex_;
   bool is_draining_ GUARDED_BY(state_mutex_) = false;
@@ -146,6 +148,8 @@ class Node {
   HttpService service_;
   const std::unique_ptr<HttpServer> server_;
   WebSocketServer websockets_{service_, server_->GetEventLoops(), options_.websockets};
+  JobScheduler job_scheduler_{*engine_, *membership_, job_worker_,
+                              [this] { return is_serving_.load(); }};
   std::list<PeriodicTask> periodic_tasks_;
 };
 

@@ -9,12 +9,14 @@
 #include "format/keys.h"
 #include "server/admin/endpoint_permissions.h"
 #include "server/admin/fleet_feed_routes.h"
+#include "server/admin/job_routes.h"
 #include "server/admin/report_json.h"
 #include "server/audit/audit_log.h"
 #include "server/hrana/single_request.h"
 #include "server/hrana/websocket_session.h"
 #include "server/http/origin_policy.h"
 #include "server/http/request_options.h"
+#include "server/jobs/job_item.h"
 #include "server/node.h"
 #include "util/log.h"
 #include "util/text.h"
@@ -72,6 +74,7 @@ HttpResponse MakePreloadResponse(const IndexPreloader* preloader) {
 // starves another.
 const char* GetAdminTenant(std::string_view path, const Access& access) {
   if (!access.is_admin && access.grant.kind != GrantKind::kAdmin) return "(creation)";
+  if (path.starts_with(kJobItemPathPrefix)) return JobWorker::kTenant;
   if (access.is_admin && !path.starts_with(AdminEndpoint::kPathPrefix)) return "(cluster)";
   return path.ends_with("/file") ? TransferDirectory::kTenant : "(administration)";
 }
@@ -301,6 +304,8 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   const bool is_post = exchange.GetHead().method == "POST";
   if (auto response = activity_endpoint_.HandleRequest(exchange)) return *std::move(response);
   if (auto response = HandleFleetFeedRequest(*engine_, exchange)) return *std::move(response);
+  if (auto response = HandleJobRequest(*engine_, exchange)) return *std::move(response);
+  if (is_post && path.starts_with(kJobItemPathPrefix)) return job_worker_.HandleRequest(exchange);
   if (path.starts_with(AdminEndpoint::kPathPrefix)) {
     ++admin_request_count_;
     const std::shared_ptr<void> registration(this,

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "snapshot/hydration_copy.h"
+#include "snapshot/hydration_suppression.h"
 
 namespace coldpage {
 namespace {
@@ -110,7 +111,7 @@ bool Hydrator::IsPlanDue() const {
 }
 
 void Hydrator::HydrateIfDue(const HydrationSource& source, bool has_wide_round) {
-  if (!is_enabled_) return;
+  if (!is_enabled_ || HydrationSuppression::IsActive()) return;
   const MutexLock lock(mutex_);
   if (!IsPlanDue() || (has_wide_round && first_transaction_end_time_ == kNoDeadline)) return;
   if (RequestBlocks(source) || std::exchange(deferred_source_, source)) return;

@@ -19,16 +19,18 @@ inline constexpr StoreFormat kNewestStoreFormat = 4;
 struct StoreFeatures {
   // Each manifest write has format version 4, which releases up to 0.3.0 cannot parse.
   bool fences_old_releases = false;
-  bool has_boot_parts = false;     // Imports and compactions can split a boot segment by table.
-  bool has_term_sections = false;  // They also store a term section for each full-text index.
-  bool has_change_feed = false;    // Writers store records for the fleet's change feed.
+  bool has_boot_parts = false;       // Imports and compactions can split a boot segment by table.
+  bool has_term_sections = false;    // They also store a term section for each full-text index.
+  bool has_change_feed = false;      // Writers store records for the fleet's change feed.
+  bool has_restore_records = false;  // A manifest lists its restores by `restore --all`.
 };
 
 constexpr StoreFeatures GetStoreFeatures(StoreFormat format) {
   return {.fences_old_releases = format >= 4,
           .has_boot_parts = format >= 4,
           .has_term_sections = format >= 4,
-          .has_change_feed = format >= 4};
+          .has_change_feed = format >= 4,
+          .has_restore_records = format >= 4};
 }
 
 // Bits in the object `format` that depend on a store's history, and not only on its format.

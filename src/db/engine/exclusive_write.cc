@@ -22,6 +22,14 @@ Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
                    manifest.database_name());
 }
 
+void AppendRestoreRecord(RestoreRecord record, Manifest& next) {
+  constexpr int kMaxRestoreRecordCount = 8;
+  record.set_lineage_id(next.lineage_id());
+  record.set_commit_number(next.content().commit_number());
+  if (next.restores_size() >= kMaxRestoreRecordCount) next.mutable_restores()->DeleteSubrange(0, 1);
+  *next.add_restores() = std::move(record);
+}
+
 void WaitForNextSecond(EngineContext& engine, uint64_t time, Duration max_delay) {
   using std::chrono::seconds;
   const Duration delay = std::chrono::floor<seconds>(ToWallTime(time)) + seconds(1) -
@@ -130,7 +138,8 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
                                            ChangeKind kind, Content content,
                                            std::shared_ptr<UploadBatch> uploads,
                                            const std::optional<ImportSource>& import_source,
-                                           std::optional<uint64_t> max_bytes) {
+                                           std::optional<uint64_t> max_bytes,
+                                           std::optional<RestoreRecord> restore) {
   EngineContext& engine = database.GetEngine();
   const ManifestPointer base = queue.GetBase();
   std::optional<ArchiveUploads> archived;
@@ -147,7 +156,7 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
   return queue.Publish(
       {.state_id = engine.runtime.GenerateRandom(),
        .edit =
-           [&engine, base, archived, deletion_time, import_source, max_bytes,
+           [&engine, base, archived, deletion_time, import_source, max_bytes, restore,
             content = std::move(content)](Manifest& next) {
              next.set_state(Manifest::LIVE);
              next.set_lineage_id(next.epoch());
@@ -160,6 +169,7 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
                *next.mutable_import_source() = *import_source;
                next.mutable_import_source()->set_lineage_id(next.lineage_id());
              }
+             if (restore) AppendRestoreRecord(*restore, next);
              if (!archived) return;
              RetainReplacedContent(base->manifest, *archived, engine.options, next);
            },
@@ -194,6 +204,14 @@ void CompactReplayedLog(DatabaseHandle& database) {
       database.GetName(), status.ToString());
 }
 
+Result<ManifestPointer> ReadLiveManifest(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  ASSIGN_OR_RETURN(ManifestPointer stored,
+                   ReadManifest(engine.GetScheduler(), database_name, Priority::kInteractive));
+  RETURN_IF_ERROR(CheckIsLive(stored->manifest));
+  return stored;
+}
+
 Status CheckIsNotLive(const Manifest& manifest) {
   if (manifest.state() != Manifest::LIVE) return {};
   return MakeError(StatusCode::kAlreadyExists, "database {:?} already exists",
@@ -216,6 +234,7 @@ void ConvertToTombstone(Manifest& manifest) {
   manifest.clear_content();
   manifest.clear_import_source();
   manifest.clear_settings();
+  manifest.clear_restores();
   manifest.clear_retained();
   manifest.clear_grace_periods();
   DropArchivePrefix(manifest, manifest.version());

@@ -40,7 +40,8 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
                                            ChangeKind kind, Content content,
                                            std::shared_ptr<UploadBatch> uploads,
                                            const std::optional<ImportSource>& import_source = {},
-                                           std::optional<uint64_t> max_bytes = {});
+                                           std::optional<uint64_t> max_bytes = {},
+                                           std::optional<RestoreRecord> restore = {});
 
 // Takes the database over if necessary, and compacts it. Commits continue meanwhile.
 Status RunCompaction(DatabaseHandle& database, LiveOwnerAction live_owner_action,
@@ -49,6 +50,8 @@ Status RunCompaction(DatabaseHandle& database, LiveOwnerAction live_owner_action
 // query would have to read. Compacts them, and logs a failure: the operation itself has succeeded.
 void CompactReplayedLog(DatabaseHandle& database);
 
+// Reads the manifest, and returns the error of CheckIsLive.
+Result<ManifestPointer> ReadLiveManifest(Engine& engine, const std::string& database_name);
 // Returns kAlreadyExists if the state is LIVE.
 Status CheckIsNotLive(const Manifest& manifest);
 // Returns kAlreadyExists if the database has a label.

@@ -6,6 +6,7 @@
 #include "db/commit/replay_memory.h"
 #include "db/commit/time_barrier.h"
 #include "db/engine/exclusive_write.h"
+#include "db/lifecycle/bulk_restore.h"
 #include "db/lifecycle/lifecycle.h"
 #include "db/manifest/version_history.h"
 #include "db/manifest/version_selector.h"
@@ -15,7 +16,9 @@
 namespace coldpage {
 namespace {
 
-FetchContext GetHistoryContext() { return {.priority = Priority::kLarge, .reason = "history"}; }
+FetchContext GetLifecycleHistoryContext() {
+  return {.priority = Priority::kLarge, .reason = "history"};
+}
 
 VersionInfo DescribeVersion(const Manifest& manifest, const RetainedVersion& retained) {
   return {.version = retained.version(),
@@ -48,10 +51,11 @@ Result<Content> PrepareRestore(DatabaseHandle& database, ArchiveReader& archive,
   source = DescribeVersion(base->manifest, found.retained);
   ASSIGN_OR_RETURN(const Content content, ReadVersionContent(archive, base->manifest, found));
   ASSIGN_OR_RETURN(const auto restored,
-                   reader.GetLoader().LoadSnapshot(content, GetHistoryContext()));
+                   reader.GetLoader().LoadSnapshot(content, GetLifecycleHistoryContext()));
   // Restore is the way out of a damaged current version. The new lineage id still makes
   // connections discard their caches.
-  const Result<std::shared_ptr<Snapshot>> current = reader.LoadSnapshot(base, GetHistoryContext());
+  const Result<std::shared_ptr<Snapshot>> current =
+      reader.LoadSnapshot(base, GetLifecycleHistoryContext());
   if (current.status().code() != StatusCode::kCorrupt) RETURN_IF_ERROR(current);
   return CreateRestoredContent(*restored, current.ok() ? **current : *restored);
 }
@@ -64,7 +68,7 @@ Status ListVersions(Engine& engine, const std::string& database_name, const Vers
   ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
   const Manifest& manifest = stored->manifest;
   RETURN_IF_ERROR(CheckIsLive(manifest));
-  ArchiveReader archive(engine.GetScheduler(), GetHistoryContext());
+  ArchiveReader archive(engine.GetScheduler(), GetLifecycleHistoryContext());
   return VisitVersions(
       archive, manifest, range.start, range.max_count,
       [&](const RetainedVersion& retained) { return visit(DescribeVersion(manifest, retained)); });
@@ -76,7 +80,7 @@ Result<VersionInfo> ResolveSelector(Engine& engine, const std::string& database_
   ASSIGN_OR_RETURN(
       const ManifestPointer stored,
       ReadSettledManifest(database->GetEngine(), database->GetReader().GetTracker(), selector));
-  ArchiveReader archive(engine.GetScheduler(), GetHistoryContext());
+  ArchiveReader archive(engine.GetScheduler(), GetLifecycleHistoryContext());
   ASSIGN_OR_RETURN(const FoundVersion found, FindVersion(archive, stored->manifest, selector));
   selector = std::to_string(found.retained.version());
   return DescribeVersion(stored->manifest, found.retained);
@@ -125,11 +129,11 @@ Status DeleteSnapshotLabel(Engine& engine, const std::string& database_name,
 }
 
 Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& database_name,
-                                      const std::string& version_selector) {
+                                      const std::string& version_selector, uint64_t run_id) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   database->GetEngine().probe.Start();
   VersionReader& reader = database->GetReader();
-  const FetchContext context = GetHistoryContext();
+  const FetchContext context = GetLifecycleHistoryContext();
   ASSIGN_OR_RETURN(auto replay_memory, ReserveReplayMemory(database->GetEngine()));
   ArchiveReader archive(engine.GetScheduler(), context, /*caches_nodes=*/true);
   RestoreReport report;
@@ -145,12 +149,24 @@ Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& databas
   const auto restore = [&](WriteAccess& access) -> Status {
     ASSIGN_OR_RETURN(content, PrepareRestore(*database, archive, access.queue->GetBase(),
                                              version_selector, report.source));
-    ASSIGN_OR_RETURN(saved,
-                     PublishReplacement(*database, *access.queue, ChangeKind::kRestore,
-                                        std::move(content), access.queue->StartUploads(context)));
+    // The probe also reads the store's format.
+    if (run_id != 0) RETURN_IF_ERROR(database->GetEngine().probe.WaitForResult());
+    std::optional<RestoreRecord> record;
+    if (run_id != 0 && engine.GetStoreFeatures().has_restore_records) {
+      record.emplace().set_run_id(run_id);
+      record->set_source_version(report.source.version);
+      record->set_replaced_version(access.queue->GetBase()->manifest.state_version());
+    }
+    ASSIGN_OR_RETURN(saved, PublishReplacement(
+                                *database, *access.queue, ChangeKind::kRestore, std::move(content),
+                                access.queue->StartUploads(context), {}, {}, record));
     return {};
   };
-  RETURN_IF_ERROR(RunValidatedExclusiveWrite(*database, true, CheckIsLive, restore));
+  const auto check_manifest = [run_id](const Manifest& manifest) {
+    if (FindRestoreRecord(manifest, run_id) == nullptr) return CheckIsLive(manifest);
+    return Status(StatusCode::kAlreadyExists, "this run has already restored the database");
+  };
+  RETURN_IF_ERROR(RunValidatedExclusiveWrite(*database, true, check_manifest, restore));
   const auto snapshot = reader.GetLoader().LoadSnapshot(saved->manifest.content(), context);
   LogHintError(*database,
                snapshot.ok() ? reader.GetLoader().StoreBootHint(**snapshot) : snapshot.status());
@@ -162,7 +178,7 @@ Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& databas
                  DeleteReplacedSections(engine.GetScheduler(), database_name, reader.GetLoader(),
                                         **snapshot, latest->manifest.content()));
   }
-  if (snapshot.ok()) RecordSizeClass(*database, GetSizeClass(**snapshot), true);
+  if (snapshot.ok()) RecordSizeClass(*database, GetSizeClass(**snapshot), run_id == 0);
   CompactReplayedLog(*database);
   report.published = DescribeVersion(saved->manifest, DescribeCurrentVersion(saved->manifest));
   return report;

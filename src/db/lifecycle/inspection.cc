@@ -12,14 +12,6 @@ namespace {
 
 constexpr int kMaxVerificationCount = 3;
 
-Result<ManifestPointer> ReadLiveManifest(Engine& engine, const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  ASSIGN_OR_RETURN(ManifestPointer stored,
-                   ReadManifest(engine.GetScheduler(), database_name, Priority::kInteractive));
-  RETURN_IF_ERROR(CheckIsLive(stored->manifest));
-  return stored;
-}
-
 std::string DescribeOwner(const Owner& owner) {
   if (owner.id() == 0) return "none";
   if (owner.node_id().empty()) return fmt::format("unleased writer {:016x}", owner.id());

@@ -120,9 +120,11 @@ struct RestoreReport {
   VersionInfo published;
 };
 
-// Publishes the pages of a retained version as a new version.
+// Publishes the pages of a retained version as a new version. With a `run_id`, see
+// db/lifecycle/bulk_restore.h: the result is kAlreadyExists if that run has restored the database,
+// and the size class waits for Engine::StoreFleetChanges.
 Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& database_name,
-                                      const std::string& version_selector);
+                                      const std::string& version_selector, uint64_t run_id = 0);
 
 Status CompactDatabase(Engine& engine, const std::string& database_name);
 

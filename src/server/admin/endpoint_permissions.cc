@@ -22,6 +22,9 @@ std::string_view FindRequiredScope(const HttpExchange& exchange, std::string_vie
   const auto is_one_of = [route](std::initializer_list<std::string_view> routes) {
     return std::ranges::count(routes, route) != 0;
   };
+  if (route.starts_with("GET /admin/jobs")) return "read";
+  if (is_one_of({"POST /admin/jobs/sql", "POST /admin/jobs/restore"})) return "write";
+  if (route.starts_with("POST /admin/jobs/")) return "operate";
   if (route == "GET NAME/file") return "export";
   if (route == "DELETE NAME") return "delete";
   if (IsCreation(exchange, route)) return "create";

@@ -32,6 +32,7 @@ std::vector<std::string_view> GetParameterNames(const HttpExchange& exchange) {
   if (path.starts_with("/db/") && path.ends_with("/changes")) return {"since", "tables", "follow"};
   if (path == "/admin/databases") return {"prefix"};
   if (path == "/admin/changes") return {"cursor"};
+  if (path.starts_with("/admin/jobs/") && path.ends_with("/resume")) return {"max_failures"};
   if (path == "/admin/caches/drop") return {"keep"};
   if (path.starts_with(GetReleasePathPrefix(ReleaseCondition::kForReader))) {
     return {kForReaderParameter};

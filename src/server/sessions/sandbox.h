@@ -45,10 +45,11 @@ class Sandbox {
   StatementActions TakeActions() { return std::exchange(actions_, {}); }
   // Returns and clears the reason for the last refusal.
   std::string TakeDenialReason() { return std::exchange(denial_reason_, {}); }
-
- private:
+  // Install makes it the authorizer. Code that replaces the authorizer must call it.
   int Authorize(int action, const char* first, const char* second, const char* schema_name,
                 const char* trigger_name);
+
+ private:
   int AuthorizePragma(const char* name, const char* argument);
   int AuthorizeJournalMode(const char* argument);
   int Deny(std::string reason);

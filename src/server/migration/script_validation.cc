@@ -1,4 +1,4 @@
-#include "cli/script_validation.h"
+#include "server/migration/script_validation.h"
 
 #include <boost/locale/utf.hpp>
 

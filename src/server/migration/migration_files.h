@@ -1,12 +1,16 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "util/status.h"
 
 namespace coldpage {
+
+// Receives the path or database that a warning is about, and its text.
+using WarningReporter = std::function<void(std::string_view subject, std::string_view message)>;
 
 struct MigrationFile {
   std::string id;      // The name of the file without its suffix, or that of its directory.
@@ -25,6 +29,7 @@ bool IsLaterMigrationId(const std::string& id, const std::string& earlier_id);
 
 // Returns the up migrations of `directory`, in order. Fails if an entry may be a migration that
 // would be omitted, or if the order is ambiguous.
-Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory);
+Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory,
+                                                      const WarningReporter& report_warning);
 
 }  // namespace coldpage

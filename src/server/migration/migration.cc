@@ -1,4 +1,4 @@
-#include "cli/migration/migration.h"
+#include "server/migration/migration.h"
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
@@ -7,7 +7,7 @@
 #include <sstream>
 #include <utility>
 
-#include "cli/script_validation.h"
+#include "server/migration/script_validation.h"
 #include "sql/analysis.h"
 #include "sql/statement_target.h"
 #include "sql/tokenizer.h"

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/migration/migration_runner.h"
+#include "server/migration/migration_runner.h"
 
 namespace coldpage {
 

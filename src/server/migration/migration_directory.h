@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "cli/migration/migration.h"
+#include "server/migration/migration.h"
 
 namespace coldpage {
 
@@ -19,6 +19,6 @@ struct DirectoryMigration {
 
 // Reads and validates every migration of `directory`, and returns them in order.
 Result<std::vector<DirectoryMigration>> ReadMigrationDirectory(
-    const std::filesystem::path& directory);
+    const std::filesystem::path& directory, const WarningReporter& report_warning);
 
 }  // namespace coldpage

@@ -1,4 +1,4 @@
-#include "cli/migration/migration_files.h"
+#include "server/migration/migration_files.h"
 
 #include <fstream>
 #include <map>
@@ -6,7 +6,6 @@
 #include <regex>
 #include <set>
 
-#include "cli/terminal.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -159,7 +158,8 @@ Result<std::vector<MigrationFile>> SelectUpMigrations(const PathSet& paths) {
   return files;
 }
 
-Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths) {
+Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths,
+                                                 const WarningReporter& report_warning) {
   std::map<MigrationSortKey, PathSet> paths_by_number;
   for (const std::filesystem::path& path : paths) {
     if (const std::string number = ParseMigrationNumber(path.filename()); !number.empty()) {
@@ -170,7 +170,7 @@ Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths) {
                        "rename it, or move it out of the directory",
                        path.string());
     } else if (std::filesystem::is_directory(path)) {
-      PrintWarning(path.string(), "the subdirectory is not a migration, and is omitted");
+      report_warning(path.string(), "the subdirectory is not a migration, and is omitted");
     }
   }
   std::vector<MigrationFile> files;
@@ -201,7 +201,8 @@ Result<std::vector<std::string>> ReadJournalTags(const std::filesystem::path& jo
 
 Result<std::vector<MigrationFile>> OrderByJournal(const std::filesystem::path& directory,
                                                   PathSet paths,
-                                                  const std::filesystem::path& journal_path) {
+                                                  const std::filesystem::path& journal_path,
+                                                  const WarningReporter& report_warning) {
   ASSIGN_OR_RETURN(const std::vector<std::string> tags, ReadJournalTags(journal_path));
   std::vector<MigrationFile> files;
   for (const std::string& tag : tags) {
@@ -214,7 +215,7 @@ Result<std::vector<MigrationFile>> OrderByJournal(const std::filesystem::path& d
   }
   for (const std::filesystem::path& path : paths) {
     if (RecognizeMigrationFile(path)) {
-      PrintWarning(path.string(), "the file is not listed in meta/_journal.json, and is omitted");
+      report_warning(path.string(), "the file is not listed in meta/_journal.json, and is omitted");
     }
   }
   return files;
@@ -252,11 +253,12 @@ bool IsLaterMigrationId(const std::string& id, const std::string& earlier_id) {
          has_similar_magnitude && key > earlier_key;
 }
 
-Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory) {
+Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory,
+                                                      const WarningReporter& report_warning) {
   ASSIGN_OR_RETURN(const PathSet paths, ListVisibleEntries(directory));
   const std::filesystem::path journal_path = directory / "meta" / "_journal.json";
-  auto files =
-      exists(journal_path) ? OrderByJournal(directory, paths, journal_path) : OrderByNumber(paths);
+  auto files = exists(journal_path) ? OrderByJournal(directory, paths, journal_path, report_warning)
+                                    : OrderByNumber(paths, report_warning);
   if (!files.ok() || !files->empty()) return files;
   return MakeError(StatusCode::kInvalidArgument,
                    "{} has no migration, such as 0001_init.sql or 0001_init/migration.sql",

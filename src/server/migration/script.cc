@@ -1,8 +1,8 @@
-#include "cli/script.h"
+#include "server/migration/script.h"
 
-#include "cli/script_validation.h"
 #include "execution/foreign_key_policy.h"
 #include "execution/virtual_table_rename.h"
+#include "server/migration/script_validation.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sqlite_compat/stored_columns.h"
@@ -79,9 +79,12 @@ class ScriptRunner {
 
  private:
   static int AuthorizeAction(void* self, int action, const char* first, const char* second,
-                             const char* /*schema_name*/, const char* trigger_name) {
+                             const char* schema_name, const char* trigger_name) {
     ScriptRunner& runner = *static_cast<ScriptRunner*>(self);
     runner.actions_.RecordAction(action, first, second, trigger_name);
+    if (Sandbox* const sandbox = runner.options_.sandbox) {
+      return sandbox->Authorize(action, first, second, schema_name, trigger_name);
+    }
     if (DiscardsDeferredViolations(runner.handle_, action, first, second)) return SQLITE_IGNORE;
     return SQLITE_OK;
   }

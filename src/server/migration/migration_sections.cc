@@ -1,8 +1,8 @@
-#include "cli/migration/migration_sections.h"
+#include "server/migration/migration_sections.h"
 
 #include <regex>
 
-#include "cli/script_validation.h"
+#include "server/migration/script_validation.h"
 #include "sql/analysis.h"
 #include "sql/tokenizer.h"
 

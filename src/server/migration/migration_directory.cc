@@ -1,10 +1,10 @@
-#include "cli/migration/migration_directory.h"
+#include "server/migration/migration_directory.h"
 
 #include <fstream>
 
-#include "cli/migration/migration_files.h"
-#include "cli/migration/migration_sections.h"
-#include "cli/script_validation.h"
+#include "server/migration/migration_files.h"
+#include "server/migration/migration_sections.h"
+#include "server/migration/script_validation.h"
 #include "sql/analysis.h"
 #include "sql/tokenizer.h"
 #include "util/text.h"
@@ -164,8 +164,9 @@ bool HasDrizzleBreakpoint(const DirectoryMigration& migration) {
 }  // namespace
 
 Result<std::vector<DirectoryMigration>> ReadMigrationDirectory(
-    const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(const std::vector<MigrationFile> files, ListMigrationFiles(directory));
+    const std::filesystem::path& directory, const WarningReporter& report_warning) {
+  ASSIGN_OR_RETURN(const std::vector<MigrationFile> files,
+                   ListMigrationFiles(directory, report_warning));
   std::vector<DirectoryMigration> migrations;
   std::vector<Status> pragma_ambiguities;
   for (const MigrationFile& file : files) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "server/sessions/sandbox.h"
 #include "vfs/connection.h"
 
 namespace coldpage {
@@ -15,6 +16,7 @@ struct ScriptOptions {
   bool defers_commits = false;           // See Connection::SetDefersNextCommit.
   // See ForeignKeyPolicy::DisableActions.
   bool disables_foreign_key_actions = false;
+  Sandbox* sandbox = nullptr;  // Optional. It is installed on the connection.
   // Optional. Called after each successful statement, with its end. An error stops the script.
   std::function<Status(size_t end_offset)> finish_statement;
 };

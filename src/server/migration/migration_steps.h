@@ -2,7 +2,7 @@
 
 // What a directory of migrations does to one database.
 
-#include "cli/migration/migration_directory.h"
+#include "server/migration/migration_directory.h"
 
 namespace coldpage {
 

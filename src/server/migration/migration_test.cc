@@ -1,4 +1,4 @@
-#include "cli/migration/migration.h"
+#include "server/migration/migration.h"
 
 #include "tests/support/vfs_fixture.h"
 
@@ -24,10 +24,10 @@ TEST_P(MigrationTest, IsAppliedOnceAfterUnknownOutcome) {
     return is_match && GetSystemRuntime().GetTime() < end_time ? fault : StoreFault();
   });
 
-  RowPrinter printer(/*prints_json=*/false);
+  DiscardingRowSink rows;
   options.store = store_;
   LeasedEngine leased_engine(engine, options);
-  EXPECT_OK(RunMigrationSteps(engine, leased_engine, kName, increment_, printer));
+  EXPECT_OK(RunMigrationSteps({engine, &leased_engine, rows}, kName, increment_));
   store_->SetFaultHook(nullptr);
   EXPECT_EQ(QueryCold("SELECT value FROM counter"), "1");
 }
@@ -43,10 +43,10 @@ TEST_F(MigrationTest, OutcomeStaysUnknownIfLaterAttemptsFail) {
     return is_match ? StoreFault::LoseReply() : StoreFault();
   });
 
-  RowPrinter printer(/*prints_json=*/false);
+  DiscardingRowSink rows;
   options.store = store_;
   LeasedEngine leased_engine(engine, options);
-  const auto outcome = RunMigrationSteps(engine, leased_engine, kName, increment_, printer);
+  const auto outcome = RunMigrationSteps({engine, &leased_engine, rows}, kName, increment_);
   store_->SetFaultHook(nullptr);
   EXPECT_EQ(outcome.status().code(), StatusCode::kCommitUnknown);
   EXPECT_EQ(QueryCold("SELECT value FROM counter"), "1");

@@ -1,18 +1,18 @@
-#include "cli/migration/migration_runner.h"
+#include "server/migration/migration_runner.h"
 
-#include "cli/terminal.h"
 #include "server/api/api_error.h"
 #include "util/backoff.h"
 
 namespace coldpage {
 namespace {
 
-constexpr int kMaxAttemptCount = 5;
+constexpr int kMaxMigrationAttemptCount = 5;
+constexpr int kMigrationProgressInstructionCount = 1000;
 constexpr Backoff kMigrationBackoff{std::chrono::milliseconds(200), std::chrono::seconds(30)};
 // Rows are held back until the commit, so that a retry cannot print them twice.
-constexpr uint64_t kMaxResultBytes = 64 * kMiB;
+constexpr uint64_t kMaxHeldRowBytes = 64 * kMiB;
 
-bool IsRetryable(StatusCode code) {
+bool IsMigrationRetryable(StatusCode code) {
   return code == StatusCode::kBusy || code == StatusCode::kStaleSnapshot ||
          code == StatusCode::kFenced || code == StatusCode::kCommitUnknown ||
          code == StatusCode::kOverloaded;
@@ -22,25 +22,31 @@ bool IsRetryable(StatusCode code) {
 class MigrationAttempt {
  public:
   MigrationAttempt(const std::string& database_name, const MigrationStep& step,
-                   bool takes_writer_lock, RowPrinter& printer)
+                   bool takes_writer_lock, const MigrationContext& context)
       : database_name_(database_name),
         step_(step),
         takes_writer_lock_(takes_writer_lock),
-        printer_(printer) {}
+        context_(context) {}
 
   Status Run(Engine& engine, const std::string& expected_sql) {
     // A directory's SQL is not known yet, but a write needs its computed indexes repaired first.
     announced_statement_.sql =
         expected_sql.empty() && takes_writer_lock_ ? "BEGIN IMMEDIATE" : expected_sql;
-    ASSIGN_OR_RETURN(connection_, Connection::Open(engine, database_name_));
-    Status status = RunRequest(*connection_, {.statements = {&announced_statement_, 1}},
+    ASSIGN_OR_RETURN(connection_, Connection::Open(engine, database_name_, context_.connection));
+    RETURN_IF_ERROR(InstallLimits());
+    Status status = RunRequest(*connection_,
+                               {.statements = {&announced_statement_, 1},
+                                .allows_writes = context_.allows_writes,
+                                .is_restartable = engine.GetContext().IsNode(),
+                                .check_index_progress = context_.check_progress},
                                [this] { return RunSteps(); });
+    if (status.code() == StatusCode::kInvalidArgument) status = ExplainSqlError(status);
     for (const ResultRow& row : rows_) {
       if (!status.ok() && row.commit_index >= connection_->GetSavedCommitCount()) {
         unprinted_record_count_ = row.record_count;
         break;
       }
-      printer_.PrintRow(row.text);
+      context_.rows.AddRow(row.text);
     }
     has_effect_ = status.ok() ? has_effect_ : connection_->GetSavedCommitCount() != 0;
     return status;
@@ -59,11 +65,32 @@ class MigrationAttempt {
     size_t record_count = 0;
   };
 
+  Status InstallLimits() {
+    sqlite3* const handle = connection_->GetHandle();
+    if (context_.leased_engine == nullptr) RETURN_IF_ERROR(sandbox_.emplace().Install(handle));
+    if (!context_.check_progress) return {};
+    const auto is_interrupted = [](void* self) {
+      MigrationAttempt& attempt = *static_cast<MigrationAttempt*>(self);
+      if (attempt.interruption_.ok()) attempt.interruption_ = attempt.context_.check_progress();
+      return attempt.interruption_.ok() ? 0 : 1;
+    };
+    sqlite3_progress_handler(handle, kMigrationProgressInstructionCount, is_interrupted, this);
+    return {};
+  }
+
+  // SQLite's message names the cause of neither an interruption nor a refusal.
+  Status ExplainSqlError(const Status& error) {
+    RETURN_IF_ERROR(interruption_);
+    const std::string reason = sandbox_ ? sandbox_->TakeDenialReason() : "";
+    return reason.empty() ? error : MakeError(error.code(), "{}: {}", error.message(), reason);
+  }
+
   Status RunSteps() {
     for (StepOutcome outcome = StepOutcome::kHasNextStep; outcome == StepOutcome::kHasNextStep;) {
       RETURN_IF_ERROR(
           RunStatements(*connection_, "BEGIN", {}, {.takes_writer_lock = takes_writer_lock_}));
-      MigrationTransaction transaction{*connection_, announced_statement_.sql,
+      MigrationTransaction transaction{context_, *connection_, sandbox_ ? &*sandbox_ : nullptr,
+                                       announced_statement_.sql,
                                        std::bind_front(&MigrationAttempt::AddRow, this)};
       if (ReadMigrationRecords(connection_->GetHandle(), transaction.records) != SQLITE_OK) {
         return GetConnectionError(*connection_);
@@ -71,10 +98,12 @@ class MigrationAttempt {
       record_count_ = transaction.records.size();
       if (!initial_record_count_) initial_record_count_ = record_count_;
       ASSIGN_OR_RETURN(outcome, step_(transaction));
-      if (result_bytes_ > kMaxResultBytes) {
+      if (result_bytes_ > kMaxHeldRowBytes) {
         return MakeError(StatusCode::kLimitExceeded, "the result exceeds {} bytes",
-                         kMaxResultBytes);
+                         kMaxHeldRowBytes);
       }
+      RETURN_IF_ERROR(interruption_);
+      if (context_.check_commit) RETURN_IF_ERROR(context_.check_commit());
       RETURN_IF_ERROR(RunStatements(*connection_, "COMMIT", {}, {.defers_commits = true}));
       has_effect_ |= outcome != StepOutcome::kSkipped;
     }
@@ -82,8 +111,8 @@ class MigrationAttempt {
   }
 
   void AddRow(sqlite3_stmt* statement) {
-    if (result_bytes_ > kMaxResultBytes) return;
-    rows_.push_back({printer_.FormatRow(statement, database_name_),
+    if (result_bytes_ > kMaxHeldRowBytes) return;
+    rows_.push_back({context_.rows.FormatRow(statement, database_name_),
                      connection_->GetSavedCommitCount() + connection_->GetUnsavedCommitCount(),
                      record_count_});
     result_bytes_ += sizeof(ResultRow) + rows_.back().text.size();
@@ -92,7 +121,9 @@ class MigrationAttempt {
   const std::string& database_name_;
   const MigrationStep& step_;
   const bool takes_writer_lock_;
-  RowPrinter& printer_;
+  const MigrationContext& context_;
+  std::optional<Sandbox> sandbox_;
+  Status interruption_;
   BoundStatement announced_statement_;
   std::unique_ptr<Connection> connection_;
   std::vector<ResultRow> rows_;
@@ -110,7 +141,8 @@ Status MigrationTransaction::RunSql(const std::string& sql,
   announced_sql = sql;
   return RunStatements(connection, sql, visit_row,
                        {.is_transaction_implicit = true,
-                        .disables_foreign_key_actions = disables_foreign_key_actions});
+                        .disables_foreign_key_actions = disables_foreign_key_actions,
+                        .sandbox = sandbox});
 }
 
 Status MigrationTransaction::RecordId(const std::string& id, const std::string& sql_hash) const {
@@ -118,17 +150,18 @@ Status MigrationTransaction::RecordId(const std::string& id, const std::string& 
   return GetConnectionError(connection);
 }
 
-Result<ItemOutcome> RunMigrationSteps(Engine& engine, LeasedEngine& leased_engine,
+Result<ItemOutcome> RunMigrationSteps(const MigrationContext& context,
                                       const std::string& database_name, const MigrationStep& step,
-                                      RowPrinter& printer, const std::string& expected_sql) {
-  if (const Status status = FlushOutput(); !status.ok()) return status.AddContext("no SQL was run");
-  Result<Engine*> attempt_engine = &engine;
+                                      const std::string& expected_sql) {
+  if (const Status status = context.rows.FlushRows(); !status.ok())
+    return status.AddContext("no SQL was run");
+  Result<Engine*> attempt_engine = &context.engine;
   size_t unprinted_record_count = SIZE_MAX;
   Status unknown_outcome;
   bool has_effect = false;
   for (int attempt_count = 1;; ++attempt_count) {
     // The first attempt reads first, so that a query or a finished migration takes no ownership.
-    MigrationAttempt attempt(database_name, step, attempt_count > 1, printer);
+    MigrationAttempt attempt(database_name, step, attempt_count > 1, context);
     Status status =
         attempt_engine.ok() ? attempt.Run(**attempt_engine, expected_sql) : attempt_engine.status();
     if (status.code() != StatusCode::kCommitUnknown &&
@@ -143,12 +176,13 @@ Result<ItemOutcome> RunMigrationSteps(Engine& engine, LeasedEngine& leased_engin
     }
     has_effect |= attempt.HasEffect() || !unknown_outcome.ok();
     if (status.ok()) {
-      if (const Status flushed = FlushOutput(); !flushed.ok()) {
+      if (const Status flushed = context.rows.FlushRows(); !flushed.ok()) {
         return flushed.AddContext("the SQL was run and saved, but its rows can be missing");
       }
       return has_effect ? ItemOutcome::kDone : ItemOutcome::kSkipped;
     }
-    if (attempt_count == kMaxAttemptCount || !IsRetryable(status.code())) {
+    if (status.code() == StatusCode::kFenced && context.leased_engine == nullptr) return status;
+    if (attempt_count == kMaxMigrationAttemptCount || !IsMigrationRetryable(status.code())) {
       // Only a successful attempt resolves the outcome of an earlier one.
       RETURN_IF_ERROR(unknown_outcome);
       if (!has_effect || !IsRetryableByClient(status.code())) return status;
@@ -157,8 +191,8 @@ Result<ItemOutcome> RunMigrationSteps(Engine& engine, LeasedEngine& leased_engin
                        "again to resume",
                        status.ToString());
     }
-    if (status.code() == StatusCode::kFenced) attempt_engine = leased_engine.GetEngine();
-    Runtime& runtime = engine.GetRuntime();
+    if (status.code() == StatusCode::kFenced) attempt_engine = context.leased_engine->GetEngine();
+    Runtime& runtime = context.engine.GetRuntime();
     runtime.SleepFor(kMigrationBackoff.ComputeDelay(attempt_count, runtime.GenerateRandom()));
   }
 }

@@ -1,7 +1,6 @@
-#include "cli/migration/migration_steps.h"
+#include "server/migration/migration_steps.h"
 
-#include "cli/migration/migration_files.h"
-#include "cli/terminal.h"
+#include "server/migration/migration_files.h"
 #include "sql/analysis.h"
 
 namespace coldpage {
@@ -184,7 +183,8 @@ Result<StepOutcome> MarkMigrationsApplied(std::span<const DirectoryMigration> mi
   Connection& connection = transaction.connection;
   ASSIGN_OR_RETURN(const std::string entry_name, FindSchemaEntry(connection, kUserEntryCondition));
   if (entry_name.empty()) {
-    PrintWarning(connection.GetDatabase().GetName(), "the database is empty, and is not marked");
+    transaction.context.report_warning(connection.GetDatabase().GetName(),
+                                       "the database is empty, and is not marked");
     return StepOutcome::kSkipped;
   }
   const std::vector<MigrationMatch> matches = MatchMigrations(migrations, transaction.records);

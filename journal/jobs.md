@@ -1,0 +1,38 @@
+# Jobs that nodes execute
+
+## Problem
+
+A migration or a scripted restore ran in one CLI process, which extrapolated to between 8 and 104 hours for two million tenants, while 200
+nodes were idle. `sql --all` also printed its summary before the flushes and compactions of its databases, which then ran without output
+in the engine's shutdown. The target is three databases a second for each node, with a cold p99 under 300 ms.
+
+## Who does what
+
+Only the last option was built. The others were rejected on paper.
+
+| Option | Outcome |
+|---|---|
+| Each node lists and processes the names that placement gives it | Placement changes with membership, so no cursor says what is finished. Each node lists the whole store. |
+| Nodes claim batches, each with its own object | Progress and the failure threshold need every batch's object. The claimant is rarely the owner, so it must forward or take active tenants over. |
+| One coordinator sends each database through the router | One record has exact counts. The router already finds the owner, and handles failed nodes. |
+
+At the target, the coordinator sends 600 small requests a second, from at most 1,024 threads. That was not measured with 200 nodes.
+
+## Exactly once
+
+The record is stored once a second, so a successor repeats some databases. The write itself must recognize that.
+
+- A migration already saves its id in its transaction.
+- A restore had nothing like it, and a second one would discard the commits since the first. An idempotency key was rejected, since a busy
+  database can expire one after two minutes. The manifest now lists its last 8 runs, with the version that each replaced. That also gives an
+  undo that is exact for each database. A restore to the run's start time would discard the commits of databases that the run never touched.
+- A node that was paused inside a migration could apply it again after a later restore has removed the id. So it checks its lease and its
+  coordinator's connection before each commit, as admin requests do.
+
+## Rows
+
+Stored results would need each tenant's key, and erasure with it. So a job stores none. A query with `--on-nodes` is dispatched by the command, which
+receives the rows.
+
+## Measurements
+

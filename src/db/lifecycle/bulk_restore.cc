@@ -1,0 +1,143 @@
+#include "db/lifecycle/bulk_restore.h"
+
+#include <charconv>
+
+#include "db/engine/exclusive_write.h"
+#include "db/manifest/manifest_ancestry.h"
+#include "db/manifest/manifest_times.h"
+#include "db/manifest/version_history.h"
+#include "db/manifest/version_selector.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kRunIdRandomBitCount = 20;
+// Another process, with another clock, can date the restores of a run.
+constexpr std::chrono::minutes kMaxRunClockDifference(10);
+
+ArchiveReader CreateRestoreArchiveReader(Engine& engine) {
+  return {engine.GetScheduler(), {.priority = Priority::kLarge, .reason = "history"}};
+}
+
+Result<bool> IsFirstVersionAfter(ArchiveReader& archive, const Manifest& manifest,
+                                 const std::string& selector) {
+  const std::optional<int64_t> time = ParseTime(selector);
+  bool is_after = false;
+  RETURN_IF_ERROR(VisitVersions(archive, manifest, "", 1, [&](const RetainedVersion& first) {
+    is_after = time && first.version() <= GetCreationVersion(manifest) &&
+               static_cast<int64_t>(first.time()) > *time;
+    return Status();
+  }));
+  return is_after;
+}
+
+bool HasPagesOfVersion(const Manifest& manifest, uint64_t version) {
+  if (version == manifest.state_version()) return true;
+  if (manifest.restores().empty()) return false;
+  const RestoreRecord& last = *manifest.restores().rbegin();
+  return last.source_version() == version && last.lineage_id() == manifest.lineage_id() &&
+         last.commit_number() == manifest.content().commit_number();
+}
+
+}  // namespace
+
+uint64_t GenerateRunId(Engine& engine) {
+  return engine.GetContext().GetUnixMilliseconds() << kRunIdRandomBitCount |
+         engine.GetRuntime().GenerateRandom() >> (64 - kRunIdRandomBitCount);
+}
+
+WallTime GetRunStartTime(uint64_t run_id) { return ToWallTime(run_id >> kRunIdRandomBitCount); }
+
+std::string FormatRunId(uint64_t run_id) { return fmt::format("{:016x}", run_id); }
+
+Result<uint64_t> ParseRunId(std::string_view text) {
+  uint64_t run_id = 0;
+  std::from_chars(text.begin(), text.end(), run_id, 16);
+  // A larger id has a time that WallTime cannot hold.
+  if (run_id != 0 && run_id <= INT64_MAX && FormatRunId(run_id) == text) return run_id;
+  return MakeError(StatusCode::kInvalidArgument, "{:?} is not an id of 16 hexadecimal digits",
+                   text.substr(0, 40));
+}
+
+const RestoreRecord* FindRestoreRecord(const Manifest& manifest, uint64_t run_id) {
+  const auto record = std::ranges::find(manifest.restores(), run_id, &RestoreRecord::run_id);
+  return record == manifest.restores().end() ? nullptr : &*record;
+}
+
+Result<WallTime> ResolveRestoreTarget(Engine& engine, const RestoreTarget& target) {
+  if (target.time.empty() == target.undone_run_id.empty()) {
+    return Status(StatusCode::kInvalidArgument, "expected either a time or the id of a restore");
+  }
+  if (target.time.empty()) {
+    ASSIGN_OR_RETURN(const uint64_t run_id, ParseRunId(target.undone_run_id));
+    return GetRunStartTime(run_id) - kMaxRunClockDifference;
+  }
+  const int64_t time = ParseTime(target.time).value_or(0);
+  if (time <= 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{:?} is not an RFC 3339 time, such as 2030-01-31T12:00:00Z",
+                     target.time.substr(0, 40));
+  }
+  const uint64_t now = ReadClocks(engine.GetScheduler()).GetLatest();
+  if (static_cast<uint64_t>(time) <= now) return ToWallTime(time);
+  return MakeError(StatusCode::kNotFound, "{:?} is in the future; the time is {}", target.time,
+                   FormatWallTime(ToWallTime(now)));
+}
+
+Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::string& database_name,
+                                                  const RestoreTarget& target, uint64_t run_id) {
+  ASSIGN_OR_RETURN(const ManifestPointer stored, ReadLiveManifest(engine, database_name));
+  const Manifest& manifest = stored->manifest;
+  if (const RestoreRecord* const record = FindRestoreRecord(manifest, run_id)) {
+    return PlannedRestore{.source = {.version = record->source_version()}, .is_applied = true};
+  }
+  std::string selector = target.time;
+  if (selector.empty()) {
+    ASSIGN_OR_RETURN(const uint64_t undone_run_id, ParseRunId(target.undone_run_id));
+    const RestoreRecord* const record = FindRestoreRecord(manifest, undone_run_id);
+    if (record == nullptr) return std::nullopt;
+    selector = std::to_string(record->replaced_version());
+  }
+  // A time that is not settled selects the current version, so this needs no barrier.
+  ArchiveReader archive = CreateRestoreArchiveReader(engine);
+  const Result<FoundVersion> found = FindVersion(archive, manifest, selector);
+  if (found.status().code() == StatusCode::kNotFound) {
+    ASSIGN_OR_RETURN(const bool is_new, IsFirstVersionAfter(archive, manifest, selector));
+    if (is_new) return std::nullopt;
+  }
+  RETURN_IF_ERROR(found);
+  if (HasPagesOfVersion(manifest, found->retained.version())) return std::nullopt;
+  return PlannedRestore{
+      .source = {.version = found->retained.version(), .time = ToWallTime(found->retained.time())}};
+}
+
+Status ApplyRestore(Engine& engine, const std::string& database_name, const PlannedRestore& plan,
+                    uint64_t run_id) {
+  if (plan.is_applied) return {};
+  const Status status =
+      RestoreDatabase(engine, database_name, std::to_string(plan.source.version), run_id).status();
+  return status.code() == StatusCode::kAlreadyExists ? Status() : status;
+}
+
+Result<uint64_t> CountLaterCommits(Engine& engine, const std::string& database_name,
+                                   uint64_t version) {
+  uint64_t commit_count = 0;
+  RETURN_IF_ERROR(ListVersions(engine, database_name, {.start = std::to_string(version)},
+                               [&](const VersionInfo& info) {
+                                 // A version is listed once for each label.
+                                 if (std::exchange(version, info.version) != info.version) {
+                                   ++commit_count;
+                                 }
+                                 return Status();
+                               }));
+  return commit_count;
+}
+
+Result<bool> IsCreatedAfter(Engine& engine, const std::string& database_name,
+                            const std::string& selector) {
+  ASSIGN_OR_RETURN(const ManifestPointer stored, ReadLiveManifest(engine, database_name));
+  ArchiveReader archive = CreateRestoreArchiveReader(engine);
+  return IsFirstVersionAfter(archive, stored->manifest, selector);
+}
+
+}  // namespace coldpage

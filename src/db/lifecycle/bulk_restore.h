@@ -1,0 +1,51 @@
+#pragma once
+
+// Restores one of many databases to a time, or undoes that. Every function blocks.
+//
+// A restore saves the id of its run in the manifest that publishes it. So a run restores a database
+// at most once, however often it is repeated, and an undo finds the version that was replaced.
+
+#include "db/lifecycle/lifecycle.h"
+
+namespace coldpage {
+
+// Returns a nonzero id that increases with the store's time.
+uint64_t GenerateRunId(Engine& engine);
+WallTime GetRunStartTime(uint64_t run_id);
+std::string FormatRunId(uint64_t run_id);
+Result<uint64_t> ParseRunId(std::string_view text);
+
+// Returns null if the manifest records no restore by that run.
+const RestoreRecord* FindRestoreRecord(const Manifest& manifest, uint64_t run_id);
+
+// Exactly one member is set.
+struct RestoreTarget {
+  std::string time;
+  std::string undone_run_id;
+};
+
+// Returns a time before every change that a restore to `target` would undo. Returns an error for an
+// invalid target, and for a time in the future.
+Result<WallTime> ResolveRestoreTarget(Engine& engine, const RestoreTarget& target);
+
+struct PlannedRestore {
+  VersionInfo source;
+  bool is_applied = false;  // The run has already restored it.
+};
+
+// Returns nullopt if the database needs no restore: it has the pages of the target, was created
+// after it, or is not part of the undone run. Writes nothing.
+Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::string& database_name,
+                                                  const RestoreTarget& target, uint64_t run_id);
+Status ApplyRestore(Engine& engine, const std::string& database_name, const PlannedRestore& plan,
+                    uint64_t run_id);
+// Returns the number of commits, restores and imports that followed `version`.
+Result<uint64_t> CountLaterCommits(Engine& engine, const std::string& database_name,
+                                   uint64_t version);
+
+// Returns whether `selector` is a time at which the database did not exist yet. False if its first
+// version has expired.
+Result<bool> IsCreatedAfter(Engine& engine, const std::string& database_name,
+                            const std::string& selector);
+
+}  // namespace coldpage

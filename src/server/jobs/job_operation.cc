@@ -1,0 +1,132 @@
+#include "server/jobs/job_operation.h"
+
+#include <fnmatch.h>
+
+#include <set>
+
+#include "db/lifecycle/catalog.h"
+#include "db/lifecycle/fleet_feed.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+bool MatchesNamePattern(const std::string& name, const std::string& pattern) {
+  return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+}
+
+Status FinishDatabaseWork(Engine& engine, const std::string& database_name) {
+  const std::shared_ptr<DatabaseHandle> database = engine.GetRegistry().Find(database_name);
+  if (!database) return {};
+  database->WaitForBackgroundTasks();
+  if (!database->GetMaintenance().GetOwnedQueue()) return {};
+  RETURN_IF_ERROR(database->FinishBackgroundWork());
+  if (database->TakeIdleWork(/*is_nearly_evicted=*/false)) {
+    database->RunIdleWork(/*is_nearly_evicted=*/false);
+  }
+  database->WaitForBackgroundTasks();
+  return {};
+}
+
+Result<ItemOutcome> VerifyJobDatabase(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const VerifyReport report, VerifyDatabase(engine, database_name));
+  if (report.problems.empty()) return ItemOutcome::kDone;
+  return MakeError(StatusCode::kCorrupt, "{} problems; the first: {}", report.problems.size(),
+                   report.problems.front());
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> SelectDatabases(Engine& engine, const JobSpec& spec) {
+  std::optional<std::set<std::string>> changed_names;
+  if (spec.kind == JobKind::kRestore) {
+    ASSIGN_OR_RETURN(const WallTime start_time, ResolveRestoreTarget(engine, spec.restore));
+    ASSIGN_OR_RETURN(changed_names, ListDatabasesChangedSince(engine, start_time));
+  }
+  ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, spec.shard));
+  const std::vector<std::string>& patterns = spec.name_patterns;
+  const auto is_selected = [&](const std::string& name) {
+    return patterns.empty() ||
+           std::ranges::any_of(patterns, std::bind_front(MatchesNamePattern, std::cref(name)));
+  };
+  std::vector<std::string> names;
+  std::set<std::string> unmatched_patterns(patterns.begin(), patterns.end());
+  const auto add_name = [&](const std::string& name) {
+    std::erase_if(unmatched_patterns, std::bind_front(MatchesNamePattern, std::cref(name)));
+    if (shard.ContainsDatabase(name) && (!changed_names || changed_names->contains(name))) {
+      names.push_back(name);
+    }
+    return Status();
+  };
+  const auto add_prefixes = [&](const NameBatch& batch) -> Status {
+    // A marker that remains only costs each listing a request.
+    std::ignore = DeleteUnneededCatalogMarkers(engine.GetScheduler(), batch, spec.concurrency);
+    for (const std::string& name : batch.names) {
+      if (is_selected(name)) RETURN_IF_ERROR(add_name(name));
+    }
+    return {};
+  };
+  // The only match of a pattern can be in another shard.
+  const NameShard listed_shard = patterns.empty() ? shard : NameShard();
+  RETURN_IF_ERROR(spec.kind == JobKind::kCleanup
+                      ? ListDatabasePrefixes(engine.GetScheduler(), listed_shard, add_prefixes)
+                      : ListDatabases(engine, add_name, {listed_shard, is_selected}));
+  if (unmatched_patterns.empty()) return names;
+  return MakeError(StatusCode::kNotFound, "no database name matches --match {:?}",
+                   *unmatched_patterns.begin());
+}
+
+Result<ItemOutcome> RunAndCloseDatabase(Engine& engine, const std::string& database_name,
+                                        const std::function<Result<ItemOutcome>()>& run) {
+  const bool was_open = engine.GetRegistry().Find(database_name) != nullptr;
+  Result<ItemOutcome> outcome = run();
+  if (was_open) return outcome;
+  // The next writer finds the same work due, and the commit must not look failed.
+  if (const Status status = FinishDatabaseWork(engine, database_name); !status.ok()) {
+    GetLogger().warn("cannot flush or compact database {}: {}", database_name, status.ToString());
+  }
+  engine.GetRegistry().TryClose(database_name);
+  return outcome;
+}
+
+Result<std::shared_ptr<const JobOperation>> JobOperation::Create(JobSpec spec, uint64_t run_id) {
+  const auto operation = std::make_shared<JobOperation>(std::move(spec), run_id);
+  ASSIGN_OR_RETURN(operation->step_, CreateMigrationStep(operation->spec_.migration));
+  return operation;
+}
+
+Result<ItemOutcome> JobOperation::RunOnDatabase(MigrationContext context,
+                                                const std::string& database_name) const {
+  context.connection.version_selector = spec_.version_selector;
+  return RunAndCloseDatabase(context.engine, database_name, [&]() -> Result<ItemOutcome> {
+    if (spec_.kind == JobKind::kSql) return RunSql(context, database_name);
+    if (spec_.kind == JobKind::kRestore) return Restore(context, database_name);
+    if (spec_.kind == JobKind::kVerify) return VerifyJobDatabase(context.engine, database_name);
+    ASSIGN_OR_RETURN(const CleanupReport report,
+                     CollectGarbage(context.engine, database_name, /*is_dry_run=*/false));
+    return report.deleted_object_count + report.expired_version_count == 0 ? ItemOutcome::kSkipped
+                                                                           : ItemOutcome::kDone;
+  });
+}
+
+Result<ItemOutcome> JobOperation::RunSql(const MigrationContext& context,
+                                         const std::string& database_name) const {
+  Result<ItemOutcome> outcome =
+      RunMigrationSteps(context, database_name, step_, spec_.migration.sql);
+  if (outcome.status().code() != StatusCode::kNotFound) return outcome;
+  ASSIGN_OR_RETURN(const bool is_new,
+                   IsCreatedAfter(context.engine, database_name, spec_.version_selector));
+  return is_new ? ItemOutcome::kSkipped : outcome;
+}
+
+Result<ItemOutcome> JobOperation::Restore(const MigrationContext& context,
+                                          const std::string& database_name) const {
+  ASSIGN_OR_RETURN(const auto plan,
+                   PlanRestore(context.engine, database_name, spec_.restore, run_id_));
+  if (!plan) return ItemOutcome::kSkipped;
+  if (context.check_commit) RETURN_IF_ERROR(context.check_commit());
+  RETURN_IF_ERROR(ApplyRestore(context.engine, database_name, *plan, run_id_));
+  return ItemOutcome::kDone;
+}
+
+}  // namespace coldpage

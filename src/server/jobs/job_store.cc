@@ -1,0 +1,353 @@
+#include "server/jobs/job_store.h"
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "db/base/confirmed_read.h"
+#include "db/engine/settings.h"
+#include "db/manifest/version_selector.h"
+#include "server/jobs/job_operation.h"
+#include "sql/analysis.h"
+#include "util/backoff.h"
+#include "util/checksum.h"
+#include "util/log.h"
+
+namespace coldpage {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFailure, database_name, error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, is_listed, total_count, next_offset, done_count,
+                                   skipped_count, pending_names, failures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobRecord, id, kind_name, state, max_failure_count,
+                                   retries_failures, coordinator_id, coordinator_node_id,
+                                   update_count, update_time, error, progress)
+
+namespace {
+
+constexpr std::string_view kJobRecordPrefix = "jobs/records/";
+constexpr std::string_view kJobSpecPrefix = "jobs/specs/";
+constexpr std::string_view kJobNamesPrefix = "jobs/names/";
+constexpr const char* kActiveJobsKey = "jobs/active";
+constexpr size_t kJobChecksumBytes = 16;
+constexpr size_t kRetainedJobCount = 100;
+constexpr size_t kJobReadConcurrency = 32;
+constexpr int kMaxJobWriteAttemptCount = 30;
+constexpr Backoff kJobWriteBackoff{std::chrono::milliseconds(50), std::chrono::seconds(1), true};
+constexpr std::array<std::string_view, 5> kJobStateNames = {"running", "paused", "failed",
+                                                            "cancelled", "done"};
+
+struct ActiveJobSet {
+  std::set<uint64_t> ids;
+  uint64_t nonce = 0;  // Gives each write a new ETag.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActiveJobSet, ids, nonce)
+
+template <typename Value>
+struct StoredJobObject {
+  Value value;
+  std::string etag;  // Empty if the object does not exist.
+};
+
+FetchOptions MakeJobFetchOptions() {
+  return {.context = {.priority = Priority::kLarge, .reason = "jobs"}, .tenant = "(jobs)"};
+}
+
+std::string GetJobKey(std::string_view prefix, uint64_t id) {
+  return std::string(prefix) + FormatRunId(id);
+}
+
+std::string FormatJobChecksum(std::string_view payload, const std::string& key) {
+  return fmt::format("{:016x}", ComputeChecksum(payload, ComputeChecksum(key)));
+}
+
+// An object is the checksum of its key and payload, and then the payload in CBOR.
+template <typename Value>
+Result<StoredJobObject<Value>> ReadJobObject(Engine& engine, const std::string& key) {
+  const auto is_intact = [&key](std::string_view bytes) {
+    return bytes.size() > kJobChecksumBytes &&
+           bytes.starts_with(FormatJobChecksum(bytes.substr(kJobChecksumBytes), key));
+  };
+  const Result<StoreResponse> response =
+      ReadConfirmedObject(engine.GetScheduler(), key, MakeJobFetchOptions(), is_intact);
+  if (response.status().code() == StatusCode::kNotFound) return StoredJobObject<Value>();
+  RETURN_IF_ERROR(response);
+  const std::string_view bytes = response->body.view();
+  if (!is_intact(bytes)) return MakeError(StatusCode::kCorrupt, "{} is damaged; delete it", key);
+  try {
+    return StoredJobObject<Value>{
+        nlohmann::json::from_cbor(bytes.substr(kJobChecksumBytes)).get<Value>(), response->etag};
+  } catch (const nlohmann::json::exception& exception) {
+    return MakeError(StatusCode::kUnsupported, "cannot decode {}: {}", key, exception.what());
+  }
+}
+
+// Returns kPreconditionFailed unless the object has `etag`, or is missing if that is empty.
+Status WriteJobObject(Engine& engine, const std::string& key, const nlohmann::json& value,
+                      const std::string& etag) {
+  std::string payload;
+  nlohmann::json::to_cbor(value, payload);
+  return engine.GetScheduler()
+      .Execute({.method = StoreMethod::kPut,
+                .key = key,
+                .if_match = etag,
+                .if_none_match = etag.empty() ? "*" : "",
+                .body = Bytes(FormatJobChecksum(payload, key) + payload)},
+               MakeJobFetchOptions())
+      .status();
+}
+
+// For a key that is written once. An existing object stays, as after a retry of this write.
+Status CreateJobObject(Engine& engine, const std::string& key, const nlohmann::json& value) {
+  const Status status = WriteJobObject(engine, key, value, "");
+  return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
+}
+
+Status DeleteJobObject(Engine& engine, std::string_view prefix, uint64_t id) {
+  return engine.GetScheduler()
+      .Execute({.method = StoreMethod::kDelete, .key = GetJobKey(prefix, id)},
+               MakeJobFetchOptions())
+      .status();
+}
+
+// `edit` receives a StoredJobObject, and returns whether it has changed the value.
+template <typename Value>
+Result<Value> UpdateJobObject(Engine& engine, const std::string& key, const auto& edit) {
+  for (int attempt_count = 1; attempt_count <= kMaxJobWriteAttemptCount; ++attempt_count) {
+    ASSIGN_OR_RETURN(auto stored, ReadJobObject<Value>(engine, key));
+    ASSIGN_OR_RETURN(const bool is_changed, edit(stored));
+    const Status status =
+        is_changed ? WriteJobObject(engine, key, stored.value, stored.etag) : Status();
+    if (status.ok()) return std::move(stored.value);
+    if (status.code() != StatusCode::kPreconditionFailed) return status;
+    Runtime& runtime = engine.GetRuntime();
+    runtime.SleepFor(kJobWriteBackoff.ComputeDelay(attempt_count, runtime.GenerateRandom()));
+  }
+  return MakeError(StatusCode::kBusy, "other processes keep replacing {}", key);
+}
+
+Status MakeNoSuchJobError(uint64_t id) {
+  return MakeError(StatusCode::kNotFound, "no job has the id {}", FormatRunId(id));
+}
+
+bool NeedsCoordinator(const JobRecord& record) {
+  return record.state == JobState::kRunning || record.coordinator_id != 0;
+}
+
+Status CheckJobCanRunOnNodes(Engine& engine, const JobSpec& spec) {
+  RETURN_IF_ERROR(RequireFencedStore(engine, "a job on nodes"));
+  RETURN_IF_ERROR(ParseJobSpec(spec.kind, ConvertSpecToJson(spec)));
+  if (spec.kind == JobKind::kRestore) return ResolveRestoreTarget(engine, spec.restore).status();
+  const MigrationPlan& plan = spec.migration;
+  if (spec.kind != JobKind::kSql ||
+      (spec.version_selector.empty() &&
+       (!plan.migrations.empty() || AnalyzeSql(plan.sql).writes_before_transaction_end))) {
+    return {};
+  }
+  return {StatusCode::kInvalidArgument,
+          "a job stores no rows, so it cannot be a query; run `coldpage sql --all --on-nodes "
+          "--into FILE`"};
+}
+
+}  // namespace
+
+std::optional<JobCommand> ParseJobCommand(std::string_view name) {
+  if (name == "pause") return JobCommand::kPause;
+  if (name == "resume") return JobCommand::kResume;
+  if (name == "cancel") return JobCommand::kCancel;
+  return std::nullopt;
+}
+
+std::string_view DescribeJobState(const JobRecord& record) {
+  if (record.coordinator_id != 0 && record.state == JobState::kPaused) return "pausing";
+  if (record.coordinator_id != 0 && record.state == JobState::kCancelled) return "cancelling";
+  return kJobStateNames.at(static_cast<size_t>(record.state));
+}
+
+nlohmann::ordered_json DescribeJob(const JobRecord& record, bool lists_failures) {
+  using Json = nlohmann::ordered_json;
+  const JobProgress& progress = record.progress;
+  Json json = {
+      {"id", FormatRunId(record.id)},
+      {"kind", record.kind_name},
+      {"state", DescribeJobState(record)},
+      {"total", progress.is_listed ? Json(progress.total_count) : Json()},
+      {"done", progress.done_count},
+      {"skipped", progress.skipped_count},
+      {"failed", progress.failures.size()},
+      {"max_failures", record.max_failure_count},
+      {"coordinator", record.coordinator_id != 0 ? Json(record.coordinator_node_id) : Json()},
+      {"created", FormatWallTime(GetRunStartTime(record.id))},
+      {"updated", FormatWallTime(ToWallTime(record.update_time))},
+      {"error", record.error.empty() ? Json() : Json(record.error)}};
+  if (!lists_failures) return json;
+  json["failures"] = Json::array();
+  for (const JobFailure& failure : progress.failures) {
+    json["failures"].push_back({{"database", failure.database_name}, {"error", failure.error}});
+  }
+  return json;
+}
+
+Result<JobRecord> JobStore::CreateJob(const JobSpec& spec) {
+  engine_.GetContext().probe.Start();
+  RETURN_IF_ERROR(engine_.GetContext().probe.WaitForResult());
+  RETURN_IF_ERROR(CheckJobCanRunOnNodes(engine_, spec));
+  const JobRecord record{.id = GenerateRunId(engine_),
+                         .kind_name = std::string(GetJobKindName(spec.kind)),
+                         .max_failure_count = spec.max_failure_count,
+                         .update_time = engine_.GetContext().GetUnixMilliseconds()};
+  RETURN_IF_ERROR(CreateJobObject(engine_, GetJobKey(kJobSpecPrefix, record.id),
+                                  {{"kind", record.kind_name}, {"spec", ConvertSpecToJson(spec)}}));
+  RETURN_IF_ERROR(CreateJobObject(engine_, GetJobKey(kJobRecordPrefix, record.id), record));
+  RETURN_IF_ERROR(ActivateJob(record.id));
+  if (const Status status = DeleteOldJobs(); !status.ok()) {
+    GetLogger().warn("cannot delete the oldest jobs: {}", status.ToString());
+  }
+  return record;
+}
+
+Result<JobRecord> JobStore::ControlJob(uint64_t id, JobCommand command,
+                                       std::optional<uint64_t> max_failure_count) {
+  if (max_failure_count > kMaxJobFailureCount) {
+    return MakeError(StatusCode::kInvalidArgument, "max_failures is at most {}",
+                     kMaxJobFailureCount);
+  }
+  const JobState state = command == JobCommand::kPause    ? JobState::kPaused
+                         : command == JobCommand::kResume ? JobState::kRunning
+                                                          : JobState::kCancelled;
+  const auto apply_command = [&](JobRecord& record) -> Result<bool> {
+    if (record.state != state &&
+        (record.state == JobState::kDone || record.state == JobState::kCancelled)) {
+      return MakeError(StatusCode::kAlreadyExists, "job {} is already {}", FormatRunId(id),
+                       DescribeJobState(record));
+    }
+    record.retries_failures |= command == JobCommand::kResume && record.state != state;
+    record.max_failure_count = max_failure_count.value_or(record.max_failure_count);
+    record.state = state;
+    return true;
+  };
+  ASSIGN_OR_RETURN(JobRecord record, UpdateJob(id, apply_command));
+  // The removal of a cancelled job from the active set deletes its names.
+  if (command != JobCommand::kPause) RETURN_IF_ERROR(ActivateJob(id));
+  return record;
+}
+
+Result<std::vector<JobRecord>> JobStore::ListJobs() {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ListJobIds());
+  std::vector<JobRecord> records(ids.size());
+  const auto read_record = [&](size_t index) -> Status {
+    ASSIGN_OR_RETURN(auto stored,
+                     ReadJobObject<JobRecord>(engine_, GetJobKey(kJobRecordPrefix, ids[index])));
+    records[index] = std::move(stored.value);
+    return {};
+  };
+  RETURN_IF_ERROR(
+      RunInParallel(engine_.GetRuntime(), ids.size(), kJobReadConcurrency, read_record));
+  std::erase_if(records, [](const JobRecord& record) { return record.id == 0; });
+  return records;
+}
+
+Result<JobRecord> JobStore::ReadJob(uint64_t id) {
+  return UpdateJob(id, [](JobRecord&) { return false; });
+}
+
+Result<JobRecord> JobStore::UpdateJob(uint64_t id, const RecordEdit& edit) {
+  const auto edit_record = [&](StoredJobObject<JobRecord>& stored) -> Result<bool> {
+    if (stored.etag.empty()) return MakeNoSuchJobError(id);
+    ASSIGN_OR_RETURN(const bool is_changed, edit(stored.value));
+    if (!is_changed) return false;
+    ++stored.value.update_count;
+    stored.value.update_time = engine_.GetContext().GetUnixMilliseconds();
+    return true;
+  };
+  return UpdateJobObject<JobRecord>(engine_, GetJobKey(kJobRecordPrefix, id), edit_record);
+}
+
+Result<JobSpec> JobStore::ReadSpec(uint64_t id) {
+  ASSIGN_OR_RETURN(const auto stored,
+                   ReadJobObject<nlohmann::json>(engine_, GetJobKey(kJobSpecPrefix, id)));
+  if (stored.etag.empty()) return MakeNoSuchJobError(id);
+  const std::optional<JobKind> kind = ParseJobKind(stored.value.value("kind", ""));
+  if (!kind) return Status(StatusCode::kUnsupported, "a later release has created the job");
+  return ParseJobSpec(*kind, stored.value.at("spec"));
+}
+
+Result<std::string> JobStore::LoadNames(uint64_t id, const JobSpec& spec) {
+  const std::string key = GetJobKey(kJobNamesPrefix, id);
+  const auto list_names = [&](StoredJobObject<std::string>& stored) -> Result<bool> {
+    if (!stored.etag.empty()) return false;
+    ASSIGN_OR_RETURN(const JobRecord record, ReadJob(id));
+    // The job's offset means nothing in another list.
+    if (record.progress.is_listed) {
+      return MakeError(StatusCode::kCorrupt, "{} is missing; start a new job", key);
+    }
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, SelectDatabases(engine_, spec));
+    for (const std::string& name : names) stored.value += name + '\n';
+    return true;
+  };
+  return UpdateJobObject<std::string>(engine_, key, list_names);
+}
+
+Result<std::vector<JobRecord>> JobStore::RefreshActiveJobs() {
+  std::vector<JobRecord> records;
+  const auto remove_stopped_jobs = [&](StoredJobObject<ActiveJobSet>& stored) -> Result<bool> {
+    records.clear();
+    bool is_changed = false;
+    for (const uint64_t id : std::exchange(stored.value.ids, {})) {
+      Result<JobRecord> record = ReadJob(id);
+      if (record.ok() && NeedsCoordinator(*record)) {
+        records.push_back(*std::move(record));
+      } else if (record.ok() || record.status().code() == StatusCode::kNotFound) {
+        if (!record.ok() || record->state >= JobState::kCancelled) {
+          RETURN_IF_ERROR(DeleteJobObject(engine_, kJobNamesPrefix, id));
+        }
+        is_changed = true;
+        continue;
+      } else {
+        GetLogger().warn("cannot read job {}: {}", FormatRunId(id), record.status().ToString());
+      }
+      stored.value.ids.insert(id);
+    }
+    return is_changed;
+  };
+  RETURN_IF_ERROR(UpdateJobObject<ActiveJobSet>(engine_, kActiveJobsKey, remove_stopped_jobs));
+  return records;
+}
+
+Result<std::vector<uint64_t>> JobStore::ListJobIds() {
+  std::vector<uint64_t> ids;
+  const auto add_ids = [&](const StoreResponse& page) {
+    for (const ListedObject& object : page.objects) {
+      const Result<uint64_t> id = ParseRunId(object.key.substr(object.key.rfind('/') + 1));
+      if (id.ok()) ids.push_back(*id);
+    }
+    return Status();
+  };
+  RETURN_IF_ERROR(ListConfirmedPages(
+      engine_.GetScheduler(), {.method = StoreMethod::kList, .key = std::string(kJobRecordPrefix)},
+      MakeJobFetchOptions(), nullptr, add_ids));
+  return ids;
+}
+
+Status JobStore::ActivateJob(uint64_t id) {
+  const auto add_id = [&](StoredJobObject<ActiveJobSet>& stored) -> Result<bool> {
+    stored.value.ids.insert(id);
+    stored.value.nonce = engine_.GetRuntime().GenerateRandom();
+    return true;
+  };
+  return UpdateJobObject<ActiveJobSet>(engine_, kActiveJobsKey, add_id)
+      .status()
+      .AddContext(fmt::format("job {0} can need `coldpage jobs resume {0}`", FormatRunId(id)));
+}
+
+Status JobStore::DeleteOldJobs() {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ListJobIds());
+  for (size_t index = 0; index + kRetainedJobCount < ids.size(); ++index) {
+    ASSIGN_OR_RETURN(const JobRecord record, ReadJob(ids[index]));
+    if (NeedsCoordinator(record) || record.state == JobState::kPaused) continue;
+    for (const std::string_view prefix : {kJobNamesPrefix, kJobSpecPrefix, kJobRecordPrefix}) {
+      RETURN_IF_ERROR(DeleteJobObject(engine_, prefix, record.id));
+    }
+  }
+  return {};
+}
+
+}  // namespace coldpage

@@ -1,0 +1,88 @@
+#pragma once
+
+// The objects below jobs/, which hold all state of the jobs that nodes execute, and no tenant's
+// row. Every function blocks. See docs/jobs.md.
+//
+// Invariants:
+//  1. A record changes only by a conditional write, and its progress only by its coordinator.
+//  2. Each name before `next_offset` is counted, or is in `pending_names` or `failures`.
+//  3. A job is added to the active set after it is set to running, and removed by a conditional
+//     write on a set that was read before its record. So a running job never drops out.
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "server/jobs/job_spec.h"
+
+namespace coldpage {
+
+// Only a paused or failed job can be resumed.
+enum class JobState { kRunning, kPaused, kFailed, kCancelled, kDone };
+
+struct JobFailure {
+  std::string database_name;
+  std::string error;  // "CODE: message".
+};
+
+struct JobProgress {
+  bool is_listed = false;
+  uint64_t total_count = 0;
+  uint64_t next_offset = 0;  // In the job's names.
+  uint64_t done_count = 0;
+  uint64_t skipped_count = 0;
+  std::vector<std::string> pending_names;  // Started, with no outcome yet.
+  std::vector<JobFailure> failures;
+};
+
+struct JobRecord {
+  uint64_t id = 0;
+  std::string kind_name;
+  JobState state = JobState::kRunning;
+  uint64_t max_failure_count = 0;
+  bool retries_failures = false;  // Set by a resume, and applied by the next coordinator.
+  uint64_t coordinator_id = 0;    // Random. Zero while no database of the job is in progress.
+  std::string coordinator_node_id;
+  uint64_t update_count = 0;
+  uint64_t update_time = 0;  // In Unix milliseconds.
+  std::string error;         // Of the job as a whole.
+  JobProgress progress;
+};
+
+enum class JobCommand { kPause, kResume, kCancel };
+
+std::optional<JobCommand> ParseJobCommand(std::string_view name);
+// A job that must stop, and still has a coordinator, is "pausing" or "cancelling".
+std::string_view DescribeJobState(const JobRecord& record);
+// The form of the admin API.
+nlohmann::ordered_json DescribeJob(const JobRecord& record, bool lists_failures);
+
+class JobStore {
+ public:
+  // Returns whether it has changed the record. It can be called repeatedly.
+  using RecordEdit = std::function<Result<bool>(JobRecord&)>;
+
+  explicit JobStore(Engine& engine) : engine_(engine) {}
+
+  // Also deletes the oldest jobs that have stopped, beyond the newest 100.
+  Result<JobRecord> CreateJob(const JobSpec& spec);
+  Result<JobRecord> ControlJob(uint64_t id, JobCommand command,
+                               std::optional<uint64_t> max_failure_count = {});
+  Result<std::vector<JobRecord>> ListJobs();  // Oldest first.
+  Result<JobRecord> ReadJob(uint64_t id);
+  Result<JobRecord> UpdateJob(uint64_t id, const RecordEdit& edit);
+  Result<JobSpec> ReadSpec(uint64_t id);
+
+  // Returns the job's names, each followed by LF. The first call lists and stores them.
+  Result<std::string> LoadNames(uint64_t id, const JobSpec& spec);
+  // Returns the jobs that need a coordinator, and removes the others from the active set. It takes
+  // one request if there is none.
+  Result<std::vector<JobRecord>> RefreshActiveJobs();
+
+ private:
+  Result<std::vector<uint64_t>> ListJobIds();
+  Status ActivateJob(uint64_t id);
+  Status DeleteOldJobs();
+
+  Engine& engine_;
+};
+
+}  // namespace coldpage
