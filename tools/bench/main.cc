@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "tools/bench/experiments.h"
+#include "tools/bench/fleet_jobs.h"
 #include "tools/bench/herd.h"
 #include "tools/bench/node_loss.h"
 #include "tools/bench/replay.h"
@@ -94,6 +95,7 @@ class CommandLine {
     AddReplayCommands();
     AddHerdCommand();
     AddNodeLossCommand();
+    AddFleetJobsCommand();
     AddClosedLoopCommands();
     AddColdCommands();
     AddPopulateCommand();
@@ -219,6 +221,21 @@ class CommandLine {
         ->check(CLI::PositiveNumber);
   }
 
+  void AddFleetJobsCommand() {
+    CLI::App& command = AddCommand(
+        "jobs", "Migrate and restore every tenant on the nodes, while a trace wakes tenants", 8,
+        [this](Benchmark& benchmark) { return RunFleetJobs(benchmark, replay_, fleet_jobs_); });
+    AddReplayOptions(command, replay_);
+    command.add_option("--extra-sql", fleet_jobs_.extra_sql,
+                       "Of the migration, beside a new table");
+    command.add_option("--rate", fleet_jobs_.max_items_per_second, "Of each node")
+        ->check(CLI::PositiveNumber);
+    command.add_option("--wake-duration-s", fleet_jobs_.wake_duration_s, "For each job")
+        ->check(CLI::PositiveNumber);
+    command.add_option("--kill-at-s", fleet_jobs_.kill_time_s, "In each job. Zero for no kill")
+        ->check(CLI::NonNegativeNumber);
+  }
+
   void AddClosedLoopCommands() {
     CLI::App& reads =
         AddCommand("warm-reads", "Throughput of cached reads", 1,
@@ -340,6 +357,7 @@ class CommandLine {
   ReplayOptions replay_;
   HerdOptions herd_;
   NodeLossOptions node_loss_;
+  FleetJobOptions fleet_jobs_;
   WarmReadOptions warm_reads_;
   CommitOptions commits_;
   CommitOptions hot_tenant_{.commit_count = 10'000, .client_count = 256};
