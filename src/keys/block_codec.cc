@@ -77,6 +77,15 @@ DecryptedBlocks DecryptBlocks(const KeyRing& ring, std::string_view object_key,
   return {{buffer, {buffer.get(), plaintext_size}}, is_authentic};
 }
 
+Bytes DecryptRange(const KeyRing& ring, std::string_view object_key, std::string_view stored_bytes,
+                   uint64_t stored_offset, uint64_t stored_object_size, ByteRange range) {
+  const ByteRange blocks = GetStoredRange(range, /*is_encrypted=*/true);
+  if (range.length == 0 || range.offset >= GetPlaintextSize(stored_bytes.size())) return {};
+  return DecryptBlocks(ring, object_key, stored_bytes.substr(blocks.offset, blocks.length),
+                       stored_offset + blocks.offset, stored_object_size)
+      .plaintext.Slice(range.offset % kPlaintextBlockBytes, range.length);
+}
+
 uint64_t GetPlaintextSize(uint64_t stored_size) {
   return stored_size / kStoredBlockBytes * kPlaintextBlockBytes +
          std::max(stored_size % kStoredBlockBytes, kBlockOverheadBytes) - kBlockOverheadBytes;

@@ -32,6 +32,10 @@ DecryptedBlocks DecryptBlocks(const KeyRing& ring, std::string_view object_key,
                               std::string_view stored_bytes, uint64_t stored_offset,
                               uint64_t stored_object_size);
 
+// As DecryptBlocks, for the blocks that cover `range` of the plaintext of `stored_bytes`.
+Bytes DecryptRange(const KeyRing& ring, std::string_view object_key, std::string_view stored_bytes,
+                   uint64_t stored_offset, uint64_t stored_object_size, ByteRange range);
+
 // Converts the size of an object, or the offset of a block.
 uint64_t GetPlaintextSize(uint64_t stored_size);
 

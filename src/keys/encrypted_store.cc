@@ -102,7 +102,10 @@ StoreRequestId EncryptedStore::Submit(StoreRequest request, StoreCallback callba
     StartRead(operation, std::make_shared<Read>(std::move(read)));
   };
   const std::optional<std::string> ring_name = FindRingName(request.key);
-  if (!ring_name || request.method == StoreMethod::kDelete || !ValidateRequest(request).ok()) {
+  // The readers of fleet-wide objects do not use their listed sizes.
+  const bool is_fleet_listing = request.method == StoreMethod::kList && ring_name == kFleetRingName;
+  if (!ring_name || is_fleet_listing || request.method == StoreMethod::kDelete ||
+      !ValidateRequest(request).ok()) {
     SendRequest(operation, *store_, std::move(request), finish);
   } else if (request.method == StoreMethod::kGet) {
     read_object({std::move(request), *ring_name, finish});
@@ -319,7 +322,17 @@ void EncryptedStore::HandleRead(const OperationPointer& operation,
     return read->callback(
         MakeError(StatusCode::kUnavailable, "the encoding of {} keeps changing", object_key));
   }
-  if (is_encrypted) {
+  if (has_key && read->request.defers_decryption) {
+    const std::string_view stored_bytes = response->body.view();
+    response->decryptor = std::make_shared<const BodyDecryptor>(
+        [=, keys = KeyRing{.keys = {*ring.FindKey(key_id)}},
+         stored_size = response->object_size](std::string_view part) {
+          return DecryptRange(
+              keys, object_key, stored_bytes, stored_offset, stored_size,
+              {static_cast<uint64_t>(part.data() - stored_bytes.data()), part.size()});
+        });
+    response->body = response->body.Slice(0, GetPlaintextSize(stored_bytes.size()));
+  } else if (is_encrypted) {
     DecryptedBlocks blocks = DecryptBlocks(ring, object_key, response->body.view(), stored_offset,
                                            response->object_size);
     if (!blocks.is_authentic) {
@@ -401,10 +414,7 @@ void EncryptedStore::StartListing(const OperationPointer& operation, const std::
 
 void EncryptedStore::ConvertListedSizes(const OperationPointer& operation, StoreResponse page,
                                         const KeyRing& ring) {
-  // The readers of the fleet-wide state use only ETags.
-  if (!ring.IsEncrypted() || page.objects.front().key.starts_with(kFleetRingName)) {
-    return FinishOperation(operation, std::move(page));
-  }
+  if (!ring.IsEncrypted()) return FinishOperation(operation, std::move(page));
   if (!ring.AllowsPlaintext()) {
     for (ListedObject& object : page.objects) object.size = GetPlaintextSize(object.size);
     return FinishOperation(operation, std::move(page));

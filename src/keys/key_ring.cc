@@ -9,6 +9,7 @@ namespace coldpage {
 namespace {
 
 constexpr uint64_t kKeyRingLayoutVersion = 1;
+constexpr std::array<std::string_view, 2> kFleetRingPrefixes = {kFleetRingName, "jobs/"};
 
 std::string GetRingContext(std::string_view ring_name) {
   return fmt::format("key ring {}", ring_name);
@@ -44,12 +45,17 @@ void KeyRing::DestroyKey(KeyId key_id) {
 
 std::optional<std::string> FindRingName(std::string_view object_key) {
   const std::string_view prefix = object_key.substr(0, object_key.find('/') + 1);
-  return prefix == kFleetRingName ? std::string(prefix) : ParseDatabasePrefix(prefix);
+  if (std::ranges::count(kFleetRingPrefixes, prefix) > 0) return std::string(kFleetRingName);
+  return ParseDatabasePrefix(prefix);
+}
+
+std::vector<std::string> ListRingPrefixes(std::string_view ring_name) {
+  if (ring_name != kFleetRingName) return {GetDatabasePrefix(ring_name)};
+  return {kFleetRingPrefixes.begin(), kFleetRingPrefixes.end()};
 }
 
 std::string GetKeyRingKey(std::string_view ring_name) {
-  std::string prefix =
-      ring_name == kFleetRingName ? std::string(ring_name) : GetDatabasePrefix(ring_name);
+  std::string prefix = ListRingPrefixes(ring_name).front();
   prefix.pop_back();
   return "keys/" + prefix;
 }

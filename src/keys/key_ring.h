@@ -12,7 +12,8 @@
 
 namespace coldpage {
 
-// In place of a database name: the objects of the fleet-wide state, which hold names of columns.
+// In place of a database name: the fleet-wide state, which holds names of columns, and the jobs,
+// which hold SQL.
 inline constexpr std::string_view kFleetRingName = "fleet/";
 
 using KeyId = uint32_t;  // Random.
@@ -58,6 +59,7 @@ struct KeyRing {
 
 // Returns the name of the ring that encrypts the object or prefix `object_key`, if any does.
 std::optional<std::string> FindRingName(std::string_view object_key);
+std::vector<std::string> ListRingPrefixes(std::string_view ring_name);
 std::string GetKeyRingKey(std::string_view ring_name);
 
 std::string EncodeKeyRing(const KeyRing& ring, std::string_view ring_name,

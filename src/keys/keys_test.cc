@@ -117,7 +117,7 @@ TEST_F(EncryptedStoreTest, RangesAndSizesEqualThoseOfAPlainStoreInEitherEncoding
     raw_->PutObject(
         object_key_,
         trial % 2 == 0 ? std::string(EncryptObject(ring.keys[0], object_key_, body).view()) : body);
-    StoreRequest request{.key = object_key_};
+    StoreRequest request{.key = object_key_, .defers_decryption = trial % 3 == 0};
     if (trial % 7 != 0) {
       request.range = {choose_size(), trial % 5 == 0 ? ByteRange::kToEnd : 1 + choose_size()};
     }
@@ -127,7 +127,9 @@ TEST_F(EncryptedStoreTest, RangesAndSizesEqualThoseOfAPlainStoreInEitherEncoding
       const Result<StoreResponse> actual = ExecuteRequest(*store, request);
       ASSERT_EQ(actual.status().code(), expected.status().code()) << trial;
       if (!actual.ok()) continue;
-      ASSERT_TRUE(actual->body.view() == expected->body.view()) << trial;
+      const Bytes bytes =
+          actual->decryptor ? (*actual->decryptor)(actual->body.view()) : actual->body;
+      ASSERT_TRUE(bytes.view() == expected->body.view()) << trial;
       ASSERT_EQ(actual->object_size, body.size());
     }
     const StoreResponse listing = GetValueOrThrow(

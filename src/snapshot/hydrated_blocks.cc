@@ -5,13 +5,14 @@
 namespace coldpage {
 
 void HydratedBlocks::InsertPinned(const Bytes& reply, std::span<const ObjectExtent> extents,
-                                  TimePoint now) {
+                                  TimePoint now,
+                                  const std::shared_ptr<const BodyDecryptor>& decryptor) {
   const auto owner = std::make_shared<const Bytes>(reply);
   pinned_replies_.push_back({InsertOwner(owner, RetentionClass::kPinned), reply.size(), now});
   for (const ObjectExtent& extent : extents) {
     for (uint64_t offset = 0; offset < extent.bytes.size(); offset += kHydrationBlockBytes) {
       const CacheKey key = MakeBlockKey(access_, extent.object_identity, extent.offset + offset);
-      blocks_[key] = {owner, extent.bytes.substr(offset, kHydrationBlockBytes)};
+      blocks_[key] = {owner, extent.bytes.substr(offset, kHydrationBlockBytes), decryptor};
       if (access_.cache->HasDisk()) unwritten_keys_.push_back(key);
     }
   }
@@ -53,9 +54,9 @@ Bytes HydratedBlocks::ReadRange(const ObjectRange& range, bool reads_disk) {
   std::string joined;
   while (joined.size() < range.range.length) {
     const uint64_t offset = range.range.offset + joined.size();
-    const Bytes block = ReadBlock(MakeBlockKey(access_, range.object_id, offset), reads_disk);
-    if (block.size() <= offset % kHydrationBlockBytes) break;
-    Bytes part = block.Slice(offset % kHydrationBlockBytes, range.range.length - joined.size());
+    Bytes part = ReadBlock(MakeBlockKey(access_, range.object_id, offset), reads_disk,
+                           {offset % kHydrationBlockBytes, range.range.length - joined.size()});
+    if (part.empty()) break;
     if (part.size() == range.range.length) return part;
     joined.reserve(range.range.length);
     joined += part.view();
@@ -81,9 +82,16 @@ boost::container::small_vector<CacheKey, 2> HydratedBlocks::ListBlockKeys(
   return keys;
 }
 
-Bytes HydratedBlocks::ReadBlock(const CacheKey& key, bool reads_disk) {
+Bytes HydratedBlocks::ReadBlock(const CacheKey& key, bool reads_disk, ByteRange range) {
+  const auto select_range = [&](std::string_view bytes) {
+    return bytes.substr(std::min(range.offset, bytes.size()), range.length);
+  };
   if (const auto found = blocks_.find(key); found != blocks_.end()) {
-    if (auto owner = found->second.owner.lock()) return {std::move(owner), found->second.bytes};
+    const Block& block = found->second;
+    if (auto owner = block.owner.lock()) {
+      const std::string_view part = select_range(block.bytes);
+      return block.decryptor ? (*block.decryptor)(part) : Bytes(std::move(owner), part);
+    }
     blocks_.erase(found);
   }
   std::optional<Bytes> bytes = reads_disk ? access_.cache->FindOnDisk(key) : std::nullopt;
@@ -92,7 +100,7 @@ Bytes HydratedBlocks::ReadBlock(const CacheKey& key, bool reads_disk) {
   const auto owner = std::make_shared<const Bytes>(*bytes);
   InsertOwner(owner, RetentionClass::kScanned);
   blocks_[key] = {owner, owner->view()};
-  return *std::move(bytes);
+  return bytes->Slice(select_range(bytes->view()));
 }
 
 CacheKey HydratedBlocks::InsertOwner(const std::shared_ptr<const Bytes>& owner,

@@ -32,7 +32,8 @@ class HydratedBlocks {
   explicit HydratedBlocks(const DatabaseAccess& access) : access_(access) {}
 
   // Caches `extents`, which are parts of `reply`. They are not evicted until UnpinReplies.
-  void InsertPinned(const Bytes& reply, std::span<const ObjectExtent> extents, TimePoint now);
+  void InsertPinned(const Bytes& reply, std::span<const ObjectExtent> extents, TimePoint now,
+                    const std::shared_ptr<const BodyDecryptor>& decryptor = nullptr);
   // Returns the bytes of the pinned replies that arrived until `max_arrival_time`.
   uint64_t UnpinReplies(TimePoint max_arrival_time);
   bool HasPinnedReplies() const { return !pinned_replies_.empty(); }
@@ -52,6 +53,7 @@ class HydratedBlocks {
   struct Block {
     std::weak_ptr<const Bytes> owner;  // The memory cache entry that holds `bytes`.
     std::string_view bytes;
+    std::shared_ptr<const BodyDecryptor> decryptor;  // Null for plaintext.
   };
 
   struct PinnedReply {
@@ -61,7 +63,8 @@ class HydratedBlocks {
   };
 
   boost::container::small_vector<CacheKey, 2> ListBlockKeys(const ObjectRange& range) const;
-  Bytes ReadBlock(const CacheKey& key, bool reads_disk);
+  // Returns what the cached block has of `range`.
+  Bytes ReadBlock(const CacheKey& key, bool reads_disk, ByteRange range = {});
   // Returns the key of the new entry.
   CacheKey InsertOwner(const std::shared_ptr<const Bytes>& owner, RetentionClass retention);
 

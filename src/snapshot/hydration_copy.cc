@@ -93,16 +93,24 @@ std::string EncodeHydrationCopy(uint64_t objects_checksum, std::vector<ObjectExt
   return copy;
 }
 
-CopyStripe DecodeCopyStripe(std::string_view bytes) {
+CopyStripe DecodeCopyStripe(std::string_view bytes, const BodyDecryptor* decryptor) {
   ByteReader stripe_reader(bytes);
   const std::string_view payload = stripe_reader.ReadBytes(bytes.size() - sizeof(uint64_t));
-  if (stripe_reader.ReadFixed<uint64_t>() != ComputeChecksum(payload)) return {};
+  if (decryptor == nullptr && stripe_reader.ReadFixed<uint64_t>() != ComputeChecksum(payload))
+    return {};
   ByteReader reader(payload);
-  CopyStripe stripe{.objects_checksum = reader.ReadFixed<uint64_t>()};
+  const auto read_header = [&](size_t length) {
+    const std::string_view part = reader.ReadBytes(length);
+    return decryptor != nullptr && reader.ok() ? (*decryptor)(part) : Bytes(nullptr, part);
+  };
+  CopyStripe stripe{.objects_checksum =
+                        ByteReader(read_header(sizeof(uint64_t)).view()).ReadFixed<uint64_t>()};
   for (;;) {
-    const ObjectExtent extent{reader.ReadFixed<uint64_t>(),
-                              reader.ReadFixed<uint32_t>() * kHydrationBlockBytes,
-                              reader.ReadBytes(reader.ReadFixed<uint32_t>())};
+    const Bytes header_bytes = read_header(kExtentHeaderBytes);
+    ByteReader header(header_bytes.view());
+    const ObjectExtent extent{header.ReadFixed<uint64_t>(),
+                              header.ReadFixed<uint32_t>() * kHydrationBlockBytes,
+                              reader.ReadBytes(header.ReadFixed<uint32_t>())};
     if (extent.bytes.empty()) return stripe;
     stripe.extents.push_back(extent);
   }

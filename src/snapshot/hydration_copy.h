@@ -24,7 +24,8 @@ bool IsHydrationCopySizeUseful(const Content& content, uint64_t copy_bytes);
 
 std::string EncodeHydrationCopy(uint64_t objects_checksum, std::vector<ObjectExtent> objects);
 // Returns a default CopyStripe for damaged `bytes`. The extents refer to `bytes`.
-CopyStripe DecodeCopyStripe(std::string_view bytes);
+// With `decryptor`, only the headers are read, since the blocks have their own authentication.
+CopyStripe DecodeCopyStripe(std::string_view bytes, const BodyDecryptor* decryptor = nullptr);
 
 // These replace the copy of `database_name`, or delete it if there is nothing to copy. They block.
 Status StoreHydrationCopy(FetchScheduler& scheduler, const std::string& database_name,

@@ -37,6 +37,8 @@ struct StoreRequest {
   bool is_bulk = false;            // Kept apart from the transfers that queries wait for.
   bool is_control = false;         // Waits for no other transfer or handshake.
   bool is_saturated = false;       // The sender has no CPU time for avoidable handshakes.
+  // kGet: the sender will read few of the bytes, and so accepts StoreResponse::decryptor.
+  bool defers_decryption = false;
   // kGet: called at most once, when the headers of a 2xx reply arrive, with the size of its body
   // (UINT64_MAX if it is not declared). Must not block. FetchScheduler replaces it with its own.
   std::function<void(uint64_t body_size)> on_headers;
@@ -62,6 +64,9 @@ struct StoreTime {
   Duration resolution = std::chrono::seconds(1);
 };
 
+// Returns the plaintext at the position of `part` in the body of a reply, which must still exist.
+using BodyDecryptor = std::function<Bytes(std::string_view part)>;
+
 struct StoreResponse {
   Bytes body;
   std::string etag;              // kGet and kPut. Opaque.
@@ -72,6 +77,8 @@ struct StoreResponse {
   std::string continuation_token;  // Empty on the last page of a listing.
   std::optional<StoreTime> store_time;
   std::optional<WallTime> last_modified;  // kGet without a range. Can be truncated to seconds.
+  // If set, `body` has the size of the plaintext, but only this returns its bytes.
+  std::shared_ptr<const BodyDecryptor> decryptor;
 };
 
 using StoreCallback = std::function<void(Result<StoreResponse>)>;

@@ -65,14 +65,14 @@ class Reencryptor {
   }
 
   Status RewriteObjects() {
-    const std::string prefix =
-        ring_name_ == kFleetRingName ? ring_name_ : GetDatabasePrefix(ring_name_);
-    RETURN_IF_ERROR(ListConfirmedPages(
-        raw_store_, {.key = prefix}, MakeRotationFetchOptions(), nullptr,
-        [&](const StoreResponse& page) {
-          return RunInParallel(engine_.runtime, page.objects.size(), kReencryptionConcurrency,
-                               [&](size_t index) { return RewriteObject(page.objects[index]); });
-        }));
+    const auto rewrite_page = [&](const StoreResponse& page) {
+      return RunInParallel(engine_.runtime, page.objects.size(), kReencryptionConcurrency,
+                           [&](size_t index) { return RewriteObject(page.objects[index]); });
+    };
+    for (const std::string& prefix : ListRingPrefixes(ring_name_)) {
+      RETURN_IF_ERROR(ListConfirmedPages(raw_store_, {.key = prefix}, MakeRotationFetchOptions(),
+                                         nullptr, rewrite_page));
+    }
     const auto mark_complete = [&](KeyRing& ring) {
       if (ring.IsEncrypted() && ring.keys.back() == ring_.keys.back()) {
         ring.state = KeyRing::State::kComplete;

@@ -1,0 +1,87 @@
+#include "db/lifecycle/key_rotation.h"
+
+#include "keys/block_codec.h"
+#include "tests/support/engine_fixture.h"
+#include "tests/support/store_requests.h"
+
+namespace coldpage {
+namespace {
+
+constexpr uint32_t kRotatedPageCount = 400;  // Too large for the manifest's log.
+
+// The fixture's database is plain, and each further process has a master key.
+class KeyRotationTest : public EngineFixture {
+ protected:
+  KeyRotationTest() {
+    options_.key_environment = MakeEnvironment({{"COLDPAGE_MASTER_KEY", std::string(64, '1')}});
+  }
+
+  std::set<std::optional<KeyId>> ListUsedKeyIds(const std::string& name) {
+    std::set<std::optional<KeyId>> key_ids;
+    for (const std::string& key : store_.ListKeys(GetDatabasePrefix(name))) {
+      key_ids.insert(ParseKeyId(store_.GetObject(key)->view()));
+    }
+    return key_ids;
+  }
+};
+
+TEST_F(KeyRotationTest, EncryptionAtAnyMomentOfAnUploadLosesNoCommit) {
+  TestProcess& node = StartNode("node");
+  TestProcess& rotator = StartProcess();
+  for (int trial = 0; trial < 12; ++trial) {
+    const std::string name = fmt::format("plain{}", trial);
+    ASSERT_OK(CreateDatabase(*tool_->engine, name));
+    ASSERT_OK(node.Increment(kRotatedPageCount, name));
+    ASSERT_EQ(ListUsedKeyIds(name), std::set<std::optional<KeyId>>{std::nullopt});
+    // Some uploads arrive after the rotation's listing.
+    node.store->SetDelayFunction([trial](const StoreRequest& request) {
+      const bool is_upload = request.body.size() > 100 * kKiB;
+      return is_upload ? kStoreDelay + trial * 300ms : Duration(kStoreDelay);
+    });
+    const auto rotation = StartTask([&] { return RotateDatabaseKey(*rotator.engine, name); });
+    uint64_t commit_count = 1;
+    for (; !rotation.IsReady(); ++commit_count) ASSERT_OK(node.Increment(kRotatedPageCount, name));
+    ASSERT_OK(rotation.WaitForValue());
+    runtime_.SleepFor(30s);
+    EXPECT_FALSE(ListUsedKeyIds(name).contains(std::nullopt)) << trial;
+    EXPECT_EQ(ReadCold(name), commit_count);
+  }
+}
+
+TEST_F(KeyRotationTest, RotationLeavesOnlyTheNewKeyAndFailsNoOpenTransaction) {
+  TestProcess& node = StartNode("node");
+  TestProcess& rotator = StartProcess();
+  ASSERT_OK(RotateDatabaseKey(*rotator.engine, kTenant));
+  ASSERT_OK(node.Increment(kRotatedPageCount));
+  runtime_.SleepFor(30s);
+  const auto previous_key_ids = ListUsedKeyIds(kTenant);
+  const auto transaction = GetValueOrThrow(node.BeginWrite());
+  ASSERT_OK(RotateDatabaseKey(*rotator.engine, kTenant));
+  ASSERT_OK(CommitIncrement(*transaction));
+  const auto key_ids = ListUsedKeyIds(kTenant);
+  ASSERT_EQ(key_ids.size(), 1);
+  EXPECT_FALSE(previous_key_ids.contains(*key_ids.begin()));
+  EXPECT_EQ(ReadCold(), 2);
+}
+
+TEST_F(KeyRotationTest, ColdReadTakesNoFurtherRoundAndNoBranchKey) {
+  ASSERT_OK(tool_->Increment(kRotatedPageCount));
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  const auto measure_read = [&](TestProcess& process) {
+    process.store->ResetCounters();
+    const TimePoint start_time = runtime_.GetTime();
+    EXPECT_VALUE(process.Read(), 1);
+    EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "keys/branch"), 0);
+    return runtime_.GetTime() - start_time;
+  };
+  const Environment key_environment = std::exchange(options_.key_environment, MakeEnvironment({}));
+  TestProcess& plain_reader = StartProcess();
+  const Duration plain_time = measure_read(plain_reader);
+  EXPECT_EQ(plain_reader.CountRequests(StoreMethod::kGet, "keys/"), 0);
+  options_.key_environment = key_environment;
+  ASSERT_OK(RotateDatabaseKey(*StartProcess().engine, kTenant));
+  EXPECT_EQ(measure_read(StartProcess()), plain_time);
+}
+
+}  // namespace
+}  // namespace coldpage
