@@ -6,8 +6,9 @@
 #include "cli/export_warnings.h"
 #include "db/manifest/page_checksums.h"
 #include "db/transfer/import_source.h"
-#include "sqlite_file/scratch_directory.h"
+#include "db/transfer/temporary_transfer.h"
 #include "sqlite_file/sqlite_file.h"
+#include "sqlite_file/temporary_database.h"
 #include "vfs/fts5_export.h"
 
 namespace coldpage {
@@ -28,11 +29,9 @@ Status CheckFileIsCurrent(Engine& engine, const std::string& path, const std::st
   if (status.code() != StatusCode::kAlreadyExists) return status;
   ASSIGN_OR_RETURN(const auto pages, OpenSqliteFile(path));
   if (!HasFts5Table(*pages)) return status;
-  ScratchDirectory directory;
-  ASSIGN_OR_RETURN(const std::string expected_path, directory.Create());
-  RETURN_IF_ERROR(
-      ExportDatabase(engine, name, expected_path, {.modify_file = Fts5ExportOptimizer()}));
-  ASSIGN_OR_RETURN(const auto expected_pages, OpenSqliteFile(expected_path));
+  ASSIGN_OR_RETURN(const auto expected_file, CreateTemporaryFile());
+  RETURN_IF_ERROR(ExportDatabase(engine, name, *expected_file, {}, Fts5ExportOptimizer()));
+  ASSIGN_OR_RETURN(const auto expected_pages, OpenTemporaryPages(expected_file));
   ASSIGN_OR_RETURN(const auto actual, ComputePageChecksums(engine.GetRuntime(), *pages, 1));
   ASSIGN_OR_RETURN(const auto expected,
                    ComputePageChecksums(engine.GetRuntime(), *expected_pages, 1));

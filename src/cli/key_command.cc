@@ -25,14 +25,14 @@ Status RotateAllKeys(Engine& engine, const KeyArguments& arguments) {
     names.insert(names.end(), batch.names.begin(), batch.names.end());
     return Status();
   }));
-  const Status status = RunBulkJob(names, arguments.bulk, {"key rotation", "without a manifest"},
-                                   [&](const std::string& name) -> Result<ItemOutcome> {
-                                     const Status rotation = RotateDatabaseKey(engine, name);
-                                     if (rotation.code() == StatusCode::kNoSuchDatabase)
-                                       return ItemOutcome::kSkipped;
-                                     RETURN_IF_ERROR(rotation);
-                                     return ItemOutcome::kDone;
-                                   });
+  Status status = RunBulkJob(names, arguments.bulk, {"key rotation", "without a manifest"},
+                             [&](const std::string& name) -> Result<ItemOutcome> {
+                               const Status rotation = RotateDatabaseKey(engine, name);
+                               if (rotation.code() == StatusCode::kNoSuchDatabase)
+                                 return ItemOutcome::kSkipped;
+                               RETURN_IF_ERROR(rotation);
+                               return ItemOutcome::kDone;
+                             });
   RETURN_IF_ERROR(RotateFleetKey(engine));
   return status;
 }

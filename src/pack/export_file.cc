@@ -28,13 +28,13 @@ constexpr uint64_t kBatchPageBytes = 16 * kMiB;
 // caches, since each is needed once. Holes are left to the file system.
 class PageWriter {
  public:
-  PageWriter(const std::shared_ptr<Snapshot>& snapshot, const FileDescriptor& file,
+  PageWriter(const std::shared_ptr<Snapshot>& snapshot, TemporaryFile& file,
              const ExportOptions& options)
       : snapshot_(snapshot), file_(file), options_(options), page_size_(snapshot->GetPageSize()) {}
 
   Status WritePages(Runtime& runtime) {
     if (snapshot_->GetPageCount() == 0) return {};
-    if (ftruncate(file_.get(), page_size_ * snapshot_->GetPageCount()) != 0) {
+    if (!file_.Resize(page_size_ * snapshot_->GetPageCount()).ok()) {
       return MakeErrnoError("set file size");
     }
     RETURN_IF_ERROR(snapshot_->LoadBootParts(context_));
@@ -76,7 +76,7 @@ class PageWriter {
     }
     const uint64_t offset = (page_number - 1) * page_size_;
     if (options_.observe_write) RETURN_IF_ERROR(options_.observe_write(offset, page));
-    return WriteAt(file_, offset, page);
+    return file_.Write(offset, page);
   }
 
   Status WriteOtherPages(std::span<const PageNumber> page_numbers) {
@@ -132,7 +132,7 @@ class PageWriter {
   }
 
   const std::shared_ptr<Snapshot>& snapshot_;
-  const FileDescriptor& file_;
+  TemporaryFile& file_;
   const ExportOptions& options_;
   const uint64_t page_size_;
   const FetchContext context_{.priority = Priority::kBackground, .reason = "export"};
@@ -233,19 +233,18 @@ Status ExportToResolvedPath(Runtime& runtime, const std::shared_ptr<Snapshot>& s
   const std::string temporary_path =
       path.parent_path() / fmt::format(".coldpage-export-{:016x}", runtime.GenerateRandom());
   // An unnamed file disappears if the process is killed. Network file systems have none.
-  FileDescriptor file(
+  FileDescriptor descriptor(
       open(path.parent_path().c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, replaced.mode));
-  const bool is_unnamed = file.IsOpen();
+  const bool is_unnamed = descriptor.IsOpen();
   if (!is_unnamed) {
-    file = FileDescriptor(
+    descriptor = FileDescriptor(
         open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, replaced.mode));
   }
-  if (!file.IsOpen()) return MakeErrnoError("create file");
-  Status status = PageWriter(snapshot, file, options).WritePages(runtime);
-  if (status.ok() && options.modify_file) {
-    const uint32_t page_size = snapshot->GetPageSize();
-    status = options.modify_file(file, page_size, uint64_t{page_size} * snapshot->GetPageCount());
-  }
+  if (!descriptor.IsOpen()) return MakeErrnoError("create file");
+  TemporaryFile output(std::move(descriptor), /*is_encrypted=*/false);
+  const FileDescriptor& file = output.GetDescriptor();
+
+  Status status = ExportSnapshot(runtime, snapshot, output, options);
   if (status.ok()) status = CopyOwnerAndMode(replaced, file);
   if (status.ok() && fsync(file.get()) != 0) status = MakeErrnoError("sync file");
   if (status.ok() && is_unnamed) status = LinkFile(file, temporary_path);
@@ -255,6 +254,12 @@ Status ExportToResolvedPath(Runtime& runtime, const std::shared_ptr<Snapshot>& s
 }
 
 }  // namespace
+
+Status ExportSnapshot(Runtime& runtime, const std::shared_ptr<Snapshot>& snapshot,
+                      TemporaryFile& file, const ExportOptions& options) {
+  RETURN_IF_ERROR(PageWriter(snapshot, file, options).WritePages(runtime));
+  return options.modify_file ? options.modify_file(file, snapshot->GetPageSize()) : Status();
+}
 
 Status ExportSnapshot(Runtime& runtime, const std::shared_ptr<Snapshot>& snapshot,
                       const std::string& path, const ExportOptions& options) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "keys/temporary_file.h"
 #include "snapshot/snapshot.h"
 #include "util/file_descriptor.h"
 
@@ -16,7 +17,7 @@ struct ExportOptions {
   // export.
   std::function<Status(uint64_t offset, std::string_view page)> observe_write;
   // Optional. Can change the complete file before it appears at its path.
-  std::function<Status(const FileDescriptor&, uint32_t page_size, uint64_t file_size)> modify_file;
+  std::function<Status(TemporaryFile&, uint32_t page_size)> modify_file;
 };
 
 // Writes `snapshot` to an ordinary SQLite file, which appears at `path` complete or not at all.
@@ -24,5 +25,8 @@ struct ExportOptions {
 // false, and kBusy if another process uses the file that it would replace. Blocks.
 Status ExportSnapshot(Runtime& runtime, const std::shared_ptr<Snapshot>& snapshot,
                       const std::string& path, const ExportOptions& options = {});
+// Writes `snapshot` to the empty `file`. Blocks.
+Status ExportSnapshot(Runtime& runtime, const std::shared_ptr<Snapshot>& snapshot,
+                      TemporaryFile& file, const ExportOptions& options);
 
 }  // namespace coldpage

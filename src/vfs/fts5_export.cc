@@ -1,9 +1,8 @@
 #include "vfs/fts5_export.h"
 
-#include <unistd.h>
+#include <fcntl.h>
 
 #include "sql/tokenizer.h"
-#include "util/file_io.h"
 #include "vfs/checks/fts5_guard.h"
 #include "vfs/files/last_error.h"
 #include "vfs/index_overlay.h"
@@ -30,15 +29,15 @@ Result<bool> OptimizeTable(WriteBuffer& changes, const std::shared_ptr<Temporary
   return status.ok();
 }
 
-Status ApplyChanges(WriteBuffer& changes, const FileDescriptor& file, uint64_t file_size,
-                    const Fts5ExportOptimizer& options) {
+Status ApplyChanges(WriteBuffer& changes, TemporaryFile& file, const Fts5ExportOptimizer& options) {
   const uint64_t page_size = changes.GetPageSize();
+  const uint64_t file_size = file.GetSize();
   const auto replace_page = [&](uint64_t offset, std::string_view page) -> Status {
     if (options.observe_change) {
-      ASSIGN_OR_RETURN(const std::string old_page, ReadAt(file, offset, page_size));
+      ASSIGN_OR_RETURN(const std::string old_page, file.ReadRange(offset, page_size));
       RETURN_IF_ERROR(options.observe_change(offset, old_page, page));
     }
-    return WriteAt(file, offset, page);
+    return file.Write(offset, page);
   };
   for (const PageNumber page_number : changes.ListChangedPages()) {
     ASSIGN_OR_RETURN(const Bytes page, changes.ReadPage(page_number));
@@ -48,33 +47,39 @@ Status ApplyChanges(WriteBuffer& changes, const FileDescriptor& file, uint64_t f
   for (uint64_t offset = changes.GetSize(); offset < file_size; offset += page_size) {
     RETURN_IF_ERROR(replace_page(offset, ""));
   }
-  if (ftruncate(file.get(), changes.GetSize()) != 0) return MakeErrnoError("set file size");
+  if (!file.Resize(changes.GetSize()).ok()) return MakeErrnoError("set file size");
   return {};
 }
 
 }  // namespace
 
-Status Fts5ExportOptimizer::operator()(const FileDescriptor& file, uint32_t page_size,
-                                       uint64_t file_size) const {
-  if (file_size == 0) return {};
+Status Fts5ExportOptimizer::operator()(TemporaryFile& file, uint32_t page_size) const {
+  if (file.GetSize() == 0) return {};
   const auto space = std::make_shared<TemporarySpace>();
   space->directory = temporary_directory;
   const auto read_file = [&](uint64_t offset, std::span<char> output) {
-    return ReadAt(file, offset, output).status();
+    return file.Read(offset, output);
   };
-  WriteBuffer pages(page_size, file_size, read_file, space);
+  WriteBuffer pages(page_size, file.GetSize(), read_file, space);
   const Result<std::vector<std::string>> table_names = Fts5Guard().ListIncompatibleTables(pages);
   if (!table_names.ok()) {
     return table_names.status().code() == StatusCode::kIoError ? table_names.status() : Status();
   }
   for (const std::string& table_name : *table_names) {
-    WriteBuffer changes(page_size, file_size, read_file, space);
+    WriteBuffer changes(page_size, file.GetSize(), read_file, space);
     ASSIGN_OR_RETURN(const bool is_optimized, OptimizeTable(changes, space, table_name));
     if (!is_optimized) continue;
-    RETURN_IF_ERROR(ApplyChanges(changes, file, file_size, *this));
-    file_size = changes.GetSize();
+    RETURN_IF_ERROR(ApplyChanges(changes, file, *this));
   }
   return {};
+}
+
+Status Fts5ExportOptimizer::operator()(const FileDescriptor& plain_file, uint32_t page_size,
+                                       uint64_t file_size) const {
+  TemporaryFile file(FileDescriptor(fcntl(plain_file.get(), F_DUPFD_CLOEXEC, 0)),
+                     /*is_encrypted=*/false);
+  RETURN_IF_ERROR(file.Resize(file_size));
+  return (*this)(file, page_size);
 }
 
 }  // namespace coldpage

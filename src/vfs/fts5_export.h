@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "util/file_descriptor.h"
+#include "keys/temporary_file.h"
 #include "util/status.h"
 
 namespace coldpage {
@@ -11,7 +11,8 @@ namespace coldpage {
 // before 3.44 could corrupt (see Fts5Guard), which changes no row or search result. A table that is
 // damaged, or that this SQLite cannot open, stays unchanged. Equal files give equal results.
 struct Fts5ExportOptimizer {
-  Status operator()(const FileDescriptor& file, uint32_t page_size, uint64_t file_size) const;
+  Status operator()(TemporaryFile& file, uint32_t page_size) const;
+  Status operator()(const FileDescriptor& plain_file, uint32_t page_size, uint64_t file_size) const;
 
   std::string temporary_directory;  // For the changed pages. Empty for TMPDIR.
   // Optional. A page past the end of the file is empty. An error ends the export.

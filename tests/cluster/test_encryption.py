@@ -1,5 +1,6 @@
 """Encrypted databases, through nodes and the CLI."""
 
+import http.client
 import random
 import shutil
 import sqlite3
@@ -208,3 +209,30 @@ def test_changed_or_moved_bytes_give_an_error(store: EncryptedStore, tmp_path: P
     cli.run_command("export", "acme", tmp_path / "export.db")
     with closing(sqlite3.connect(tmp_path / "export.db")) as connection:
         assert connection.execute(COUNT_SQL).fetchall() == [(2000,)]
+
+
+@pytest.mark.parametrize("is_encrypted", [True, False], ids=["encrypted", "plain_control"])
+def test_transfers_leave_no_marker_on_the_node(store: EncryptedStore, tmp_path: Path,
+                                               is_encrypted: bool) -> None:
+    node = store.make_cluster(MASTER_KEY if is_encrypted else "").start_node()
+    # The reply of the export exceeds the sockets' buffers.
+    body = create_sqlite_file(tmp_path / "upload.db", make_marker_script(60_000)).read_bytes()
+
+    def check_transfer_file() -> None:
+        def list_files() -> list[Path]:
+            return list((tmp_path / node.node_id).rglob("database.db"))
+
+        wait_until(lambda: any(path.stat().st_size > len(body) // 4 for path in list_files()))
+        assert bool(find_markers(list_files())) != is_encrypted
+
+    with closing(http.client.HTTPConnection(node.url.removeprefix("http://"))) as connection:
+        connection.request("PUT", "/admin/databases/acme/file", body[:-1],
+                           {"Content-Length": str(len(body))})
+        check_transfer_file()
+        connection.send(body[-1:])
+        response = connection.getresponse()
+        assert (response.status, response.read()) == (200, b"{}")
+        connection.request("GET", "/admin/databases/acme/file")
+        response = connection.getresponse()
+        check_transfer_file()
+        assert response.read()[100:] == body[100:]

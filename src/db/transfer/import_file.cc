@@ -6,13 +6,15 @@
 #include "sqlite_compat/index_import.h"
 #include "sqlite_compat/schema_check.h"
 #include "sqlite_file/sqlite_file.h"
+#include "sqlite_file/temporary_database.h"
 #include "util/checksum.h"
 #include "util/text.h"
 
 namespace coldpage {
 
 Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::string& path,
-                                    const TransferOptions& options, bool can_block_writers) {
+                                    const TransferOptions& options, bool can_block_writers,
+                                    const std::shared_ptr<const TemporaryFile>& temporary_file) {
   constexpr uint64_t kMaxCopyMemoryBytes = 256 * kMiB;
   constexpr uint64_t kMaxWalMemoryBytes = 64 * kMiB;
   RETURN_IF_ERROR(ValidateFullTextChoices(options.full_text));
@@ -32,7 +34,8 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
     ASSIGN_OR_RETURN(file.memory, options.file_copy_memory->ReserveBytes(
                                       file_options.max_memory_bytes + wal_bytes));
   }
-  ASSIGN_OR_RETURN(file.pages, OpenSqliteFile(path, file_options));
+  ASSIGN_OR_RETURN(file.pages, temporary_file ? OpenTemporaryPages(temporary_file)
+                                              : OpenSqliteFile(path, file_options));
   if (!options.allows_missing_tables) {
     RETURN_IF_ERROR(CheckChosenTablesExist(*file.pages, options.full_text));
   }

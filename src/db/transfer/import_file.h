@@ -3,14 +3,16 @@
 #include "db/commit/engine_context.h"
 #include "db/lifecycle/lifecycle.h"
 #include "db/manifest/page_checksums.h"
+#include "keys/temporary_file.h"
 
 namespace coldpage {
 
 // One consistent version of the file that an import or update stores.
 struct ImportFile {
-  // Blocks. See OpenSqliteFile.
-  static Result<ImportFile> Open(const EngineContext& engine, const std::string& path,
-                                 const TransferOptions& options, bool can_block_writers);
+  // Blocks. See OpenSqliteFile. If `temporary_file` is set, it is read in place of `path`.
+  static Result<ImportFile> Open(
+      const EngineContext& engine, const std::string& path, const TransferOptions& options,
+      bool can_block_writers, const std::shared_ptr<const TemporaryFile>& temporary_file = nullptr);
 
   // Applies PrepareIndexesForImport to `pages` and `page_checksums`. Blocks.
   Status PrepareIndexes(EngineContext& engine);

@@ -14,6 +14,7 @@
 #include "db/commit/replay_memory.h"
 #include "db/manifest/page_checksums.h"
 #include "db/manifest/references.h"
+#include "db/transfer/temporary_transfer.h"
 #include "format/keys.h"
 #include "pack/export_file.h"
 #include "snapshot/hint_check.h"
@@ -233,6 +234,12 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
 
 Status ImportDatabase(Engine& engine, const std::string& file_path,
                       const std::string& database_name, const TransferOptions& options) {
+  return ImportDatabase(engine, nullptr, file_path, database_name, options);
+}
+
+Status ImportDatabase(Engine& engine, const std::shared_ptr<const TemporaryFile>& temporary_file,
+                      const std::string& file_path, const std::string& database_name,
+                      const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   RETURN_IF_ERROR(PrepareDestination(*database));
   const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
@@ -243,8 +250,8 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
     RETURN_IF_ERROR(check_manifest(latest->manifest));
   }
   const EngineContext& context = database->GetEngine();
-  ASSIGN_OR_RETURN(ImportFile file,
-                   ImportFile::Open(context, file_path, options, /*can_block_writers=*/true));
+  ASSIGN_OR_RETURN(ImportFile file, ImportFile::Open(context, file_path, options,
+                                                     /*can_block_writers=*/true, temporary_file));
   if (options.should_overwrite && file.pages->GetPageCount() == 0) check_manifest = CheckHasNoPages;
   // A forced import also replaces a database that is still being created.
   if (latest->manifest.deletion_time() != 0 ||
@@ -294,8 +301,11 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
   return {};
 }
 
-Status ExportDatabase(Engine& engine, const std::string& database_name,
-                      const std::string& file_path, const TransferOptions& options) {
+namespace {
+
+// `destination` is a path or a TemporaryFile.
+Status ExportToDestination(Engine& engine, const std::string& database_name, auto& destination,
+                           const TransferOptions& options, const TemporaryFileEdit& modify_file) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   MemoryPool::Grant replay_memory;
   ASSIGN_OR_RETURN(const auto snapshot,
@@ -308,10 +318,26 @@ Status ExportDatabase(Engine& engine, const std::string& database_name,
   const ManifestPointer stored = database->GetReader().GetTracker().GetLatest();
   const bool is_unchanged_import =
       options.version_selector.empty() && stored && IsUnchangedSinceImport(stored->manifest);
-  return ExportSnapshot(
-      engine.GetRuntime(), snapshot, file_path,
-      {options.should_overwrite, memory.concurrency, options.report_progress, options.observe_write,
-       is_unchanged_import ? nullptr : options.modify_file});
+  return ExportSnapshot(engine.GetRuntime(), snapshot, destination,
+                        {options.should_overwrite, memory.concurrency, options.report_progress,
+                         options.observe_write, is_unchanged_import ? nullptr : modify_file});
+}
+
+}  // namespace
+
+Status ExportDatabase(Engine& engine, const std::string& database_name,
+                      const std::string& file_path, const TransferOptions& options) {
+  const auto modify_file = [&](TemporaryFile& file, uint32_t page_size) {
+    return options.modify_file
+               ? options.modify_file(file.GetDescriptor(), page_size, file.GetSize())
+               : Status();
+  };
+  return ExportToDestination(engine, database_name, file_path, options, modify_file);
+}
+
+Status ExportDatabase(Engine& engine, const std::string& database_name, TemporaryFile& file,
+                      const TransferOptions& options, const TemporaryFileEdit& modify_file) {
+  return ExportToDestination(engine, database_name, file, options, modify_file);
 }
 
 }  // namespace coldpage

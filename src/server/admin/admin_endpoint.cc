@@ -1,11 +1,11 @@
 #include "server/admin/admin_endpoint.h"
 
 #include <filesystem>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/lifecycle.h"
+#include "db/transfer/temporary_transfer.h"
 #include "format/keys.h"
 #include "server/admin/deletion_routes.h"
 #include "server/admin/history_routes.h"
@@ -250,7 +250,8 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
   ASSIGN_OR_RETURN(Engine* const engine, GetImportEngine());
   // Import reads pages in B-tree order, so the body is written to a file first.
   TransferDirectory directory(temporary_directory_);
-  UploadFile file(directory.GetFilePath());
+  ASSIGN_OR_RETURN(const auto body, CreateTemporaryFile(directory.GetFilePath()));
+  UploadFile file(body);
   {
     FileCopy copy(admission_);
     RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, [&](std::string_view bytes) {
@@ -267,7 +268,8 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
   import_options.report_warning = [&](const std::string& text) {
     reply["warnings"].push_back(text);
   };
-  Status status = ImportDatabase(*engine, directory.GetFilePath(), database_name, import_options);
+  Status status =
+      ImportDatabase(*engine, body, directory.GetFilePath(), database_name, import_options);
   // Any write replaces an owner without a lease.
   if (engine != &engine_ && options.should_overwrite && status.code() == StatusCode::kFenced) {
     ASSIGN_OR_RETURN(const auto stored,
@@ -276,7 +278,8 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
     if (stored->manifest.owner().node_id().empty()) return status;
     reply.clear();
     ASSIGN_OR_RETURN(Engine* const retry_engine, GetLeasedEngine());
-    status = ImportDatabase(*retry_engine, directory.GetFilePath(), database_name, import_options);
+    status =
+        ImportDatabase(*retry_engine, body, directory.GetFilePath(), database_name, import_options);
   }
   RETURN_IF_ERROR(status);
   return MakeJsonResponse(reply);
@@ -300,22 +303,19 @@ Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& data
     written_checksum += SumBlockChecksums(offset, page) - SumBlockChecksums(offset, old_page);
     return directory.ReserveBytes(old_page.empty() ? page.size() : 0);
   };
-  export_options.modify_file = Fts5ExportOptimizer{
-      std::filesystem::path(directory.GetFilePath()).parent_path(), observe_change};
-  RETURN_IF_ERROR(ExportDatabase(engine_, database_name, directory.GetFilePath(), export_options));
+  const Fts5ExportOptimizer optimizer{std::filesystem::path(directory.GetFilePath()).parent_path(),
+                                      observe_change};
+  ASSIGN_OR_RETURN(const auto file, CreateTemporaryFile(directory.GetFilePath()));
+  RETURN_IF_ERROR(ExportDatabase(engine_, database_name, *file, export_options, optimizer));
   return exchange.StreamResponse(
       "application/vnd.sqlite3",
-      [&](const BodyConsumer& send) {
-        std::ifstream file(directory.GetFilePath(), std::ios::binary);
-        std::string buffer(kReadBufferBytes, '\0');
+      [&](const BodyConsumer& send) -> Status {
         uint64_t read_checksum = 0;
-        for (uint64_t offset = 0; file.read(buffer.data(), kReadBufferBytes).gcount() > 0;
-             offset += file.gcount()) {
-          const std::string_view bytes(buffer.data(), file.gcount());
+        for (uint64_t offset = 0; offset < file->GetSize(); offset += kReadBufferBytes) {
+          ASSIGN_OR_RETURN(const std::string bytes, file->ReadRange(offset, kReadBufferBytes));
           read_checksum += SumBlockChecksums(offset, bytes);
           RETURN_IF_ERROR(send(bytes));
         }
-        if (!file.eof()) return MakeErrnoError("read the exported file");
         // An error leaves the reply without its last chunk, so the client's transfer fails.
         if (read_checksum == written_checksum) return Status();
         return Status(StatusCode::kIoError, "the exported file was damaged on this node's disk");

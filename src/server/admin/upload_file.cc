@@ -23,19 +23,17 @@ Status UploadFile::Append(std::string_view bytes) {
 
 Status UploadFile::WriteBlock() {
   block_checksums_.push_back(ComputeChecksum(block_));
-  file_.write(block_.data(), static_cast<std::streamsize>(block_.size())).flush();
+  if (!file_->Write(file_->GetSize(), block_).ok()) return MakeErrnoError("write the upload");
   block_.clear();
-  return file_ ? Status() : MakeErrnoError("write the upload");
+  return {};
 }
 
 Status UploadFile::Finish() { return WriteBlock(); }
 
 Status UploadFile::Verify() const {
-  std::ifstream file(path_, std::ios::binary);
-  std::string buffer(kBlockBytes, '\0');
   for (size_t index = 0; index < block_checksums_.size(); ++index) {
-    const size_t length = file.read(buffer.data(), kBlockBytes).gcount();
-    if (ComputeChecksum(std::string_view(buffer).substr(0, length)) != block_checksums_[index]) {
+    const Result<std::string> block = file_->ReadRange(index * kBlockBytes, kBlockBytes);
+    if (!block.ok() || ComputeChecksum(*block) != block_checksums_[index]) {
       return MakeError(StatusCode::kIoError,
                        "the upload was damaged on the node's disk, in the {} bytes from offset {}",
                        kBlockBytes, index * kBlockBytes);

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <fstream>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "keys/temporary_file.h"
 #include "util/status.h"
 
 namespace coldpage {
@@ -12,19 +13,18 @@ namespace coldpage {
 // not trusted, so its checksums are kept in memory. Not thread-safe.
 class UploadFile {
  public:
-  explicit UploadFile(std::string path) : path_(std::move(path)), file_(path_, std::ios::binary) {}
+  explicit UploadFile(std::shared_ptr<TemporaryFile> file) : file_(std::move(file)) {}
 
   Status Append(std::string_view bytes);
   // Call once, after the last Append.
   Status Finish();
-  // Returns kIoError unless the file holds exactly the appended bytes. Blocks.
+  // Returns kIoError unless the file holds the appended bytes. Blocks.
   Status Verify() const;
 
  private:
   Status WriteBlock();
 
-  const std::string path_;
-  std::ofstream file_;
+  const std::shared_ptr<TemporaryFile> file_;
   std::string block_;  // Appended, and not yet written.
   std::vector<uint64_t> block_checksums_;
 };
