@@ -30,7 +30,8 @@ Status CheckFileIsCurrent(Engine& engine, const std::string& path, const std::st
   ASSIGN_OR_RETURN(const auto pages, OpenSqliteFile(path));
   if (!HasFts5Table(*pages)) return status;
   ASSIGN_OR_RETURN(const auto expected_file, CreateTemporaryFile());
-  RETURN_IF_ERROR(ExportDatabase(engine, name, *expected_file, {}, Fts5ExportOptimizer()));
+  RETURN_IF_ERROR(
+      ExportDatabase(engine, name, *expected_file, {.modify_file = Fts5ExportOptimizer()}));
   ASSIGN_OR_RETURN(const auto expected_pages, OpenTemporaryPages(expected_file));
   ASSIGN_OR_RETURN(const auto actual, ComputePageChecksums(engine.GetRuntime(), *pages, 1));
   ASSIGN_OR_RETURN(const auto expected,

@@ -218,7 +218,7 @@ bool Hydrator::SendRequest(std::string key, Request request) {
   policy_.AddCredit(-request.cost_round_count);
   const uint64_t request_number = next_request_number_++;
   request.fetch_id = access_.scheduler.Submit(
-      {.key = std::move(key), .range = request.range},
+      {.key = std::move(key), .range = request.range, .defers_decryption = true},
       {.context = {.priority = Priority::kOptional, .reason = "hydration"},
        .tenant = access_.database_name,
        .should_retry = false},
@@ -235,7 +235,7 @@ std::vector<ObjectExtent> Hydrator::ParseReply(const Request& request,
   }
   if (response.status().code() == StatusCode::kNotFound) copy_checksum_ = 0;
   if (!response.ok() || response->body.size() > request.range.length) return {};
-  CopyStripe stripe = DecodeCopyStripe(response->body.view());
+  CopyStripe stripe = DecodeCopyStripe(response->body.view(), response->decryptor.get());
   const uint64_t checksum = stripe.objects_checksum;
   copy_checksum_ = copy_checksum_.value_or(checksum) == checksum ? checksum : 0;
   return std::move(stripe.extents);
@@ -248,7 +248,7 @@ void Hydrator::HandleReply(uint64_t request_number, const Result<StoreResponse>&
   const Request request = requests_.extract(request_number).mapped();
   uint64_t unused_bytes = request.range.length;
   if (const std::vector<ObjectExtent> extents = ParseReply(request, response); !extents.empty()) {
-    blocks_.InsertPinned(response->body, extents, runtime_.GetTime());
+    blocks_.InsertPinned(response->body, extents, runtime_.GetTime(), response->decryptor);
     access_.cache->CountHydratedBytes(response->body.size());
     unused_bytes -= response->body.size();
     // A hydration that completes without a load report shows that the link has spare bandwidth.

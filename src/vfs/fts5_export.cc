@@ -1,7 +1,5 @@
 #include "vfs/fts5_export.h"
 
-#include <fcntl.h>
-
 #include "sql/tokenizer.h"
 #include "vfs/checks/fts5_guard.h"
 #include "vfs/files/last_error.h"
@@ -72,14 +70,6 @@ Status Fts5ExportOptimizer::operator()(TemporaryFile& file, uint32_t page_size) 
     RETURN_IF_ERROR(ApplyChanges(changes, file, *this));
   }
   return {};
-}
-
-Status Fts5ExportOptimizer::operator()(const FileDescriptor& plain_file, uint32_t page_size,
-                                       uint64_t file_size) const {
-  TemporaryFile file(FileDescriptor(fcntl(plain_file.get(), F_DUPFD_CLOEXEC, 0)),
-                     /*is_encrypted=*/false);
-  RETURN_IF_ERROR(file.Resize(file_size));
-  return (*this)(file, page_size);
 }
 
 }  // namespace coldpage

@@ -12,7 +12,6 @@ namespace coldpage {
 // damaged, or that this SQLite cannot open, stays unchanged. Equal files give equal results.
 struct Fts5ExportOptimizer {
   Status operator()(TemporaryFile& file, uint32_t page_size) const;
-  Status operator()(const FileDescriptor& plain_file, uint32_t page_size, uint64_t file_size) const;
 
   std::string temporary_directory;  // For the changed pages. Empty for TMPDIR.
   // Optional. A page past the end of the file is empty. An error ends the export.

@@ -236,3 +236,16 @@ def test_transfers_leave_no_marker_on_the_node(store: EncryptedStore, tmp_path: 
         response = connection.getresponse()
         check_transfer_file()
         assert response.read()[100:] == body[100:]
+
+
+def test_jobs_store_no_sql_text(store: EncryptedStore, tmp_path: Path) -> None:
+    cli = store.make_programs()
+    import_notes(cli, tmp_path)
+    store.make_cluster().start_node()
+    cli.run_command("sql", "--all", "--on-nodes", "INSERT INTO notes(body) VALUES ('a secret')")
+    cli.run_command("key", "rotate", "--all")
+    cli.run_command("jobs")
+    paths = [path for path in (tmp_path / "store" / "jobs").rglob("*") if path.is_file()]
+    assert paths and all(b"CPMF" in path.read_bytes() and b"a secret" not in path.read_bytes()
+                         for path in paths)
+    assert cli.run_sql("acme", COUNT_SQL).split()[-1] == "2001"

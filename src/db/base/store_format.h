@@ -22,6 +22,7 @@ struct StoreFeatures {
   bool has_boot_parts = false;       // Imports and compactions can split a boot segment by table.
   bool has_term_sections = false;    // They also store a term section for each full-text index.
   bool has_change_feed = false;      // Writers store records for the fleet's change feed.
+  bool has_encryption = false;       // A process with a master key encrypts new databases.
   bool has_restore_records = false;  // A manifest lists its restores by `restore --all`.
 };
 
@@ -30,6 +31,7 @@ constexpr StoreFeatures GetStoreFeatures(StoreFormat format) {
           .has_boot_parts = format >= 4,
           .has_term_sections = format >= 4,
           .has_change_feed = format >= 4,
+          .has_encryption = format >= 4,
           .has_restore_records = format >= 4};
 }
 

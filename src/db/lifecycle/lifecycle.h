@@ -47,6 +47,8 @@ struct ListOptions {
 Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
                      const ListOptions& options = {});
 
+class TemporaryFile;
+
 struct TransferOptions {
   bool should_overwrite = false;
   std::string version_selector;  // Export and fork: see Database::BeginReadAt. Empty for current.
@@ -74,7 +76,7 @@ struct TransferOptions {
   // ends the export.
   std::function<Status(uint64_t offset, std::string_view page)> observe_write;
   // Optional. See ExportOptions. An export of an unchanged import does not call it.
-  std::function<Status(const FileDescriptor&, uint32_t page_size, uint64_t file_size)> modify_file;
+  std::function<Status(TemporaryFile&, uint32_t page_size)> modify_file;
 };
 
 Status ImportDatabase(Engine& engine, const std::string& file_path,

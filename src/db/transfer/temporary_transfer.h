@@ -13,10 +13,8 @@ Status ImportDatabase(Engine& engine, const std::shared_ptr<const TemporaryFile>
                       const std::string& file_path, const std::string& database_name,
                       const TransferOptions& options);
 
-using TemporaryFileEdit = std::function<Status(TemporaryFile&, uint32_t page_size)>;
-
-// As ExportDatabase, into the empty `file`. `modify_file` replaces that of `options`.
+// As ExportDatabase, into the empty `file`.
 Status ExportDatabase(Engine& engine, const std::string& database_name, TemporaryFile& file,
-                      const TransferOptions& options, const TemporaryFileEdit& modify_file);
+                      const TransferOptions& options);
 
 }  // namespace coldpage

@@ -305,7 +305,7 @@ namespace {
 
 // `destination` is a path or a TemporaryFile.
 Status ExportToDestination(Engine& engine, const std::string& database_name, auto& destination,
-                           const TransferOptions& options, const TemporaryFileEdit& modify_file) {
+                           const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   MemoryPool::Grant replay_memory;
   ASSIGN_OR_RETURN(const auto snapshot,
@@ -318,26 +318,22 @@ Status ExportToDestination(Engine& engine, const std::string& database_name, aut
   const ManifestPointer stored = database->GetReader().GetTracker().GetLatest();
   const bool is_unchanged_import =
       options.version_selector.empty() && stored && IsUnchangedSinceImport(stored->manifest);
-  return ExportSnapshot(engine.GetRuntime(), snapshot, destination,
-                        {options.should_overwrite, memory.concurrency, options.report_progress,
-                         options.observe_write, is_unchanged_import ? nullptr : modify_file});
+  return ExportSnapshot(
+      engine.GetRuntime(), snapshot, destination,
+      {options.should_overwrite, memory.concurrency, options.report_progress, options.observe_write,
+       is_unchanged_import ? nullptr : options.modify_file});
 }
 
 }  // namespace
 
 Status ExportDatabase(Engine& engine, const std::string& database_name,
                       const std::string& file_path, const TransferOptions& options) {
-  const auto modify_file = [&](TemporaryFile& file, uint32_t page_size) {
-    return options.modify_file
-               ? options.modify_file(file.GetDescriptor(), page_size, file.GetSize())
-               : Status();
-  };
-  return ExportToDestination(engine, database_name, file_path, options, modify_file);
+  return ExportToDestination(engine, database_name, file_path, options);
 }
 
 Status ExportDatabase(Engine& engine, const std::string& database_name, TemporaryFile& file,
-                      const TransferOptions& options, const TemporaryFileEdit& modify_file) {
-  return ExportToDestination(engine, database_name, file, options, modify_file);
+                      const TransferOptions& options) {
+  return ExportToDestination(engine, database_name, file, options);
 }
 
 }  // namespace coldpage

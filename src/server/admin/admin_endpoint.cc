@@ -303,10 +303,10 @@ Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& data
     written_checksum += SumBlockChecksums(offset, page) - SumBlockChecksums(offset, old_page);
     return directory.ReserveBytes(old_page.empty() ? page.size() : 0);
   };
-  const Fts5ExportOptimizer optimizer{std::filesystem::path(directory.GetFilePath()).parent_path(),
-                                      observe_change};
+  export_options.modify_file = Fts5ExportOptimizer{
+      std::filesystem::path(directory.GetFilePath()).parent_path(), observe_change};
   ASSIGN_OR_RETURN(const auto file, CreateTemporaryFile(directory.GetFilePath()));
-  RETURN_IF_ERROR(ExportDatabase(engine_, database_name, *file, export_options, optimizer));
+  RETURN_IF_ERROR(ExportDatabase(engine_, database_name, *file, export_options));
   return exchange.StreamResponse(
       "application/vnd.sqlite3",
       [&](const BodyConsumer& send) -> Status {
