@@ -42,7 +42,7 @@ struct ActiveJobSet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActiveJobSet, ids, nonce)
 
 template <typename Value>
-struct StoredJobObject {
+struct StoredJobObject {  // NOLINT(bugprone-exception-escape): the constructor of JSON null.
   Value value;
   std::string etag;  // Empty if the object does not exist.
 };
