@@ -59,3 +59,35 @@ The feed starts at the end of a finalization, when every manifest has fenced 0.3
 
 `models/feed.pml` has 597,701 states with one collector. With two, the search had not ended after 100 s and 1.2 GB; the simulator
 has several. It checks after every write that each saved change is in the log, in a record, or open in one.
+It notices the removal of the wait for a record at seed 1, and that of the barrier at seed 396.
+
+A review after the first version found two gaps. A missing head was taken for that of a new store, so its loss would have hidden
+earlier changes from `ListDatabasesChangedSince`. And a reader started the feed of an unused store, which 0.3.0 could then still create.
+
+## Measurements
+
+All are on two CPUs of a busy machine, with the store's `reference` profile.
+
+Six nodes that committed 229 times in 15 s stored 15 records, all of them through the relay.
+
+One node without preload, 60 tenants of 0.4 MB, one request at a time. Each cell has the medians of three alternating runs, in ms.
+
+| | Before (54c71fcc) | With the feed, before the relay |
+|---|---|---|
+| Cold read | 109, 110, 114 | 114, 104, 106 |
+| Write directly after that read | 181, 171, 156 | 165, 162, 157 |
+| Cold write | 203, 205, 218 | 228, 211, 222 |
+| `coldpage sql` with one write, 6 samples | 1118, 923, 948 | 941, 1068, 1075 |
+
+These tenants wake in one round, so a cold write waits for the slower of that round and its record: about 12 ms more.
+
+`tools/feed_test` ran with 4 nodes and 60 tenants. Every copy equalled its export.
+
+| Seed | Faults | Lag without faults: median, maximum | Copies current after all nodes were killed |
+|---|---|---|---|
+| 1, before the relay | 8 | 1.4 s, 2.7 s | 11.6 s |
+| 2 | 16 | 2.0 s, 3.2 s | 11.4 s |
+| 3 | 8 | 1.5 s, 3.0 s | 37.0 s |
+
+The largest lag with faults was 37.3 s in the third run. The first two runs also counted repeated entries, and so reported 43 and 93 s.
+The 93 s belonged to a delete that had been reported before, and whose name was recovered again.

@@ -138,6 +138,9 @@ def run_test(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> list
     errors = consumer.errors + compare_copies(cli, consumer, names, arguments.directory)
     if max(quiet_lags, default=0) > MAX_LAG_SECONDS and not arguments.busy_machine:
         errors.append(f"the lag without faults exceeds {MAX_LAG_SECONDS} s")
+    if any(lag > MAX_CRASH_LAG_SECONDS for change_time, lag in consumer.lags
+           if change_time > start_time):
+        errors.append(f"the lag exceeds {MAX_CRASH_LAG_SECONDS} s")
     print(f"Compared {len(names)} tenants.")
     return errors
 

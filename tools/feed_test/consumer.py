@@ -25,6 +25,7 @@ class Consumer:
         self.copies: dict[str, TenantCopy] = {}
         self.due_names: set[str] = set()
         self.errors: list[str] = []
+        self.reported_versions: Counter[str] = Counter()
         self.entry_counts: Counter[str] = Counter()
         self.lags: list[tuple[float, float]] = []  # The time of an entry, and its lag in seconds.
         self.lock = threading.Lock()  # Guards `due_names`.
@@ -52,7 +53,9 @@ class Consumer:
             for change in page["changes"]:
                 self.entry_counts[change["kind"]] += 1
                 change_time = datetime.fromisoformat(change["time"]).timestamp()
-                if change["kind"] != "unknown":
+                # A repeated entry has no lag.
+                if change["version"] > self.reported_versions[change["database"]]:
+                    self.reported_versions[change["database"]] = change["version"]
                     self.lags.append((change_time, time.time() - change_time))
                 with self.lock:
                     self.due_names.add(change["database"])
