@@ -37,7 +37,7 @@ Result<std::vector<std::string>> ListExportWarnings(const std::string& path) {
                     "table's 'rebuild' command",
                     table.name));
   }
-  ASSIGN_OR_RETURN(const auto table_names, Fts5Guard().ListIncompatibleTables(*pages));
+  ASSIGN_OR_RETURN(const auto table_names, ListIncompatibleFts5Tables(*pages));
   for (const std::string& name : table_names) {
     warnings.push_back(fmt::format(
         "SQLite before 3.44 can corrupt FTS5 table {:?}; for such an application, run the table's "

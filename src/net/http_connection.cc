@@ -10,6 +10,14 @@
 namespace coldpage {
 namespace {
 
+// A server must also accept a target with a scheme and a host (RFC 9112, section 3.2.2).
+std::string ConvertToOriginForm(std::string_view target) {
+  const size_t scheme_size = target.starts_with('/') ? std::string_view::npos : target.find("://");
+  if (scheme_size == std::string_view::npos) return std::string(target);
+  target.remove_prefix(std::min(target.find_first_of("/?", scheme_size + 3), target.size()));
+  return fmt::format("{}{}", target.starts_with('/') ? "" : "/", target);
+}
+
 namespace http = boost::beast::http;
 using boost::beast::error_code;
 using BeastString = boost::beast::string_view;
@@ -44,7 +52,7 @@ class MessageParser final : public http::basic_parser<kIsRequest> {
                        error_code&) override {
     state_.head.is_http_1_0 = version < 11;
     state_.head.method = method;
-    state_.head.target = target;
+    state_.head.target = ConvertToOriginForm({target.data(), target.size()});
   }
   void on_response_impl(int status_code, BeastString, int, error_code&) override {
     state_.head.status_code = status_code;

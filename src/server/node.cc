@@ -307,7 +307,7 @@ void Node::RunMaintenance() {
   UpdateServingState();
   UpdateTemporaryLimit();
   stream_renewer_.StartRenewals();
-  runner_.CloseExpiredStreams();
+  runner_.GetStreamManager().CloseExpiredStreams();
   runner_.GetSessions().CloseExpiredSessions();
   runner_.GetReplies().RemoveExpiredReplies();
 }
@@ -398,14 +398,14 @@ Status Node::Shutdown() {
     is_draining_ = true;
   }
   StartDraining(*engine_);
-  std::vector<RunningRequest> delayed_releases = runner_.DelayReleases();
+  std::vector<RunningRequest> delayed_releases = runner_.GetStreamManager().DelayReleases();
   UpdateServingState();
   server_->DisableKeepAlive();
   discovery_.AnnounceLeave();
   // A request adds its stream before it ends, and starts before it takes its stream.
   WaitUntil(start_time + std::max(options_.drain_time, options_.drain_timeout), [&] {
-    runner_.SetReroutesWaiters(!membership_->GetActiveMembers().empty());
-    delayed_releases = runner_.DelayReleases();
+    runner_.GetStreamManager().SetReroutesWaiters(!membership_->GetActiveMembers().empty());
+    delayed_releases = runner_.GetStreamManager().DelayReleases();
     if (GetSystemRuntime().GetTime() < start_time + options_.drain_time) return false;
     const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };
     return !has_requests() && runner_.GetStreams().GetStreamCount() == 0 && !has_requests();
@@ -444,8 +444,8 @@ Status Node::Shutdown() {
     }
     // The client of a transaction that has moved to the successor continues it through this port.
     // Each of its requests uses a new connection, and sets the reply time before it ends.
-    if (runner_.GetReroutedReplyTime() && server_->HasRequests()) return false;
-    const std::optional<TimePoint> reply_time = runner_.GetReroutedReplyTime();
+    if (runner_.GetMovedStreams().GetReroutedReplyTime() && server_->HasRequests()) return false;
+    const std::optional<TimePoint> reply_time = runner_.GetMovedStreams().GetReroutedReplyTime();
     return !reply_time || GetSystemRuntime().GetTime() >= *reply_time + options_.drain_time;
   });
   server_->StopAccepting();

@@ -120,7 +120,7 @@ class SqliteConnection final : public Connection {
   struct SchemaVersion {
     uint64_t state_id = 0;
     uint64_t lineage_id = 0;
-    uint32_t schema_cookie = 0;
+    std::optional<SchemaId> schema_id;
     TextEncoding encoding = TextEncoding::kUtf8;
   };
 
@@ -234,14 +234,12 @@ class SqliteConnection final : public Connection {
     if (last_version_ && last_version_->state_id == version.state_id) return;
     const Result<DatabaseHeader> header =
         ParseDatabaseHeader(version.snapshot->FindResidentPage(1).view());
-    const SchemaVersion current{version.state_id, version.lineage_id,
-                                header.ok() ? header->schema_cookie : 0,
+    const SchemaVersion current{version.state_id, version.lineage_id, FindSchemaId(version),
                                 header.ok() ? header->encoding : TextEncoding::kUtf8};
     const std::optional<SchemaVersion> previous = std::exchange(last_version_, current);
     if (!previous) first_version_ = current;
     // PRAGMA page_size reports the default until SQLite has read the header.
-    needs_refresh_ |= previous ? !header.ok() || previous->lineage_id != current.lineage_id ||
-                                     previous->schema_cookie != current.schema_cookie
+    needs_refresh_ |= previous ? !current.schema_id || previous->schema_id != current.schema_id
                                : header.ok() && header->page_size != kDefaultPageSize;
   }
 

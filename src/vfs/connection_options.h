@@ -5,12 +5,11 @@
 #include <span>
 #include <string>
 
+#include "db/base/database.h"
 #include "prefetch/prefetcher.h"
 #include "vfs/files/spill_file.h"
 
 namespace coldpage {
-
-struct TrackedRequest;
 
 struct ConnectionOptions {
   PrefetchOptions prefetch;
@@ -51,7 +50,7 @@ struct RequestOptions {
   Duration upgrade_lock_timeout{0};
   // Optional. Called often while BeginRequest checks or rebuilds indexes. An error stops that work.
   std::function<Status()> check_index_progress;
-  TrackedRequest* tracked_request = nullptr;  // See WriterSession.
+  WriterSession writer;
 };
 
 }  // namespace coldpage

@@ -3,6 +3,9 @@
 #include "btree/database_header.h"
 #include "btree/rowid_order.h"
 #include "btree/sqlite_coding.h"
+#include "vfs/checks/fts5_guard.h"
+#include "vfs/checks/migration_counter.h"
+#include "vfs/checks/schema_cookie_guard.h"
 #include "vfs/files/empty_database.h"
 #include "vfs/files/last_error.h"
 #include "vfs/files/private_file.h"
@@ -450,18 +453,8 @@ int DatabaseFile::CommitInPhaseTwo() {
 void DatabaseFile::DiscardCachedState(bool keeps_schema) {
   invalidator_.InvalidatePageCache();
   if (!keeps_schema) invalidator_.InvalidateAll();
-  // Another schema can reuse the cookie of the one that these have cached.
-  migration_counter_ = {};
+  session_.GetSchemaCache().DiscardSchema();
   index_guard_.DiscardCachedState();
-  fts5_guard_ = {};
-}
-
-bool DatabaseFile::HasBaseSchemaCookie() {
-  std::array<char, sizeof(uint32_t)> base_cookie{};
-  std::array<char, sizeof(uint32_t)> new_cookie{};
-  return session_.GetFileSize() != 0 && write_buffer_->GetSize() != 0 &&
-         session_.Read(kSchemaCookieOffset, base_cookie).ok() &&
-         write_buffer_->Read(kSchemaCookieOffset, new_cookie).ok() && base_cookie == new_cookie;
 }
 
 Status DatabaseFile::PublishWriteBuffer(bool& keeps_schema) {
@@ -469,14 +462,16 @@ Status DatabaseFile::PublishWriteBuffer(bool& keeps_schema) {
   if (host_.HasOtherChangedFile()) return MakeMultipleFileError();
   RETURN_IF_ERROR(write_buffer_->Finish(session_.CreateConcurrentReader()));
   RETURN_IF_ERROR(CheckRowidOrder(*write_buffer_, write_buffer_->ListChangedPages()));
-  ASSIGN_OR_RETURN(
-      const uint32_t cookie_increase,
-      schema_cookie_guard_.UpdateHeader(session_.GetVersion(), host_.GetHandle(), *write_buffer_));
-  RETURN_IF_ERROR(migration_counter_.UpdateHeader(session_.GetVersion(), *write_buffer_));
-  RETURN_IF_ERROR(index_guard_.UpdateHeader(session_, host_.GetHandle(), *write_buffer_));
-  RETURN_IF_ERROR(fts5_guard_.CheckCommit(session_.GetVersion(), *write_buffer_));
-  // After SchemaCookieGuard, equal cookies imply equal schemas.
-  keeps_schema = HasPublishedBase() && HasBaseSchemaCookie();
+  const DatabaseVersion& base = session_.GetVersion();
+  SchemaCache& schema_cache = session_.GetSchemaCache();
+  ASSIGN_OR_RETURN(const uint32_t cookie_increase,
+                   UpdateSchemaCookie(schema_cache, base, host_.GetHandle(), *write_buffer_));
+  ASSIGN_OR_RETURN(const CommitSchemas schemas,
+                   schema_cache.ReadCommitSchemas(base, *write_buffer_));
+  RETURN_IF_ERROR(UpdateMigrationCount(schemas, base, *write_buffer_));
+  RETURN_IF_ERROR(index_guard_.UpdateHeader(session_, schemas, host_.GetHandle(), *write_buffer_));
+  RETURN_IF_ERROR(CheckFts5Commit(schemas, base, *write_buffer_));
+  keeps_schema = HasPublishedBase() && schemas.base == schemas.next;
   RETURN_IF_ERROR(SaveChanges(*write_buffer_));
   invalidator_.RecordOwnCommit(session_.GetVersion(), cookie_increase);
   return {};

@@ -3,10 +3,7 @@
 #include <optional>
 
 #include "vfs/checks/cache_invalidator.h"
-#include "vfs/checks/fts5_guard.h"
-#include "vfs/checks/migration_counter.h"
 #include "vfs/checks/pragma_filter.h"
-#include "vfs/checks/schema_cookie_guard.h"
 #include "vfs/exclusive_mode_guard.h"
 #include "vfs/files/write_buffer.h"
 #include "vfs/host_connection.h"
@@ -114,7 +111,6 @@ class DatabaseFile : public File {
   int CommitInPhaseTwo();
   // Returns whether the write buffer was saved. After an error, it is never published again.
   bool CommitOnce();
-  bool HasBaseSchemaCookie();
   // Sets `keeps_schema` if SQLite's schema is valid even after an error.
   Status PublishWriteBuffer(bool& keeps_schema);
   // Called when the connection has read or written a state that will never be published.
@@ -126,10 +122,7 @@ class DatabaseFile : public File {
   HostConnection host_;
   Session session_;
   CacheInvalidator invalidator_;
-  SchemaCookieGuard schema_cookie_guard_;
-  MigrationCounter migration_counter_;
   IndexGuard index_guard_;
-  Fts5Guard fts5_guard_;
   PragmaFilter pragma_filter_;
   ExclusiveModeGuard exclusive_mode_guard_;
   std::optional<WriteBuffer> write_buffer_;

@@ -59,7 +59,7 @@ Status Fts5ExportOptimizer::operator()(TemporaryFile& file, uint32_t page_size) 
     return file.Read(offset, output);
   };
   WriteBuffer pages(page_size, file.GetSize(), read_file, space);
-  const Result<std::vector<std::string>> table_names = Fts5Guard().ListIncompatibleTables(pages);
+  const Result<std::vector<std::string>> table_names = ListIncompatibleFts5Tables(pages);
   if (!table_names.ok()) {
     return table_names.status().code() == StatusCode::kIoError ? table_names.status() : Status();
   }

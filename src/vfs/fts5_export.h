@@ -8,8 +8,8 @@
 namespace coldpage {
 
 // A TransferOptions::modify_file. It optimizes each FTS5 table of the file that a SQLite
-// before 3.44 could corrupt (see Fts5Guard), which changes no row or search result. A table that is
-// damaged, or that this SQLite cannot open, stays unchanged. Equal files give equal results.
+// before 3.44 could corrupt (see fts5_guard.h), which changes no row or search result. A table that
+// is damaged, or that this SQLite cannot open, stays unchanged. Equal files give equal results.
 struct Fts5ExportOptimizer {
   Status operator()(TemporaryFile& file, uint32_t page_size) const;
 

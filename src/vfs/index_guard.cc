@@ -130,29 +130,24 @@ Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session
 
 }  // namespace
 
-Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
+Status IndexGuard::SelectVersion(Session& session) {
+  const DatabaseVersion& version = session.GetVersion();
   if (state_id_ == version.state_id && lineage_id_ == version.lineage_id) return {};
   state_id_.reset();
   mismatches_.reset();
   index_version_ = 0;
-  if (std::exchange(lineage_id_, version.lineage_id) != version.lineage_id) schema_cookie_.reset();
-  if (!version.snapshot || version.snapshot->GetPageCount() == 0) {
-    schema_cookie_.reset();
+  lineage_id_ = version.lineage_id;
+  ASSIGN_OR_RETURN(const SchemaPointer schema, session.GetSchemaCache().ReadVersionSchema(version));
+  if (schema != schema_) {
+    schema_.reset();
     indexes_.clear();
-    return {};
+    for (const ComputedIndex& index : schema->computed_indexes) indexes_[index.root_page] = index;
+    schema_ = schema;
   }
+  if (!version.snapshot || version.snapshot->GetPageCount() == 0) return {};
   const std::unique_ptr<PageSource> pages = CreatePageSource(version.snapshot, {});
   ASSIGN_OR_RETURN(const Bytes first_page, pages->ReadPage(1));
   index_version_ = ParseIndexVersion(first_page.view());
-  const uint32_t schema_cookie = LoadBigEndian32(&first_page.view()[kSchemaCookieOffset]);
-  if (schema_cookie_ != schema_cookie) {
-    const SharedSchema schema = version.snapshot->FindSharedSchema();
-    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes,
-                     schema ? ListComputedIndexes(*schema) : ReadComputedIndexes(*pages));
-    indexes_.clear();
-    for (const ComputedIndex& index : indexes) indexes_[index.root_page] = index;
-    schema_cookie_ = schema_cookie;
-  }
   state_id_ = version.state_id;
   return {};
 }
@@ -174,7 +169,6 @@ Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
 
 void IndexGuard::DiscardCachedState() {
   state_id_.reset();
-  schema_cookie_.reset();
   repair_error_ = {};
 }
 
@@ -194,13 +188,13 @@ bool IndexGuard::IsVerified() const {
 }
 
 Result<const IndexGuard::IndexesByRootPage*> IndexGuard::FindUnverifiedIndexes(Session& session) {
-  RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
+  RETURN_IF_ERROR(SelectVersion(session));
   return IsVerified() ? nullptr : &std::as_const(indexes_);
 }
 
 Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, sqlite3* connection,
                                                               const ProgressCheck& check_progress) {
-  RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
+  RETURN_IF_ERROR(SelectVersion(session));
   if (IsVerified()) return std::vector<IndexMismatch>();
   if (!mismatches_) {
     SessionPageSource pages(session, check_progress);
@@ -240,7 +234,7 @@ Status IndexGuard::MakeMismatchError(const IndexMismatch& index) const {
 }
 
 Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t offset) {
-  RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
+  RETURN_IF_ERROR(SelectVersion(session));
   if (indexes_.empty()) return {};
   const auto page_number = static_cast<PageNumber>(offset / session.GetPageSize() + 1);
   recent_pages_.AddPage(page_number);
@@ -322,19 +316,20 @@ uint32_t IndexGuard::ChooseIndexVersion(bool has_schema_changed) const {
   return is_unaffected ? index_version_ : GetUnknownVersion();
 }
 
-Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes) {
+Status IndexGuard::UpdateHeader(Session& session, const CommitSchemas& schemas, sqlite3* connection,
+                                WriteBuffer& changes) {
   if (changes.GetPageCount() == 0) return {};
-  RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
+  RETURN_IF_ERROR(SelectVersion(session));
   std::string header(kDatabaseHeaderSize, '\0');
   RETURN_IF_ERROR(changes.Read(0, header));
-  const bool has_schema_changed = schema_cookie_ != LoadBigEndian32(&header[kSchemaCookieOffset]);
+  const bool has_schema_changed = schemas.base != schemas.next;
   bool needs_version = !indexes_.empty();
   std::vector<ComputedIndex> indexes;
   if (has_schema_changed) {
     // A backup and VACUUM INTO copy the index entries of another file.
     const SqlToken keyword = GetRunningKeyword(connection);
     const bool is_copy = !keyword || (keyword.Matches("VACUUM") && session.GetFileSize() == 0);
-    ASSIGN_OR_RETURN(indexes, ReadComputedIndexes(changes));
+    indexes = schemas.next->computed_indexes;
     needs_version = !is_copy && !indexes.empty();
     has_unchecked_page_ |= is_copy && !indexes.empty();
   } else {

@@ -39,7 +39,8 @@ class IndexGuard {
   // Called before `connection` reads the page at `offset`.
   Status CheckRead(Session& session, sqlite3* connection, uint64_t offset);
   // Stores the index version in `changes`, or refuses the commit. Requires WriteBuffer::Finish.
-  Status UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes);
+  Status UpdateHeader(Session& session, const CommitSchemas& schemas, sqlite3* connection,
+                      WriteBuffer& changes);
   // Returns whether SQLite must discard its page cache, which has an unchecked root page or those
   // of the overlay. It needs no transaction.
   bool TakeUncheckedPageFlag() { return std::exchange(has_unchecked_page_, false); }
@@ -81,7 +82,7 @@ class IndexGuard {
   bool HasRepairError() const { return !repair_error_.ok(); }
 
  private:
-  Status SelectVersion(const DatabaseVersion& version);
+  Status SelectVersion(Session& session);
   std::vector<ComputedIndex> ListIndexes() const;
   // Returns an index version that names no SQLite, but still records a replaced function.
   uint32_t GetUnknownVersion() const {
@@ -105,6 +106,7 @@ class IndexGuard {
                                     std::vector<ComputedIndex> indexes);
 
   std::optional<uint64_t> state_id_;
+  uint64_t lineage_id_ = 0;
   uint32_t index_version_ = 0;
   uint32_t own_version_ = sqlite3_libversion_number();  // The result of ComputeIndexVersion.
   std::optional<std::vector<IndexMismatch>> mismatches_;
@@ -115,9 +117,7 @@ class IndexGuard {
   std::shared_ptr<const WriteBuffer> overlay_;
   std::shared_ptr<const WriteBuffer> active_overlay_;  // That of SQLite's last transaction.
 
-  // The key of `indexes_`.
-  uint64_t lineage_id_ = 0;
-  std::optional<uint32_t> schema_cookie_;
+  SchemaPointer schema_;  // Of `indexes_`.
   IndexesByRootPage indexes_;
 
   // The root pages of computed indexes that the connection has read or created. SQLite can change

@@ -113,7 +113,7 @@ Status CheckMigrationIdsAreComplete(sqlite3* connection) {
 }
 
 int RecordMigration(sqlite3* connection, const std::string& id, const std::string& sql_hash) {
-  // MigrationCounter counts only the table, so the table must hold every id.
+  // UpdateMigrationCount counts only the table, so the table must hold every id.
   if (const int code = RestoreMigrationTable(connection); code != SQLITE_OK) return code;
   StatementRunner runner(connection);
   runner.RunSql(kCreateMigrationTableSql);

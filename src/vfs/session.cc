@@ -53,7 +53,7 @@ Session::Session(Engine& engine, std::shared_ptr<Database> database, ConnectionO
 
 Status Session::BeginRequest(const RequestOptions& options) {
   request_ = options;
-  writer_session_.request = options.tracked_request;
+  writer_session_ = options.writer;
   context_.trace = options.trace;
   statement_index_ = 0;
   failed_commit_count_ = 0;
@@ -82,7 +82,7 @@ Status Session::EndRequest() {
   }
   unconfirmed_pages_.clear();
   request_.reset();
-  writer_session_.request = nullptr;
+  writer_session_ = {};
   commit_refusal_ = {};
   defers_next_commit_ = false;
   if (request_version_ && request_version_->snapshot) request_version_->snapshot->Hydrate(true);
@@ -311,6 +311,7 @@ Result<DatabaseVersion> Session::PublishChanges(PageChanges& changes) try {
   return std::move(commit.version);
 } catch (const std::exception& exception) {
   if (!writer_->MayHaveQueuedCommit()) throw;
+  if (writer_session_.commits != nullptr) writer_session_.commits->RecordQueuedCommit();
   // The message of std::bad_alloc is short enough to need no allocation.
   return Status(StatusCode::kCommitUnknown, exception.what());
 }

@@ -7,6 +7,7 @@
 
 #include "db/engine/engine.h"
 #include "util/cancellation.h"
+#include "vfs/checks/schema_cache.h"
 #include "vfs/connection_options.h"
 
 namespace coldpage {
@@ -32,6 +33,9 @@ class Session {
 
   Database& GetDatabase() { return *database_; }
   Engine& GetEngine() { return engine_; }
+  SchemaCache& GetSchemaCache() { return schema_cache_; }
+  // Its commits are recorded there. BeginRequest and EndRequest replace it.
+  WriterSession& GetWriterSession() { return writer_session_; }
 
   // Once `is_cancelled` returns true, a read stops waiting for the store. It applies until the
   // request ends.
@@ -121,6 +125,7 @@ class Session {
   bool has_woken_database_ = false;  // With the section bundle, until a statement is recorded.
   bool may_create_database_;
   WriterSession writer_session_;
+  SchemaCache schema_cache_;
   FetchContext context_{.scope = std::make_shared<FetchScope>()};
   CancellationCheck is_cancelled_;
 

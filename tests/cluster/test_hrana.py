@@ -9,6 +9,7 @@ import pytest
 from support.cluster import Cluster, Node
 from support.hrana import (HranaClient, Json, SqlValue, decode_rows, encode_value, expect_error,
                            make_execute_request, make_statement, send_request)
+from support.sockets import encode_request, start_request
 
 
 @pytest.mark.parametrize("value", [None, -2**63, 2**63 - 1, 0.1, 1e300, "", 'é"\\\n\x00\x1f😀', b"",
@@ -159,3 +160,8 @@ def test_paths(node: Node) -> None:
         node.connect("missing").execute("SELECT 1")
     with expect_error("INVALID_ARGUMENT"):
         node.connect("%2e%2e").execute("SELECT 1")
+
+
+def test_target_in_absolute_form(node: Node) -> None:
+    with start_request(node, encode_request("GET", f"{node.url}/health")) as connection:
+        assert connection.recv(12) == b"HTTP/1.1 200"

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "db/base/commit_state.h"
 #include "snapshot/snapshot_loader.h"
 #include "sqlite_file/page_changes.h"
 
@@ -53,12 +54,13 @@ struct ReadOptions {
 // A connection, whose transaction can span several requests. It must outlive its transactions.
 struct WriterSession {
   TrackedRequest* request = nullptr;  // Optional. The request whose record its commits carry.
+  CommitState* commits = nullptr;     // Optional, unless there is a `request`.
 };
 
 class WriteTransaction;
 
 // A commit that is queued for a manifest write. It requires one call of WaitUntilSaved or Abandon,
-// while its TrackedRequest exists. Not thread-safe.
+// while its CommitState exists. Not thread-safe.
 class PendingCommit {
  public:
   struct SavedVersion {

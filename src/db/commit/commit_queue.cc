@@ -121,8 +121,10 @@ void CommitQueue::AdmitRequestLocked(TrackedRequest& request) {
   if (request.lookup.kind == RequestLookup::Kind::kAbsent) request.queue = weak_from_this();
 }
 
-Status CommitQueue::RecordRequest(TrackedRequest& request, bool is_commit) {
-  if (!request.may_have_committed) {
+Status CommitQueue::RecordRequest(const ManifestChange& change) {
+  TrackedRequest& request = *change.request;
+  const bool is_commit = change.state_id.has_value();
+  if (!change.follows_own_commit) {
     AdmitRequestLocked(request);
   } else if (request.queue.lock().get() != this) {
     return MakeReplacedError(database_name_);
@@ -148,7 +150,7 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
   const MutexLock lock(mutex_);
   Status refusal = close_reason_;
   if (refusal.ok() && change.request != nullptr) {
-    refusal = RecordRequest(*change.request, change.state_id.has_value());
+    refusal = RecordRequest(change);
   }
   if (!refusal.ok()) {
     PublishOutcome outcome(engine_.runtime);

@@ -36,6 +36,7 @@ struct ManifestChange {
   // Optional. A commit carries its record, or is refused because of another one. Any other change
   // carries an empty record, unless one exists.
   TrackedRequest* request = nullptr;
+  bool follows_own_commit = false;  // An earlier commit of `request` can be saved.
   // Used with `state_id`. Every transaction reads page 1, so it can stand for any other pages.
   std::vector<PageNumber> changed_pages = {1};
   ChangeKind kind = ChangeKind::kCommit;  // Used with `state_id`, unless it leaves a tombstone.
@@ -126,7 +127,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   };
 
   void AdmitRequestLocked(TrackedRequest& request) REQUIRES(mutex_);
-  Status RecordRequest(TrackedRequest& request, bool is_commit) REQUIRES(mutex_);
+  Status RecordRequest(const ManifestChange& change) REQUIRES(mutex_);
   Status EncodeRequestLog(Group& group) REQUIRES(mutex_);
   void StopLeaseReads() { reader_->StopLeaseReads(GetBase()->manifest.origin_id(), epoch_); }
   void StartPublisherLocked() REQUIRES(mutex_);

@@ -50,13 +50,12 @@ class QueuedTransaction::Pending final : public PendingCommit {
   Pending(const QueuedTransaction& transaction, ManifestChange change)
       : database_(transaction.database_),
         queue_(transaction.access_.queue),
-        request_(change.request),
+        commits_(transaction.session_.commits),
         commit_number_(change.snapshot->GetContent().commit_number()),
         has_uploads_(change.uploads != nullptr),
         enqueue_time_(database_->GetEngine().runtime.GetTime()),
         outcome_(queue_->Enqueue(std::move(change))),
-        has_earlier_commit_(request_ != nullptr &&
-                            std::exchange(request_->may_have_committed, true)) {}
+        number_in_request_(commits_ != nullptr ? commits_->RecordQueuedCommit() : 0) {}
 
   bool IsResolved() const override { return outcome_.IsReady(); }
 
@@ -66,14 +65,7 @@ class QueuedTransaction::Pending final : public PendingCommit {
 
   Result<SavedVersion> WaitUntilSaved() override {
     const Result<ManifestPointer> saved = queue_->WaitForOutcome(outcome_, enqueue_time_);
-    if (request_ != nullptr) {
-      request_->is_last_commit_saved = saved.ok();
-      request_->has_saved_commit |= saved.ok();
-      // The commits that the request has queued since are refused too.
-      if (!saved.ok() && saved.status().code() != StatusCode::kCommitUnknown) {
-        request_->may_have_committed = has_earlier_commit_;
-      }
-    }
+    if (commits_ != nullptr) commits_->RecordOutcome(number_in_request_, saved.status());
     if (!saved.ok()) {
       Abandon(saved.status());
       return saved.status();
@@ -91,12 +83,12 @@ class QueuedTransaction::Pending final : public PendingCommit {
  private:
   const std::shared_ptr<DatabaseHandle> database_;
   const std::shared_ptr<CommitQueue> queue_;
-  TrackedRequest* const request_;
+  CommitState* const commits_;
   const uint64_t commit_number_;
   const bool has_uploads_;
   const TimePoint enqueue_time_;
   const PublishOutcome outcome_;
-  const bool has_earlier_commit_;  // Of `request_`.
+  const uint64_t number_in_request_;
 };
 
 QueuedTransaction::QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access,
@@ -158,8 +150,6 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
   QueuedCommit commit{base_.version};
   commit.version.snapshot = *std::move(snapshot);
   commit.version.state_id = database_->GetEngine().runtime.GenerateRandom();
-  TrackedRequest* request = session_.request;
-  if (request != nullptr && request->position.statement_count == 0) request = nullptr;
   std::vector<PageNumber> changed_pages = ListVisiblePages(*base_.version.snapshot, changes);
   commit_time_ = database_->GetEngine().runtime.GetTime();
   commit.pending = std::make_unique<Pending>(
@@ -167,7 +157,9 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
                             .state_id = commit.version.state_id,
                             .uploads = uploads->HasUploads() ? uploads : nullptr,
                             .trace = context.trace,
-                            .request = request,
+                            .request = session_.request,
+                            .follows_own_commit =
+                                session_.request != nullptr && session_.commits->MayHaveCommitted(),
                             .changed_pages = std::move(changed_pages)});
   ReleaseLock();
   return commit;

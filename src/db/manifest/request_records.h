@@ -64,13 +64,9 @@ struct RequestLookup {
 // One run of one copy of a request. Not thread-safe.
 struct TrackedRequest {
   RequestIdentity identity;
-  // Of the running statement. While `statement_count` is zero, commits get no record.
-  SavedPosition position;
+  SavedPosition position;           // Of the running statement.
   RequestLookup lookup;             // The last result of the commit queue.
   std::weak_ptr<const void> queue;  // The commit queue that admitted it.
-  bool may_have_committed = false;  // A commit was saved or has an unknown outcome.
-  bool has_saved_commit = false;
-  bool is_last_commit_saved = false;  // False if there is none.
   // It has no commit, and its reply will promise that no request with its key and body commits.
   bool has_final_reply = false;
 };

@@ -14,7 +14,11 @@ class RequestRecordsTest : public EngineFixture {
     return {{{static_cast<uint64_t>(time), runtime_.GenerateRandom()}, key}, {2, 3, 4}};
   }
   static Status Commit(const TestProcess& process, TrackedRequest& request) {
-    WriterSession session{.request = &request};
+    CommitState commits;
+    WriterSession session{&request, &commits};
+    return Commit(process, session);
+  }
+  static Status Commit(const TestProcess& process, WriterSession& session) {
     ASSIGN_OR_RETURN(const auto transaction, process.Open()->BeginWrite({}, session, 5s));
     return CommitIncrement(*transaction).status();
   }
@@ -92,10 +96,14 @@ TEST_F(RequestRecordsTest, UnresolvedCommitRefusesACopy) {
 
 TEST_F(RequestRecordsTest, RequestStopsAfterATakeover) {
   TrackedRequest request = CreateRequest();
-  ASSERT_OK(Commit(*tool_, request));
-  ASSERT_OK(Commit(*tool_, request));
+  CommitState commits;
+  WriterSession session{&request, &commits};
+  ASSERT_OK(Commit(*tool_, session));
+  ASSERT_OK(Commit(*tool_, session));
   ASSERT_OK(StartProcess().Increment());
-  EXPECT_STATUS(Commit(*tool_, request), kFenced);
+  EXPECT_STATUS(Commit(*tool_, session), kFenced);
+  EXPECT_TRUE(commits.HasSavedCommit());
+  EXPECT_FALSE(commits.IsLastCommitSaved());
 }
 
 TEST_F(RequestRecordsTest, AdmittedRequestDoesNotExpire) {

@@ -9,6 +9,7 @@
 #include "prefetch/prefetcher.h"
 #include "server/admission/memory_budget.h"
 #include "server/api/api_error.h"
+#include "server/api/client_profile.h"
 #include "sql/analysis.h"
 
 namespace coldpage {
@@ -57,10 +58,7 @@ struct StreamRequest {
 struct Pipeline {
   std::optional<std::string> baton;
   bool is_cursor = false;  // If so, the only request is a batch.
-  // False if the client does not learn that an error has rolled the transaction back, as in
-  // Hrana 2.
-  bool client_detects_rollback = true;
-  bool has_serverless_client = false;  // See serverless_client.h.
+  ClientProfile client;
   std::vector<StreamRequest> requests;
   std::vector<StreamRequest> moved_sql;  // Stored before `requests` run. See moved_stream.h.
   std::vector<BoundStatement> statements;

@@ -35,7 +35,7 @@ bool HasSingleStatement(const Pipeline& pipeline) {
 bool IsLoneRollback(const Pipeline& pipeline) {
   if (!StartsWithRollback(pipeline)) return false;
   const StreamRequest& request = pipeline.requests.front();
-  if (!pipeline.has_serverless_client) {
+  if (!pipeline.client.IsServerless()) {
     return pipeline.statements.size() == 1 && request.type == RequestType::kBatch;
   }
   return request.type != RequestType::kDescribe && HasSingleStatement(pipeline);
@@ -46,7 +46,7 @@ bool AbandonsTransaction(const Pipeline& pipeline) {
   // After a lost reply, the serverless client wraps a queued batch in BEGIN and COMMIT.
   return (kind == StatementKind::kBegin || kind == StatementKind::kBeginWithLock ||
           StartsWithRollback(pipeline)) &&
-         (!pipeline.has_serverless_client || HasSingleStatement(pipeline));
+         (!pipeline.client.IsServerless() || HasSingleStatement(pipeline));
 }
 
 // Gives `first_outcome` to the first statement of each request, and skips the others.
@@ -71,12 +71,11 @@ HttpResponse EncodeWithoutRunning(const Pipeline& pipeline, StatementOutcome fir
 
 }  // namespace
 
-std::optional<HttpResponse> ResetExpiredBaton(const HttpHead& head, const Pipeline& pipeline,
+std::optional<HttpResponse> ResetExpiredBaton(const Pipeline& pipeline,
                                               const Result<HttpResponse>& response) {
   const std::string baton = pipeline.baton.value_or("");
-  const bool keeps_baton =
-      IsNativeLibsqlClient(head) || (pipeline.has_serverless_client && IsTransactionBaton(baton));
-  if (!keeps_baton || !IsHeldBaton(baton)) return std::nullopt;
+  if (!pipeline.client.KeepsBatonAfterHttpError(IsTransactionBaton(baton)) || !IsHeldBaton(baton))
+    return std::nullopt;
   if (response.ok() && response->status_code == 200) return std::nullopt;
   if (IsLoneRollback(pipeline)) return EncodeWithoutRunning(pipeline, {}, "");
   if (!response.ok() || !IsStreamExpiredResponse(*response)) return std::nullopt;
@@ -94,9 +93,8 @@ std::optional<HttpResponse> ResetExpiredBaton(const HttpHead& head, const Pipeli
   return EncodeWithoutRunning(pipeline, {.error = std::move(error)}, "");
 }
 
-std::optional<HttpResponse> AcceptRollbackWithoutStream(const HttpHead& head,
-                                                        const Pipeline& pipeline) {
-  if (pipeline.baton || !IsNativeLibsqlClient(head) || !IsLoneRollback(pipeline))
+std::optional<HttpResponse> AcceptRollbackWithoutStream(const Pipeline& pipeline) {
+  if (pipeline.baton || !pipeline.client.IsNative() || !IsLoneRollback(pipeline))
     return std::nullopt;
   return EncodeWithoutRunning(pipeline, {}, "");
 }

@@ -12,12 +12,11 @@ namespace coldpage {
 // If `response` is STREAM_EXPIRED, or any HTTP error of a lone ROLLBACK, returns a reply that lets
 // the client start a new stream, unless its next statements could be the rest of the lost
 // transaction. The caller must then close the stream.
-std::optional<HttpResponse> ResetExpiredBaton(const HttpHead& head, const Pipeline& pipeline,
+std::optional<HttpResponse> ResetExpiredBaton(const Pipeline& pipeline,
                                               const Result<HttpResponse>& response);
 
 // Returns a success for a lone ROLLBACK without a baton, since a failed COMMIT has closed its
 // stream.
-std::optional<HttpResponse> AcceptRollbackWithoutStream(const HttpHead& head,
-                                                        const Pipeline& pipeline);
+std::optional<HttpResponse> AcceptRollbackWithoutStream(const Pipeline& pipeline);
 
 }  // namespace coldpage

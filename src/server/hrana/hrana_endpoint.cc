@@ -63,20 +63,29 @@ std::shared_ptr<const SqlLimits> GetSqlLimits(const HttpHead& head, const Access
                      : std::make_shared<const SqlLimits>(SqlLimits{std::map<std::string, bool>()});
 }
 
-Query MakeQuery(HttpExchange& exchange, const Access& access) {
-  const HttpHead& head = exchange.GetHead();
-  return {.database_name = std::string(HranaEndpoint::GetDatabaseName(exchange.GetPath())),
-          .allows_writes =
+// Another node states the permissions of its client in header fields.
+RequestPermissions GetPermissions(const HttpHead& head, const Access& access) {
+  return {.allows_writes =
               access.is_admin ? head.FindField(kReadOnlyField).empty() : access.grant.allows_writes,
           .token_issue_time = GetTokenIssueTime(head, access),
           .sql_limits = GetSqlLimits(head, access),
           .token_subject = access.is_admin
                                ? DecodeBase64Url(head.FindField(kTokenSubjectField)).value_or("")
-                               : access.grant.subject,
-          .start_time = GetSystemRuntime().GetTime(),
-          .start_cpu_time = GetThreadCpuTime(),
-          .account = &exchange.GetAccount(),
-          .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
+                               : access.grant.subject};
+}
+
+Query MakeQuery(HttpExchange& exchange, const Access& access) {
+  Query query{.database_name = std::string(HranaEndpoint::GetDatabaseName(exchange.GetPath())),
+              .start_time = GetSystemRuntime().GetTime(),
+              .start_cpu_time = GetThreadCpuTime(),
+              .account = &exchange.GetAccount()};
+  query.context.permissions = GetPermissions(exchange.GetHead(), access);
+  query.context.is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); };
+  return query;
+}
+
+bool IsNativeLibsqlClient(const HttpHead& head) {
+  return head.FindField(kClientVersionField).starts_with(kNativeClientPrefix);
 }
 
 HttpResponse StreamDump(QueryRunner& runner, HttpExchange& exchange, const Access& access) {
@@ -137,7 +146,7 @@ class RoutedQuery {
         request_{.database_name = query_.database_name,
                  .target = exchange.GetPath(),
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
-                 .is_client_disconnected = query_.is_client_disconnected,
+                 .is_client_disconnected = query_.context.is_client_disconnected,
                  .history = std::move(history),
                  // A forwarded request sends heartbeats, which end with the call of Start.
                  .can_suspend = exchange.AllowsSuspension() && !is_forwarded_} {
@@ -187,7 +196,7 @@ class RoutedQuery {
 
   // For an exception of Run. Returns whether this or an earlier copy can have saved anything.
   bool MayHaveCommitted() const {
-    return query_.may_have_committed || has_sent_write_ || request_.IsResent() ||
+    return query_.context.commits.MayAnyAttemptHaveCommitted() || request_.IsResent() ||
            (identity_ && (identity_->key || identity_->is_resent));
   }
 
@@ -212,25 +221,26 @@ class RoutedQuery {
                     "Idempotency-Key that it had; stop that node");
     }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
-    DescribeClient(query_.pipeline);
-    if (query_.pipeline.has_serverless_client) {
+    query_.pipeline.client = DescribeClient(query_.pipeline);
+    if (query_.pipeline.client.IsServerless()) {
       RETURN_IF_ERROR(CheckDatabaseUrl(exchange_, query_.database_name));
+    } else {
+      exchange_.KeepHttpErrors();
     }
     ReplaceDroppedBaton(exchange_, query_.pipeline);
     // A refusal repeats the baton, which the load balancer would then accept again.
-    if (auto refusal =
-            RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name,
-                                node_.runner.EnforcesForeignKeys());
+    if (auto refusal = RefuseImplicitClose(query_.pipeline, query_.database_name,
+                                           node_.runner.EnforcesForeignKeys());
         refusal && !HasStaleBaton()) {
       return *std::move(refusal);
     }
-    if (auto reply = AcceptRollbackWithoutStream(exchange_.GetHead(), query_.pipeline)) {
+    if (auto reply = AcceptRollbackWithoutStream(query_.pipeline)) {
       return *std::move(reply);
     }
     query_.ResolveStatelessBaton();
     if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
     CloseStreamOfEndedEntryProcess();
-    if (!HasStaleBaton()) node_.runner.DetachStream(query_, body.size());
+    if (!HasStaleBaton()) node_.runner.GetStreamManager().DetachStream(query_, body.size());
     if (!query_.pipeline.baton) RETURN_IF_ERROR(ClassifyNewStream());
     return Dispatch();
   }
@@ -240,13 +250,13 @@ class RoutedQuery {
     Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
     if (request_.pending_copy) return response;
     if (!is_forwarded_) {
-      if (auto reply = ResetExpiredBaton(exchange_.GetHead(), query_.pipeline, response)) {
+      if (auto reply = ResetExpiredBaton(query_.pipeline, response)) {
         if (FindBatonNode(*query_.pipeline.baton, query_.database_name)) {
           node_.stream_closer.CloseStream(*query_.pipeline.baton, query_.start_time);
         }
         response = *std::move(reply);
       }
-      if (response.ok() && query_.pipeline.has_serverless_client) SetBaseUrl(exchange_, *response);
+      if (response.ok() && query_.pipeline.client.IsServerless()) SetBaseUrl(exchange_, *response);
     }
     if (response.ok() && !entry_process_name_.empty()) {
       node_.runner.GetStreams().SetEntryProcess(FindTransactionBaton(*response),
@@ -259,17 +269,19 @@ class RoutedQuery {
     return response;
   }
 
-  void DescribeClient(Pipeline& pipeline) {
-    const bool is_native = !entry_process_name_.empty();
-    pipeline.has_serverless_client = !is_native && IsServerlessRequest(exchange_, pipeline);
-    pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline") &&
-                                       !IsNativeCursor() && !pipeline.has_serverless_client;
-    if (!pipeline.has_serverless_client) exchange_.KeepHttpErrors();
-  }
-
-  // The native client does not ask for the autocommit state after a cursor.
-  bool IsNativeCursor() const {
-    return query_.pipeline.is_cursor && IsNativeLibsqlClient(exchange_.GetHead());
+  ClientProfile DescribeClient(const Pipeline& pipeline) const {
+    ClientProfile client;
+    if (IsNativeLibsqlClient(exchange_.GetHead())) {
+      client.library = ClientProfile::Library::kNative;
+    } else if (entry_process_name_.empty() && IsServerlessRequest(exchange_, pipeline)) {
+      client.library = ClientProfile::Library::kServerless;
+    }
+    if (pipeline.is_cursor) {
+      client.protocol = ClientProfile::Protocol::kCursor;
+    } else if (exchange_.GetPath().ends_with("/v2/pipeline")) {
+      client.protocol = ClientProfile::Protocol::kVersion2Pipeline;
+    }
+    return client;
   }
 
   // The native client keeps its baton after a connection error, even one of ROLLBACK. So once the
@@ -307,17 +319,20 @@ class RoutedQuery {
 
   Status ClassifyNewStream() {
     RETURN_IF_ERROR(ResolveStoredSql(query_.pipeline, query_.stored_sql, *query_.account));
-    const PipelineEffect effect =
-        query_.allows_writes ? ClassifyPipeline(query_.pipeline) : PipelineEffect::kReads;
+    const PipelineEffect effect = query_.context.permissions.allows_writes
+                                      ? ClassifyPipeline(query_.pipeline)
+                                      : PipelineEffect::kReads;
     // A baton has led a detached stream here, so no other node can route it.
     if (query_.is_detached_stream) request_.history = {};
-    query_.allows_commit = !is_forwarded_ || IsCommitAllowedBySender(exchange_.GetHead());
-    request_.can_commit = query_.allows_commit &&
+    query_.context.permissions.allows_commit =
+        !is_forwarded_ || IsCommitAllowedBySender(exchange_.GetHead());
+    request_.can_commit = query_.context.permissions.allows_commit &&
                           (effect == PipelineEffect::kCanCommit || request_.history.is_forwarded);
     // An open transaction cannot move to another node, and its next request may write.
-    request_.may_take_lock = effect == PipelineEffect::kLocks ||
-                             (query_.allows_writes && (query_.stream_state.has_empty_transaction ||
-                                                       MayLeaveTransactionOpen(query_.pipeline)));
+    request_.may_take_lock =
+        effect == PipelineEffect::kLocks ||
+        (query_.context.permissions.allows_writes &&
+         (query_.stream_state.has_empty_transaction || MayLeaveTransactionOpen(query_.pipeline)));
     return {};
   }
 
@@ -330,8 +345,8 @@ class RoutedQuery {
       if (request_.can_commit) AttachIdentity();
       ASSIGN_OR_RETURN(HttpResponse response, RouteToOwner());
       // The classification is only a hint, which SQLite on the executing node can contradict.
-      if (response.status_code != kCommitNotAllowedStatusCode || !query_.allows_commit ||
-          std::exchange(request_.can_commit, true)) {
+      if (response.status_code != kCommitNotAllowedStatusCode ||
+          !query_.context.permissions.allows_commit || std::exchange(request_.can_commit, true)) {
         return response;
       }
     }
@@ -350,7 +365,7 @@ class RoutedQuery {
           "send ROLLBACK, and route each client through one instance of the load balancer");
     }
     const bool is_local = *node_id == node_.membership.GetLocalMember().node_id;
-    request_.can_commit = query_.allows_writes;
+    request_.can_commit = query_.context.permissions.allows_writes;
     Result<HttpResponse> response = Status(StatusCode::kNotFound, "its node is unreachable");
     if (is_local || !is_forwarded_) {
       do {
@@ -359,7 +374,7 @@ class RoutedQuery {
     }
     // Only the owner can tell whether another copy has committed.
     if (response.status().code() == (is_local ? StatusCode::kFenced : StatusCode::kNotFound) &&
-        query_.allows_writes && query_.identity &&
+        query_.context.permissions.allows_writes && query_.identity &&
         (query_.identity->is_resent || query_.identity->key)) {
       response = RouteToOwner();
     }
@@ -415,22 +430,26 @@ class RoutedQuery {
 
   void PrepareCopy(PeerRequest& copy) {
     was_last_copy_sent_ = true;
-    has_sent_write_ |= request_.can_commit;
+    if (request_.can_commit) query_.context.commits.RecordForwardedAttempt();
     if (query_.is_detached_stream && !std::exchange(has_moved_stream_, true)) {
       AppendMovedStream(exchange_.GetBody(), query_.pipeline, query_.stored_sql,
                         EncodeStatelessBaton(node_.membership.GetLocalMember().node_id,
                                              query_.database_name, query_.stream_state));
     }
     copy.body = exchange_.GetBody();
-    if (!query_.allows_writes) copy.fields.Add(kReadOnlyField, "true");
-    if (IsNativeCursor()) copy.fields.Add(kClientVersionField, kNativeClientPrefix);
+    if (!query_.context.permissions.allows_writes) copy.fields.Add(kReadOnlyField, "true");
+    if (query_.pipeline.client.IsNativeCursor())
+      copy.fields.Add(kClientVersionField, kNativeClientPrefix);
     if (!entry_process_name_.empty()) copy.fields.Add(kEntryProcessField, entry_process_name_);
-    if (query_.token_issue_time) {
-      copy.fields.Add(kTokenIssueTimeField, std::to_string(*query_.token_issue_time));
+    if (query_.context.permissions.token_issue_time) {
+      copy.fields.Add(kTokenIssueTimeField,
+                      std::to_string(*query_.context.permissions.token_issue_time));
     }
-    if (query_.sql_limits) copy.fields.Add(kSqlLimitsField, FormatSqlLimits(*query_.sql_limits));
-    if (!query_.token_subject.empty()) {
-      copy.fields.Add(kTokenSubjectField, EncodeBase64Url(query_.token_subject));
+    if (query_.context.permissions.sql_limits)
+      copy.fields.Add(kSqlLimitsField, FormatSqlLimits(*query_.context.permissions.sql_limits));
+    if (!query_.context.permissions.token_subject.empty()) {
+      copy.fields.Add(kTokenSubjectField,
+                      EncodeBase64Url(query_.context.permissions.token_subject));
     }
     if (query_.identity) AddIdentityField(*query_.identity, copy.fields);
     copy.get_cancellation_target = [this] {
@@ -458,7 +477,6 @@ class RoutedQuery {
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
   std::string entry_process_name_;           // See kEntryProcessField.
   bool has_moved_stream_ = false;
-  bool has_sent_write_ = false;
   bool was_dispatched_ = false;  // To the router or the query runner.
   bool was_last_copy_sent_ = false;
 };
@@ -523,11 +541,11 @@ HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& ac
       exchange.SuspendHandler(*wait, std::move(routed_query));
       return {};
     }
-    if (!query.is_forwarded) node_.runner.RecordQueryEnd(query, response);
+    if (!query.is_forwarded) node_.runner.GetMovedStreams().RecordQueryEnd(query, response);
     if (response.ok()) {
-      AdaptResponseToClient(exchange.GetHead(), *response);
+      AdaptResponseToClient(query.pipeline.client, *response);
       routed_query->AddAffinityField(*response);
-      if (!query.is_forwarded && IsNativeLibsqlClient(exchange.GetHead())) {
+      if (!query.is_forwarded && query.pipeline.client.IsNative()) {
         const std::string baton = FindTransactionBaton(*response);
         if (!baton.empty() && GetBatonNodeId(baton) != node_.membership.GetLocalMember().node_id) {
           native_baton_time_ = GetSystemRuntime().GetTime();

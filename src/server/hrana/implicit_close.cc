@@ -91,10 +91,10 @@ std::optional<HttpResponse> RefuseBeginInCursor(const Pipeline& pipeline,
 
 }  // namespace
 
-std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipeline& pipeline,
+std::optional<HttpResponse> RefuseImplicitClose(const Pipeline& pipeline,
                                                 std::string_view database_name,
                                                 bool enforces_foreign_keys) {
-  if (!IsNativeLibsqlClient(head)) return std::nullopt;
+  if (!pipeline.client.AppendsCloseRequests()) return std::nullopt;
   if (pipeline.is_cursor) return RefuseBeginInCursor(pipeline, database_name);
   const size_t request_count = pipeline.requests.size();
   if (request_count != 3 || pipeline.requests[1].type != RequestType::kGetAutocommit ||

@@ -14,7 +14,7 @@ namespace coldpage {
 // The same holds for a cursor that begins a transaction: its reply has no autocommit state, so the
 // client would close the stream in its next call, and its application could omit ROLLBACK.
 // Requires the pipeline as the client sent it. `enforces_foreign_keys` applies to a new stream.
-std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipeline& pipeline,
+std::optional<HttpResponse> RefuseImplicitClose(const Pipeline& pipeline,
                                                 std::string_view database_name,
                                                 bool enforces_foreign_keys);
 

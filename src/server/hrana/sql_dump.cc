@@ -216,7 +216,7 @@ class SqlDump {
 
   Status RunStatement(const std::string& sql, const RowConsumer& consume_row) {
     Query query = make_query_();
-    query.allows_writes = false;
+    query.context.permissions.allows_writes = false;
     query.consume_row = consume_row;
     query.pipeline = {.baton = baton_,
                       .requests = {{.type = RequestType::kExecute, .statement_count = 1}},

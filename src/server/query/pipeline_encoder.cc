@@ -137,7 +137,7 @@ HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutc
         kEnvelopeBytes + statement.json.size() + statement.summary.columns_json.size();
   }
   output.reserve(estimated_size);
-  const std::string next_baton = pipeline.has_serverless_client && IsTransactionBaton(baton)
+  const std::string next_baton = pipeline.client.IsServerless() && IsTransactionBaton(baton)
                                      ? AddServerlessMarker(baton)
                                      : baton;
   AppendNullableJsonString(output += R"({"baton":)", baton.empty() ? nullptr : next_baton.c_str());
@@ -151,12 +151,8 @@ HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutc
   return response;
 }
 
-bool IsNativeLibsqlClient(const HttpHead& request_head) {
-  return request_head.FindField(kClientVersionField).starts_with(kNativeClientPrefix);
-}
-
-void AdaptResponseToClient(const HttpHead& request_head, HttpResponse& response) {
-  if (!IsNativeLibsqlClient(request_head)) return;
+void AdaptResponseToClient(const ClientProfile& client, HttpResponse& response) {
+  if (!client.IsNative()) return;
   const std::string close_result = R"(}},{"type":"ok","response":{"type":"close"}})";
   ReplaceJsonValues(response.body, R"("is_autocommit":false)" + close_result,
                     R"("is_autocommit":true)" + close_result);

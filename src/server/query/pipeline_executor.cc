@@ -53,14 +53,6 @@ bool AllowsLaterWrites(StatusCode code, bool is_read) {
          (is_read && (code == StatusCode::kLimitExceeded || code == StatusCode::kUnsupported));
 }
 
-// False for a cursor of the native client, whose inTransaction stays true after a failed COMMIT.
-// Also for a transaction that the serverless client continues: its ROLLBACK follows, and an error
-// of that would hide the commit's.
-bool DetectsCommitRollback(const Pipeline& pipeline) {
-  if (pipeline.has_serverless_client) return !pipeline.baton;
-  return pipeline.client_detects_rollback || !pipeline.is_cursor;
-}
-
 // migrate() of @libsql/client ends with this statement and does not await it, so its error would
 // terminate the client's process. Directly before `close`, it has no effect.
 bool IsPragmaBeforeClose(const Pipeline& pipeline, size_t index) {
@@ -70,9 +62,11 @@ bool IsPragmaBeforeClose(const Pipeline& pipeline, size_t index) {
 
 class PipelineRun {
  public:
-  PipelineRun(const Pipeline& pipeline, SqlSession& session, const ExecutionOptions& options)
+  PipelineRun(const Pipeline& pipeline, SqlSession& session, RequestContext& context,
+              const ExecutionOptions& options)
       : pipeline_(pipeline),
         session_(session),
+        context_(context),
         options_(options),
         precedes_write_(FindStatementsThatPrecedeWrites(pipeline)),
         last_write_index_(FindLastWriteIndex(pipeline)) {
@@ -84,18 +78,20 @@ class PipelineRun {
       RunRequests();
       return std::move(outcome_);
     }
-    const RequestOptions request{.statements = pipeline_.statements,
-                                 .trace = options_.trace,
-                                 .allows_writes = options_.allows_writes,
-                                 .allows_commit = options_.allows_commit,
-                                 .token_issue_time = options_.token_issue_time,
-                                 .is_restartable = !pipeline_.baton,
-                                 .expects_commit = ExpectsCommit(),
-                                 .upgrade_lock_timeout = options_.upgrade_lock_timeout,
-                                 .check_index_progress = options_.check_index_progress,
-                                 .tracked_request = options_.tracked_request};
+    const RequestOptions request{
+        .statements = pipeline_.statements,
+        .trace = options_.trace,
+        .allows_writes = context_.permissions.allows_writes,
+        .allows_commit = context_.permissions.allows_commit,
+        .token_issue_time = context_.permissions.token_issue_time,
+        .is_restartable = !pipeline_.baton,
+        .expects_commit = ExpectsCommit(),
+        .upgrade_lock_timeout = options_.upgrade_lock_timeout,
+        .check_index_progress =
+            [this] { return context_.CheckProgress(ProgressMonitor::Phase::kCheckingIndexes); },
+        .writer = {options_.tracked_request, &context_.commits}};
     const bool had_undetected_rollback = session_.HasUndetectedRollback();
-    const Status begun = session_.BeginRequest(request, options_.check_progress);
+    const Status begun = session_.BeginRequest(request, context_);
     if (begun.ok()) RunRequests();
     const Status ended = session_.EndRequest();
     RETURN_IF_ERROR(begun);
@@ -106,17 +102,17 @@ class PipelineRun {
     is_transaction_failed_ |= had_undetected_rollback && session_.HasUndetectedRollback() &&
                               (!ended.ok() || session_.IsInterrupted());
     const bool has_failed_transaction = is_transaction_failed_ && !outcome_.is_stream_closed;
-    if (!ended.ok() && failure_.code() != StatusCode::kCommitUnknown) failure_ = ended;
+    if (!ended.ok()) context_.ReplaceFailure(ended);
     // Unlike a null baton, which @libsql/client ignores, an HTTP error ends a stream in every
     // client.
     if (commits_.empty() && (!ended.ok() || has_failed_transaction || ShouldRestart()) &&
-        !failure_.ok()) {
-      return failure_;
+        !context_.GetFailure().ok()) {
+      return context_.GetFailure();
     }
-    if (!ended.ok()) DiscardUnpublishedResults(failure_);
+    if (!ended.ok()) DiscardUnpublishedResults(context_.GetFailure());
     ReplaceRetryableErrors();
     outcome_.has_failed_transaction = has_failed_transaction;
-    if (has_failed_transaction && pipeline_.has_serverless_client) {
+    if (has_failed_transaction && pipeline_.client.SendsStatementsAfterError()) {
       outcome_.autocommit_states.assign(outcome_.autocommit_states.size(), false);
     }
     outcome_.is_stream_closed |= !ended.ok() || has_failed_transaction || session_.IsInterrupted();
@@ -130,14 +126,15 @@ class PipelineRun {
   };
 
   bool ExpectsCommit() const {
-    return options_.allows_writes && ClassifyPipeline(pipeline_) == PipelineEffect::kCanCommit &&
+    return context_.permissions.allows_writes &&
+           ClassifyPipeline(pipeline_) == PipelineEffect::kCanCommit &&
            !MayLeaveTransactionOpen(pipeline_);
   }
 
   // Returns whether the entry node or the client should send this new stream again as a whole.
   bool ShouldRestart() const {
-    return !pipeline_.baton &&
-           (failure_.code() == StatusCode::kFenced || failure_.code() == StatusCode::kOverloaded);
+    return !pipeline_.baton && (context_.GetFailure().code() == StatusCode::kFenced ||
+                                context_.GetFailure().code() == StatusCode::kOverloaded);
   }
 
   void RunRequests() {
@@ -153,7 +150,7 @@ class PipelineRun {
       // An application checks the autocommit state only after an error. A client that learned it
       // earlier would close the stream, and the rest of its transaction would commit.
       const bool reports_autocommit =
-          request.type == RequestType::kGetAutocommit && pipeline_.client_detects_rollback;
+          request.type == RequestType::kGetAutocommit && pipeline_.client.DetectsRollback();
       if (reports_autocommit && has_reported_rollback) session_.ClearUndetectedRollback();
       outcome_.autocommit_states.push_back(
           session_.IsAutocommit() && !AwaitsRollback() &&
@@ -170,10 +167,8 @@ class PipelineRun {
                              outcome_.statements[index].was_autocommit && !AwaitsRollback());
   }
 
-  // The serverless client's queued statements follow any error. So for that client, a transaction
-  // that was rolled back stays open, and refuses writes, until its ROLLBACK.
   bool AwaitsRollback() const {
-    return pipeline_.has_serverless_client && session_.HasUndetectedRollback();
+    return pipeline_.client.SendsStatementsAfterError() && session_.HasUndetectedRollback();
   }
 
   void RunStatement(const StreamRequest& request, size_t index) {
@@ -185,10 +180,10 @@ class PipelineRun {
     const uint64_t earlier_result_bytes = result_bytes_;
     StatementCall call{.index = index,
                        .precedes_write = precedes_write_[index],
-                       .client_detects_rollback = pipeline_.client_detects_rollback,
-                       .client_detects_commit_rollback = DetectsCommitRollback(pipeline_),
-                       .defers_commit = index < last_write_index_,
-                       .sql_limits = options_.sql_limits};
+                       .client_detects_rollback = pipeline_.client.DetectsRollback(),
+                       .client_detects_commit_rollback =
+                           pipeline_.client.DetectsCommitRollback(pipeline_.baton.has_value()),
+                       .defers_commit = index < last_write_index_};
     call.reserve_bytes = [this](size_t size) { return ReserveResultBytes(result_bytes_ + size); };
     const auto record_result = [&, awaited_rollback = AwaitsRollback()](StatementResult result) {
       if (awaited_rollback) AcceptRollback(result, outcome);
@@ -225,9 +220,10 @@ class PipelineRun {
         outcome.error->saved_position = commits_.back().position;
       }
       // These rows could lack an earlier write of the request, which is saved later.
-      if (failure_.code() == StatusCode::kCommitUnknown && !outcome.error &&
+      if (context_.GetFailure().code() == StatusCode::kCommitUnknown && !outcome.error &&
           outcome.summary.columns_json.find('{') != std::string::npos) {
-        outcome.error = ToApiError(failure_.AddContext("after the error of an earlier statement"));
+        outcome.error =
+            ToApiError(context_.GetFailure().AddContext("after the error of an earlier statement"));
       }
       result_bytes_ += outcome.summary.columns_json.size();
     }
@@ -298,10 +294,6 @@ class PipelineRun {
     options_.tracked_request->position = {outcome_.executed_request_count, number, error_count_};
   }
 
-  Status GetWriteRefusal() const {
-    return failure_.AddContext("refused after the error of an earlier statement");
-  }
-
   // For AwaitsRollback. SQLite reports that no transaction is active.
   static void AcceptRollback(StatementResult& result, StatementOutcome& outcome) {
     if (!result.ends_transaction) return;
@@ -312,11 +304,11 @@ class PipelineRun {
   // A transaction whose writes were refused is empty, so SQLite reports its commit as a success.
   void RefuseCommitAfterFailure(std::string_view sql, bool was_autocommit,
                                 StatementResult& result) const {
-    if (failure_.ok() || result.error || was_autocommit || !session_.IsAutocommit() ||
+    if (context_.GetFailure().ok() || result.error || was_autocommit || !session_.IsAutocommit() ||
         TokenizeFirstStatement(sql).ReadToken().Matches("ROLLBACK")) {
       return;
     }
-    result.error = ToStatementError(GetWriteRefusal());
+    result.error = ToStatementError(context_.GetWriteRefusal());
     result.ends_transaction = true;
   }
 
@@ -325,7 +317,6 @@ class PipelineRun {
   void RecordResult(StatementResult result, size_t index, size_t number, bool was_autocommit) {
     StatementOutcome& outcome = outcome_.statements[index];
     outcome.commit = std::max(outcome.commit, result.commit);
-    outcome_.may_have_committed |= result.commit != CommitOutcome::kNotSaved;
     if (!result.schema_change_sql.empty())
       outcome_.schema_changes.AddStatement(result.schema_change_sql);
     // A sequence has continued after its commit.
@@ -341,9 +332,10 @@ class PipelineRun {
     // The stream closes after an interruption, whatever the statement has returned.
     is_transaction_failed_ |= session_.IsInterrupted() && !session_.IsAutocommit();
     // An interrupted session prepares nothing, and its stream closes with either form of reply.
-    if (session_.IsInterrupted() ? pipeline_.settings[index].analysis.ends_transaction &&
-                                       DetectsCommitRollback(pipeline_)
-                                 : result.ends_transaction && session_.IsAutocommit()) {
+    if (session_.IsInterrupted()
+            ? pipeline_.settings[index].analysis.ends_transaction &&
+                  pipeline_.client.DetectsCommitRollback(pipeline_.baton.has_value())
+            : result.ends_transaction && session_.IsAutocommit()) {
       is_transaction_failed_ = false;
     }
     outcome.error = std::move(result.error);
@@ -360,9 +352,7 @@ class PipelineRun {
     // A transaction that could not take the writer lock has no changes, and continues as in SQLite.
     is_transaction_failed_ |=
         is_rolled_back || (!was_autocommit && is_temporary && code != StatusCode::kBusy);
-    if (!failure_.ok()) return;
-    failure_ = error.ToStatus();
-    session_.RefuseWrites(GetWriteRefusal());
+    if (context_.RecordFailure(error.ToStatus())) session_.RefuseCommits();
   }
 
   Status AddRow(sqlite3_stmt* row, StatementOutcome& outcome) {
@@ -418,8 +408,8 @@ class PipelineRun {
 
   // Keeps a client from repeating what is saved, and tells it how much that is.
   void ReplaceRetryableErrors() {
-    if (!outcome_.may_have_committed) return;
-    const bool is_unknown = failure_.code() == StatusCode::kCommitUnknown;
+    if (!context_.commits.MayHaveCommitted()) return;
+    const bool is_unknown = context_.GetFailure().code() == StatusCode::kCommitUnknown;
     for (StatementOutcome& outcome : outcome_.statements) {
       if (!outcome.error) continue;
       ApiError& error = *outcome.error;
@@ -444,12 +434,12 @@ class PipelineRun {
 
   const Pipeline& pipeline_;
   SqlSession& session_;
+  RequestContext& context_;
   const ExecutionOptions& options_;
   const std::vector<bool> precedes_write_;
   const size_t last_write_index_;
   PipelineOutcome outcome_;
   std::vector<CommitPoint> commits_;    // Saved or deferred. After EndRequest, only the saved ones.
-  Status failure_;                      // The error after which the pipeline saves nothing more.
   bool is_transaction_failed_ = false;  // Until the client's COMMIT or ROLLBACK.
   uint32_t error_count_ = 0;
   std::optional<Status> page_limit_status_;
@@ -460,8 +450,8 @@ class PipelineRun {
 }  // namespace
 
 Result<PipelineOutcome> ExecutePipeline(const Pipeline& pipeline, SqlSession& session,
-                                        const ExecutionOptions& options) {
-  return PipelineRun(pipeline, session, options).Run();
+                                        RequestContext& context, const ExecutionOptions& options) {
+  return PipelineRun(pipeline, session, context, options).Run();
 }
 
 }  // namespace coldpage

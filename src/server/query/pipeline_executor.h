@@ -26,20 +26,12 @@ struct PipelineOutcome {
   size_t executed_request_count = 0;         // The other requests follow a close.
   bool is_stream_closed = false;
   bool has_failed_transaction = false;  // The client has not ended it, so the stream is closed.
-  // A commit was saved or has an unknown outcome, so the pipeline must not run again.
-  bool may_have_committed = false;
   SchemaChanges schema_changes;
 };
 
 struct ExecutionOptions {
-  bool allows_writes = true;
-  bool allows_commit = true;                 // See RequestOptions.
-  std::optional<uint64_t> token_issue_time;  // See RequestOptions.
-  const SqlLimits* sql_limits = nullptr;     // Optional.
-  Duration upgrade_lock_timeout{0};          // See RequestOptions.
+  Duration upgrade_lock_timeout{0};  // See RequestOptions.
   std::shared_ptr<QueryTrace> trace;
-  ProgressCheck check_progress;                  // See SqlSession::BeginRequest.
-  std::function<Status()> check_index_progress;  // See RequestOptions.
   MemoryAccount* result_account = nullptr;
   TrackedRequest* tracked_request = nullptr;               // Optional.
   RowConsumer consume_row;                                 // If set, the outcome has no rows.
@@ -56,6 +48,6 @@ struct ExecutionOptions {
 //
 // After an error the caller must close the session. Nothing was saved, unless it is kCommitUnknown.
 Result<PipelineOutcome> ExecutePipeline(const Pipeline& pipeline, SqlSession& session,
-                                        const ExecutionOptions& options);
+                                        RequestContext& context, const ExecutionOptions& options);
 
 }  // namespace coldpage

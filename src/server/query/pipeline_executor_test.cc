@@ -13,6 +13,25 @@ namespace {
 using testing::ElementsAre;
 
 // Each test runs pipelines on a node that owns the table t(body).
+struct RunOptions {
+  bool allows_commit = true;
+  std::function<Status(bool)> check_progress = [](bool) { return Status(); };
+  TrackedRequest* tracked_request = nullptr;
+};
+
+class FunctionMonitor final : public ProgressMonitor {
+ public:
+  explicit FunctionMonitor(const RunOptions& options) : options_(options) {}
+
+  Status CheckProgress(Phase phase) override {
+    return phase == Phase::kCheckingIndexes ? Status()
+                                            : options_.check_progress(phase == Phase::kStepping);
+  }
+
+ private:
+  const RunOptions& options_;
+};
+
 class PipelineExecutorTest : public VfsTest {
  protected:
   using Json = nlohmann::json;
@@ -62,15 +81,21 @@ class PipelineExecutorTest : public VfsTest {
 
   // Returns the code of each statement, followed by its saved position if it has one.
   Result<Summaries> RunPipeline(const std::vector<Json>& requests, SqlSession& session,
-                                ExecutionOptions options) {
+                                const RunOptions& options) {
     std::string body = Json{{"requests", requests}}.dump();
     ASSIGN_OR_RETURN(Pipeline pipeline, ParsePipeline(body, false));
     MemoryAccount account(budget_, kName);
     StoredSql stored_sql;
     RETURN_IF_ERROR(ResolveStoredSql(pipeline, stored_sql, account));
-    options.result_account = &account;
-    if (!options.check_progress) options.check_progress = [](bool) { return Status(); };
-    ASSIGN_OR_RETURN(const PipelineOutcome outcome, ExecutePipeline(pipeline, session, options));
+    FunctionMonitor monitor(options);
+    RequestContext context;
+    context.permissions.allows_commit = options.allows_commit;
+    context.SetProgressMonitor(&monitor);
+    const Result<PipelineOutcome> result =
+        ExecutePipeline(pipeline, session, context,
+                        {.result_account = &account, .tracked_request = options.tracked_request});
+    last_commits_ = context.commits;
+    ASSIGN_OR_RETURN(const PipelineOutcome outcome, result);
     Summaries summaries;
     for (const StatementOutcome& statement : outcome.statements) {
       std::string& summary = summaries.emplace_back(statement.is_skipped ? "skipped" : "OK");
@@ -82,16 +107,16 @@ class PipelineExecutorTest : public VfsTest {
     }
     return summaries;
   }
-  Result<Summaries> RunPipeline(const std::vector<Json>& requests, ExecutionOptions options = {}) {
-    return RunPipeline(requests, *session_, std::move(options));
+  Result<Summaries> RunPipeline(const std::vector<Json>& requests, const RunOptions& options = {}) {
+    return RunPipeline(requests, *session_, options);
   }
-  Summaries GetSummaries(const std::vector<Json>& requests, ExecutionOptions options = {}) {
-    return GetValueOrThrow(RunPipeline(requests, std::move(options)));
+  Summaries GetSummaries(const std::vector<Json>& requests, const RunOptions& options = {}) {
+    return GetValueOrThrow(RunPipeline(requests, options));
   }
 
   // Calls each hook before the SQL statement with its index. These statements are too short for
   // any other progress check.
-  static ExecutionOptions MakeHooks(std::map<int, std::function<void()>> hooks) {
+  static RunOptions MakeHooks(std::map<int, std::function<void()>> hooks) {
     return {.check_progress = [hooks = std::move(hooks), index = 0](bool) mutable {
       if (const auto hook = hooks.find(index++); hook != hooks.end()) hook->second();
       return Status();
@@ -119,13 +144,13 @@ class PipelineExecutorTest : public VfsTest {
     store_->ReleaseHeldRequests();
     other_client_.join();
   }
-  ExecutionOptions MakeRefusedCommitHooks(int queue_index, int refusal_index) {
+  RunOptions MakeRefusedCommitHooks(int queue_index, int refusal_index) {
     return MakeHooks({{queue_index, [this] { QueueCommit(); }},
                       {refusal_index, [this] { RefuseQueuedCommit(); }}});
   }
 
   // Another client holds the writer lock during the statement with `index`.
-  ExecutionOptions MakeLockHooks(int index) {
+  RunOptions MakeLockHooks(int index) {
     const auto take_lock = [this] {
       lock_holder_ = OpenSession();
       EXPECT_OK(RunPipeline({MakeExecute("BEGIN IMMEDIATE")}, *lock_holder_, {}));
@@ -139,6 +164,7 @@ class PipelineExecutorTest : public VfsTest {
   MemoryBudget budget_{32 * kMiB};
   Engine* node_ = &CreateEngine({.lease = LeaseOptions{.node_id = "node"}});
   std::unique_ptr<SqlSession> session_;
+  CommitState last_commits_;  // Of the last pipeline.
   std::unique_ptr<SqlSession> lock_holder_;
   std::jthread other_client_;
 };
@@ -226,7 +252,7 @@ TEST_F(PipelineExecutorTest, SqlErrorInSequenceNamesSavedStatements) {
 class DeferredCommitTest : public PipelineExecutorTest {
  protected:
   // `faults` apply to the manifest writes in order, and the last one to all later writes.
-  ExecutionOptions HoldFirstWrite(int last_statement_index, std::vector<StoreFault> faults = {{}}) {
+  RunOptions HoldFirstWrite(int last_statement_index, std::vector<StoreFault> faults = {{}}) {
     store_->SetFaultHook([this, faults = std::move(faults)](const StoreRequest& request) {
       if (request.method != StoreMethod::kPut || request.key != GetManifestKey(kName)) {
         return StoreFault();
@@ -237,12 +263,11 @@ class DeferredCommitTest : public PipelineExecutorTest {
       return fault;
     });
     write_count_ = 0;
-    ExecutionOptions options =
-        MakeHooks({{1, [this] { EXPECT_TRUE(store_->WaitForHeldRequests(1)); }},
-                   {last_statement_index, [this] {
-                      if (before_release_) std::jthread(before_release_).join();
-                      store_->ReleaseHeldRequests();
-                    }}});
+    RunOptions options = MakeHooks({{1, [this] { EXPECT_TRUE(store_->WaitForHeldRequests(1)); }},
+                                    {last_statement_index, [this] {
+                                       if (before_release_) std::jthread(before_release_).join();
+                                       store_->ReleaseHeldRequests();
+                                     }}});
     request_ = {.identity = {.id = {kFutureRequestTime, GetSystemRuntime().GenerateRandom()}}};
     options.tracked_request = &request_;
     return options;
@@ -279,7 +304,7 @@ TEST_F(DeferredCommitTest, EachRequestTypeSharesManifestWrites) {
        {executes, std::vector(1, MakeBatch(statements)), std::vector(1, sequence)}) {
     EXPECT_THAT(GetSummaries(requests, HoldFirstWrite(kInsertCount)), testing::Each("OK"));
     EXPECT_EQ(write_count_, 2);
-    EXPECT_TRUE(request_.is_last_commit_saved);
+    EXPECT_TRUE(last_commits_.IsLastCommitSaved());
   }
   EXPECT_EQ(ReadRecordedStatementCount(), kInsertCount);
   EXPECT_EQ(QueryCold("SELECT count(*) FROM t"), std::to_string(3 * kInsertCount));
@@ -301,8 +326,8 @@ TEST_F(DeferredCommitTest, RefusedSharedWriteReplacesResultsAndConditions) {
       ElementsAre("OK", "PERMISSION_DENIED 0:1", "skipped", "skipped", "PERMISSION_DENIED 0:1"));
   EXPECT_EQ(ReadSavedRows(), "a");
   EXPECT_EQ(ReadRecordedStatementCount(), 1);
-  EXPECT_TRUE(request_.may_have_committed);
-  EXPECT_FALSE(request_.is_last_commit_saved);
+  EXPECT_TRUE(last_commits_.MayHaveCommitted());
+  EXPECT_FALSE(last_commits_.IsLastCommitSaved());
 }
 
 TEST_F(DeferredCommitTest, SqlErrorNamesOnlySavedCommits) {
@@ -316,7 +341,7 @@ TEST_F(DeferredCommitTest, SqlErrorNamesOnlySavedCommits) {
 TEST_F(DeferredCommitTest, RefusedFirstWriteFailsTheWholeRequest) {
   const Json sequence = MakeSequence("CREATE TABLE u(x);" + MakeInsert("a") + MakeInsert("b"));
   EXPECT_STATUS(RunPipeline({sequence}, HoldFirstWrite(2, {refusal_, {}})), kPermissionDenied);
-  EXPECT_FALSE(request_.may_have_committed);
+  EXPECT_FALSE(last_commits_.MayHaveCommitted());
   EXPECT_EQ(ReadRecordedStatementCount(), 0);
   session_ = OpenSession();
   EXPECT_THAT(GetSummaries({sequence}, {.tracked_request = &request_}), ElementsAre("OK"));
@@ -328,7 +353,7 @@ TEST_F(DeferredCommitTest, TakeoverFencesAllDeferredCommits) {
   before_release_ = [this] { RunSql(Open().get(), MakeInsert("other")); };
   const Json sequence = MakeSequence(MakeInsert("a") + MakeInsert("b") + MakeInsert("c"));
   EXPECT_STATUS(RunPipeline({sequence}, HoldFirstWrite(2)), kFenced);
-  EXPECT_FALSE(request_.may_have_committed);
+  EXPECT_FALSE(last_commits_.MayHaveCommitted());
   EXPECT_EQ(ReadSavedRows(), "other");
 }
 

@@ -2,7 +2,7 @@
 
 #include "db/engine/request_tracking.h"
 #include "db/engine/settings.h"
-#include "server/query/query_runner.h"
+#include "server/query/query.h"
 #include "server/query/request_identity.h"
 #include "util/checksum.h"
 
@@ -16,13 +16,15 @@ uint32_t GetBodyHash(const RequestIdentity& identity) {
   return identity.key ? identity.key->body_hash : 0;
 }
 
-uint64_t GetIssueTime(const Query& query) { return query.token_issue_time.value_or(UINT64_MAX); }
+uint64_t GetIssueTime(const Query& query) {
+  return query.context.permissions.token_issue_time.value_or(UINT64_MAX);
+}
 
 uint64_t HashSqlLimits(const Query& query) {
-  if (!query.sql_limits) return 0;
-  if (!query.sql_limits->tables) return 1;
+  if (!query.context.permissions.sql_limits) return 0;
+  if (!query.context.permissions.sql_limits->tables) return 1;
   uint64_t hash = 2;
-  for (const auto& [name, is_writable] : *query.sql_limits->tables) {
+  for (const auto& [name, is_writable] : *query.context.permissions.sql_limits->tables) {
     hash = ComputeChecksum(name, hash + (is_writable ? 1 : 0));
   }
   return hash;
@@ -68,6 +70,7 @@ RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& st
       streams_(streams),
       quarantine_(quarantine),
       query_(query),
+      commits_(query.context.commits),
       lock_timeout_(lock_timeout),
       request_{*query.identity},
       id_key_(request_.identity.id.nonce, query.database_name),
@@ -76,18 +79,20 @@ RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& st
       shared_reply_key_(shared_key_.first ^ GetBodyHash(request_.identity), query.database_name) {}
 
 Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpResponse>()>& run_query) {
-  Result<ReplyCache::KeyLock> lock = replies_.LockKey(shared_key_, query_.is_client_disconnected);
+  Result<ReplyCache::KeyLock> lock =
+      replies_.LockKey(shared_key_, query_.context.is_client_disconnected);
   if (!lock.ok()) return Status(StatusCode::kCommitUnknown, lock.status().message());
   if (std::optional<HttpResponse> reply = FindCachedReply()) {
     RETURN_IF_ERROR(CheckToken());
     return *std::move(reply);
   }
 
-  Result<HttpResponse> response = query_.allows_writes ? RunUnlessRecorded(run_query) : run_query();
+  Result<HttpResponse> response =
+      query_.context.permissions.allows_writes ? RunUnlessRecorded(run_query) : run_query();
   const bool has_results = response.ok() && response->status_code == 200;
   if (has_results && IsReplyFinal() && response->body.size() <= ReplyCache::kMaxReplyBytes) {
     // After an error, the records decide the reply to a repetition.
-    const bool is_shared = request_.is_last_commit_saved ||
+    const bool is_shared = commits_.IsLastCommitSaved() ||
                            (request_.has_final_reply && first_error_code_ == StatusCode::kOk);
     replies_.AddReply(
         is_shared ? shared_reply_key_ : id_key_,
@@ -106,20 +111,21 @@ Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpRespons
 
 Result<HttpResponse> RequestCopy::WaitForCachedReply() {
   ASSIGN_OR_RETURN(const ReplyCache::KeyLock lock,
-                   replies_.LockKey(shared_key_, query_.is_client_disconnected));
+                   replies_.LockKey(shared_key_, query_.context.is_client_disconnected));
   if (std::optional<HttpResponse> reply = FindCachedReply()) return *std::move(reply);
   return Status(StatusCode::kNotFound, "this node has no reply for the request's id");
 }
 
 Status RequestCopy::CheckToken() const {
   if (request_.identity.is_resent) return {};
-  return CheckTokenIsNotRevoked(engine_, query_.database_name, query_.token_issue_time,
+  return CheckTokenIsNotRevoked(engine_, query_.database_name,
+                                query_.context.permissions.token_issue_time,
                                 /*needs_current_manifest=*/true);
 }
 
 std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
   std::optional<ReplyCache::Reply> reply = replies_.FindReply(id_key_);
-  if (!reply && request_.identity.key && query_.allows_writes) {
+  if (!reply && request_.identity.key && query_.context.permissions.allows_writes) {
     reply = replies_.FindReply(shared_reply_key_);
   }
   // Another token can be for an earlier or later database of the same name, or allow other tables.
@@ -133,7 +139,7 @@ std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
 
 bool RequestCopy::IsCancelled() {
   if (is_abandoned_) return true;
-  if (!query_.is_client_disconnected()) return false;
+  if (!query_.context.is_client_disconnected()) return false;
   if (!query_.may_be_resent) return true;
   const TimePoint now = GetSystemRuntime().GetTime();
   TimePoint disconnect_time = kNoDeadline;
@@ -157,7 +163,7 @@ Status RequestCopy::MakeCancellationError() const {
 
 bool RequestCopy::IsReplyFinal() const {
   // After a store error, an isolated node sends a detached stream to another node.
-  return request_.has_saved_commit || request_.has_final_reply || request_.identity.is_resent ||
+  return commits_.HasSavedCommit() || request_.has_final_reply || request_.identity.is_resent ||
          query_.pipeline.baton || (query_.is_detached_stream && !query_.has_store_error);
 }
 
@@ -173,11 +179,11 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
   }
   const StatusCode code = response.status().code();
   const bool is_routed_again = code == StatusCode::kFenced && !query_.pipeline.baton;
-  if (request_.identity.is_resent && request_.may_have_committed && !request_.has_saved_commit) {
+  if (request_.identity.is_resent && commits_.MayHaveCommitted() && !commits_.HasSavedCommit()) {
     // If that commit is refused, another copy can run all statements, with other results.
     return Status(StatusCode::kCommitUnknown, "a copy of the request may or may not be saved");
   }
-  if (request_.may_have_committed || is_routed_again) return response;
+  if (commits_.MayHaveCommitted() || is_routed_again) return response;
 
   if (!settlement_ && is_abandoned_) settlement_ = MakeCancellationError();
   if (!settlement_) settlement_ = SettleRecord(code, /*session=*/nullptr);
@@ -192,13 +198,13 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
 }
 
 void RequestCopy::IgnoreKey() {
-  if (request_.may_have_committed) return;
+  if (commits_.MayHaveCommitted()) return;
   request_.identity.key.reset();
   if (IsKeyReused()) request_.lookup = {};
 }
 
 Status RequestCopy::ConfirmOutcome(const PipelineOutcome& outcome, const SqlSession& session) {
-  if (request_.may_have_committed || !query_.allows_writes) return {};
+  if (commits_.MayHaveCommitted() || !query_.context.permissions.allows_writes) return {};
   if (is_abandoned_) return MakeCancellationError();
   settlement_ = SettleRecord(FindFirstErrorCode(outcome), &session);
   RETURN_IF_ERROR(*settlement_);

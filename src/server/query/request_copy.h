@@ -67,6 +67,7 @@ class RequestCopy {
   StreamRegistry& streams_;
   const DatabaseQuarantine& quarantine_;
   const Query& query_;
+  const CommitState& commits_;
   const Duration lock_timeout_;
   TrackedRequest request_;
   const ReplyCache::Key id_key_;

@@ -109,22 +109,20 @@ Status SqlSession::OpenConnection() {
   return {};
 }
 
-Status SqlSession::BeginRequest(const RequestOptions& options,
-                                const ProgressCheck& check_progress) {
+Status SqlSession::BeginRequest(const RequestOptions& options, const RequestContext& context) {
   account_scope_.emplace(account_, [this] { FailStatement(account_.GetLastError()); });
   request_ = &options;
   has_stepped_ = false;
   request_start_time_ = engine_.GetRuntime().GetTime();
-  write_refusal_ = {};
-  check_progress_ = &check_progress;
+  context_ = &context;
   // The connection refreshes its schema only outside a transaction, so an empty one begins again.
   const bool has_empty_transaction = HasEmptyTransaction() && IsStreamPortable();
   if (has_empty_transaction) RETURN_IF_ERROR(RunInternalSql("ROLLBACK"));
   const auto begin_request = [&]() -> Status {
     Status status = connection_->BeginRequest(options);
     // A stopped wait for the store does not know its reason.
-    if (status.code() == StatusCode::kCancelled && check_progress) {
-      RETURN_IF_ERROR(check_progress(/*is_stepping=*/false));
+    if (status.code() == StatusCode::kCancelled) {
+      RETURN_IF_ERROR(context.CheckProgress(ProgressMonitor::Phase::kWaiting));
     }
     return status;
   };
@@ -171,7 +169,7 @@ void SqlSession::DetectOutdatedStatistics() {
 }
 
 Status SqlSession::EndRequest() {
-  check_progress_ = nullptr;
+  context_ = nullptr;
   request_ = nullptr;
   sandbox_.SetHasSqlLimits(false);
   ValidateStatementCache();  // A request that continues this transaction selects no version.
@@ -182,11 +180,6 @@ Status SqlSession::EndRequest() {
   account_scope_.reset();
   statement_error_ = {};
   return status;
-}
-
-void SqlSession::RefuseWrites(const Status& reason) {
-  write_refusal_ = reason;
-  connection_->RefuseCommits(reason);
 }
 
 void SqlSession::FailStatement(const Status& reason) {
@@ -243,15 +236,16 @@ void SqlSession::UpdateReader() {
 }
 
 void SqlSession::CheckProgress(bool is_stepping) {
-  if (IsInterrupted() || check_progress_ == nullptr) return;
-  interruption_ = (*check_progress_)(is_stepping);
+  if (IsInterrupted() || context_ == nullptr) return;
+  interruption_ = context_->CheckProgress(is_stepping ? ProgressMonitor::Phase::kStepping
+                                                      : ProgressMonitor::Phase::kWaiting);
   if (IsInterrupted()) FailStatement(interruption_);
 }
 
 bool SqlSession::HandleProgress() {
   // SQLite also calls the handler after a statement has committed, and would report it as failed.
   const bool has_halted = running_statement_ != nullptr && !sqlite3_stmt_busy(running_statement_);
-  if (check_progress_ == nullptr || has_halted) return false;
+  if (context_ == nullptr || has_halted) return false;
   if (row_counter_) row_counter_->CollectSteps();
   CheckProgress(has_stepped_);
   if (running_statement_ != nullptr && !IsInterrupted() &&
@@ -506,22 +500,21 @@ std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
   if (is_read_only_transaction_) {
     return ApiError{"SQLITE_READONLY", "attempt to write in a READONLY transaction"};
   }
-  if (!request_->allows_writes) {
+  if (!context_->permissions.allows_writes) {
     return ApiError{"SQLITE_READONLY", "attempt to write with a read-only token"};
   }
-  if (!write_refusal_.ok()) return ToStatementError(write_refusal_);
+  if (!context_->GetFailure().ok()) return ToStatementError(context_->GetWriteRefusal());
   if (has_undetected_rollback_) return MakeClosedTransactionError();
   return std::nullopt;
 }
 
 StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
   const ChangeCounts counts = GetChangeCounts(handle_);
-  TrackedRequest* const tracked = request_->tracked_request;
-  const SavedPosition position = tracked ? std::exchange(tracked->position, {}) : SavedPosition();
-  const int result_code = ProtectMigrationIds(statement);
-  if (tracked) tracked->position = position;
-  SetChangeCounts(handle_, counts);
   // That commit is harmless to repeat, so it does not count as one of the request.
+  const WriterSession writer = std::exchange(vfs_session_->GetWriterSession(), {});
+  const int result_code = ProtectMigrationIds(statement);
+  vfs_session_->GetWriterSession() = writer;
+  SetChangeCounts(handle_, counts);
   const bool is_unknown = connection_->TakeCommitOutcome() == CommitOutcome::kUnknown;
   if (result_code == SQLITE_OK) return {};
   return {MakeSqliteError(result_code),
@@ -531,7 +524,7 @@ StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
 // Also called before a statement is prepared: a virtual table reads the database when it connects,
 // which starts a deferred transaction.
 void SqlSession::SelectStatement(const StatementCall& call, bool is_write) {
-  sandbox_.SetHasSqlLimits(call.sql_limits != nullptr);
+  sandbox_.SetHasSqlLimits(GetSqlLimits() != nullptr);
   connection_->SetCurrentStatement(
       call.index, is_write || (call.precedes_write && !IsAutocommit() && !CheckWriteIsAllowed()));
 }
@@ -557,7 +550,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   if (is_write) {
     if (auto refusal = CheckWriteIsAllowed()) return {std::move(refusal)};
-    if (call.sql_limits != nullptr && !prepared.is_dml && !prepared.actions.begins_transaction) {
+    if (GetSqlLimits() != nullptr && !prepared.is_dml && !prepared.actions.begins_transaction) {
       return {ApiError{"SQLITE_AUTH",
                        "the token allows no other writes than INSERT, UPDATE and DELETE"}};
     }
@@ -635,11 +628,10 @@ Status SqlSession::UpdateColumns(PreparedStatement& prepared, const SizeReserver
   return {};
 }
 
-std::optional<ApiError> SqlSession::CheckTableLimits(const StatementCall& call,
-                                                     PreparedStatement& prepared) {
-  if (call.sql_limits == nullptr) return std::nullopt;
+std::optional<ApiError> SqlSession::CheckTableLimits(PreparedStatement& prepared) {
+  if (GetSqlLimits() == nullptr) return std::nullopt;
   const Status status =
-      table_checker_.CheckStatement(prepared.handle.get(), *call.sql_limits, prepared.tables);
+      table_checker_.CheckStatement(prepared.handle.get(), *GetSqlLimits(), prepared.tables);
   if (status.ok()) return std::nullopt;
   ApiError error = status.code() == StatusCode::kIoError || HasStatementFailed()
                        ? MakeSqliteError(sqlite3_errcode(handle_))
@@ -653,14 +645,14 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
                                                      std::string_view& remaining_sql) {
   StatementResult result;
   const size_t remaining_size = remaining_sql.size();
-  TrackedRequest* const tracked = request_->tracked_request;
+  TrackedRequest* const tracked = request_->writer.request;
   const size_t next_number = tracked ? tracked->position.statement_count + 1 : 0;
   const StatementCallbacks callbacks{
       [&](sqlite3_stmt* statement) {
         if (tracked && remaining_sql.size() != remaining_size) {
           tracked->position.statement_count = next_number;
         }
-        result = {CheckTableLimits(call, prepared)};
+        result = {CheckTableLimits(prepared)};
         if (!result.error) result = StepToEnd(statement, prepared.row_count_plan, call.consume_row);
         return !result.error;
       },
@@ -689,7 +681,7 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
   RowCounter& row_counter = row_counter_.emplace(statement, row_count_plan);
   has_stepped_ = true;
   std::optional<ConstraintObserver> constraint_observer;
-  if (TrackedRequest* const tracked = request_->tracked_request) {
+  if (TrackedRequest* const tracked = request_->writer.request) {
     constraint_observer.emplace(statement, tracked->position.error_count);
   }
   Status consumed;

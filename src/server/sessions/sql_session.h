@@ -10,6 +10,7 @@
 #include "server/api/statement_codec.h"
 #include "server/sessions/baton.h"
 #include "server/sessions/reader_snapshots.h"
+#include "server/sessions/request_context.h"
 #include "server/sessions/sandbox.h"
 #include "server/sessions/sqlite_account.h"
 #include "server/sessions/statement_cache.h"
@@ -30,19 +31,15 @@ struct SessionOptions {
 // Called for each row. After an error the statement is aborted, and its changes are rolled back.
 using RowConsumer = std::function<Status(sqlite3_stmt*)>;
 
-// `is_stepping` is false before the first statement of a request has started.
-using ProgressCheck = std::function<Status(bool is_stepping)>;
-
 struct StatementCall {
   size_t index = 0;                     // In RequestOptions::statements.
   bool precedes_write = false;          // This or a later statement of the transaction writes.
-  bool client_detects_rollback = true;  // See Pipeline.
+  bool client_detects_rollback = true;  // See ClientProfile.
   // If false, the client considers its transaction open after a failed COMMIT.
   bool client_detects_commit_rollback = true;
-  bool defers_commit = false;             // See Connection::SetDefersNextCommit.
-  const SqlLimits* sql_limits = nullptr;  // Optional.
-  RowConsumer consume_row;                // Optional.
-  SizeReserver reserve_bytes;             // Optional. For the JSON of the columns.
+  bool defers_commit = false;  // See Connection::SetDefersNextCommit.
+  RowConsumer consume_row;     // Optional.
+  SizeReserver reserve_bytes;  // Optional. For the JSON of the columns.
 };
 
 struct StatementSummary {
@@ -71,9 +68,9 @@ class SqlSession {
                                                   const SessionOptions& options,
                                                   MemoryBudget& budget);
 
-  // `check_progress` is called periodically while SQL runs, and may block. After its first error,
-  // the running statement and all later ones fail. Both arguments must be valid until EndRequest.
-  Status BeginRequest(const RequestOptions& options, const ProgressCheck& check_progress);
+  // The progress of `context` is checked periodically while SQL runs. After its first error, the
+  // running statement and all later ones fail. Both arguments must be valid until EndRequest.
+  Status BeginRequest(const RequestOptions& options, const RequestContext& context);
   // Required after every BeginRequest, also a failed one. See Connection::EndRequest.
   Status EndRequest();
 
@@ -83,8 +80,8 @@ class SqlSession {
   std::optional<StatementResult> ExecuteNext(const StatementCall& call, std::string_view& sql);
   std::optional<ApiError> Describe(size_t statement_index, std::string& description_json,
                                    const SizeReserver& reserve_bytes = nullptr);
-  // Makes every later write and commit of this request fail with `reason`.
-  void RefuseWrites(const Status& reason);
+  // Call it after the failure of the request's context, which already refuses write statements.
+  void RefuseCommits() { connection_->RefuseCommits(context_->GetWriteRefusal()); }
 
   // Returns the rows of the statements since the last call.
   RowCounts TakeRowCounts() { return std::exchange(row_counts_, {}); }
@@ -132,6 +129,7 @@ class SqlSession {
   SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
              MemoryBudget& budget);
 
+  const SqlLimits* GetSqlLimits() const { return context_->permissions.sql_limits.get(); }
   bool HasEmptyTransaction() const;
   // Replaces `connection_`, which stays as it is after an error.
   Status OpenConnection();
@@ -151,7 +149,7 @@ class SqlSession {
   StatementResult StepWithForeignKeyPolicy(const StatementCall& call, PreparedStatement& prepared,
                                            std::string_view& remaining_sql);
   // Call it directly before StepToEnd, since ForeignKeyPolicy can change which actions run.
-  std::optional<ApiError> CheckTableLimits(const StatementCall& call, PreparedStatement& prepared);
+  std::optional<ApiError> CheckTableLimits(PreparedStatement& prepared);
   StatementResult StepToEnd(sqlite3_stmt* statement, const RowCountPlan& row_count_plan,
                             const RowConsumer& consume_row);
   // Encodes the columns of `prepared`, unless they are current.
@@ -219,7 +217,7 @@ class SqlSession {
   // The state of the current request.
   std::optional<ScopedSqliteAccount> account_scope_;
   const RequestOptions* request_ = nullptr;
-  const ProgressCheck* check_progress_ = nullptr;
+  const RequestContext* context_ = nullptr;
   sqlite3_stmt* running_statement_ = nullptr;
   std::optional<RowCounter> row_counter_;  // Of `running_statement_`.
   RowCounts row_counts_;
@@ -227,7 +225,6 @@ class SqlSession {
   TimePoint request_start_time_;
   Status interruption_;
   Status statement_error_;  // See FailStatement.
-  Status write_refusal_;
 };
 
 }  // namespace coldpage

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "btree/database_header.h"
-
 namespace coldpage {
 namespace {
 
@@ -31,12 +29,8 @@ void StatementCache::AddStatement(const std::string& sql, PreparedStatement stat
 
 void StatementCache::SelectVersion(const DatabaseVersion& version) {
   if (!version.snapshot || std::exchange(state_id_, version.state_id) == version.state_id) return;
-  const Result<DatabaseHeader> header =
-      ParseDatabaseHeader(version.snapshot->FindResidentPage(1).view());
-  is_invalid_ |=
-      !header.ok() || schema_cookie_ != header->schema_cookie || lineage_id_ != version.lineage_id;
-  schema_cookie_ = header.ok() ? std::optional(header->schema_cookie) : std::nullopt;
-  lineage_id_ = version.lineage_id;
+  const std::optional<SchemaId> previous_id = std::exchange(schema_id_, FindSchemaId(version));
+  is_invalid_ |= !schema_id_ || schema_id_ != previous_id;
 }
 
 }  // namespace coldpage

@@ -8,6 +8,7 @@
 #include "execution/statement_actions.h"
 #include "server/sessions/row_counter.h"
 #include "util/sqlite_api.h"
+#include "vfs/checks/schema_cache.h"
 
 namespace coldpage {
 
@@ -48,8 +49,7 @@ class StatementCache {
   uint64_t use_count_ = 0;
   bool is_invalid_ = false;
   std::optional<uint64_t> state_id_;
-  uint64_t lineage_id_ = 0;
-  std::optional<uint32_t> schema_cookie_;  // Empty if the version's first page was not resident.
+  std::optional<SchemaId> schema_id_;
 };
 
 }  // namespace coldpage

@@ -10,17 +10,6 @@
 namespace coldpage {
 namespace {
 
-// A malformed tree counts as absent, so that it does not block commits to other tables.
-Result<uint32_t> IgnoreCorruption(const auto& read, PageSource& pages, const auto& argument) {
-  return ReadUnlessMalformed(pages, [&](PageSource& source) { return read(source, argument); });
-}
-
-Result<PageNumber> ReadMigrationRootPage(PageSource& pages, const DatabaseHeader& header) {
-  ASSIGN_OR_RETURN(const auto entries, ReadSchema(pages, header));
-  const auto entry = std::ranges::find(entries, kMigrationTableName, &SchemaEntry::name);
-  return entry == entries.end() ? 0 : entry->root_page;
-}
-
 Result<uint32_t> CountTreeRows(PageSource& pages, PageNumber root_page) {
   if (root_page == 0) return 0U;
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
@@ -36,6 +25,12 @@ Result<uint32_t> CountTreeRows(PageSource& pages, PageNumber root_page) {
     if (page) row_count += page->GetCellCount();
   }
   return row_count;
+}
+
+// A malformed tree counts as absent, so that it does not block commits to other tables.
+Result<uint32_t> CountMigrations(PageSource& pages, PageNumber root_page) {
+  return ReadUnlessMalformed(pages,
+                             [&](PageSource& source) { return CountTreeRows(source, root_page); });
 }
 
 Status WriteExpectedMigrationCount(WriteBuffer& changes, uint32_t count) {
@@ -58,29 +53,19 @@ Result<uint32_t> ReadExpectedMigrationCount(PageSource& pages) {
                                                : 0U;
 }
 
-Result<PageNumber> MigrationCounter::FindRootPage(PageSource& pages) {
-  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
-  if (schema_cookie_ != header.schema_cookie) {
-    ASSIGN_OR_RETURN(root_page_, IgnoreCorruption(ReadMigrationRootPage, pages, header));
-    schema_cookie_ = header.schema_cookie;
-  }
-  return root_page_;
-}
-
-Status MigrationCounter::UpdateHeader(const DatabaseVersion& base, WriteBuffer& changes) {
+Status UpdateMigrationCount(const CommitSchemas& schemas, const DatabaseVersion& base,
+                            WriteBuffer& changes) {
   if (base.snapshot->GetPageCount() == 0 || changes.GetPageCount() == 0) return {};
-  if (std::exchange(lineage_id_, base.lineage_id) != base.lineage_id) schema_cookie_.reset();
   const std::unique_ptr<PageSource> base_pages = CreatePageSource(base.snapshot, {});
   // The count comes from the base, since VACUUM clears it and SQLite's cached page 1 can lack it.
   ASSIGN_OR_RETURN(uint32_t expected_count, ReadExpectedMigrationCount(*base_pages));
-  ASSIGN_OR_RETURN(const PageNumber base_root, FindRootPage(*base_pages));
+  const PageNumber base_root = schemas.base->migration_root_page;
   if (base_root == 0 && expected_count == 0) return {};
-  ASSIGN_OR_RETURN(const PageNumber new_root, FindRootPage(changes));
+  const PageNumber new_root = schemas.next->migration_root_page;
   // Counting can need store requests, so it is skipped while the root page is unchanged.
   if (new_root != base_root || std::ranges::binary_search(changes.ListChangedPages(), new_root)) {
-    ASSIGN_OR_RETURN(const uint32_t base_count,
-                     IgnoreCorruption(CountTreeRows, *base_pages, base_root));
-    ASSIGN_OR_RETURN(const uint32_t new_count, IgnoreCorruption(CountTreeRows, changes, new_root));
+    ASSIGN_OR_RETURN(const uint32_t base_count, CountMigrations(*base_pages, base_root));
+    ASSIGN_OR_RETURN(const uint32_t new_count, CountMigrations(changes, new_root));
     expected_count = std::max(expected_count, base_count);
     if (new_count >= expected_count) expected_count = 0;
   }

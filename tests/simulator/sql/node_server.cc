@@ -120,7 +120,7 @@ class NodeServer {
   void RunMaintenance() {
     is_serving_ = engine_.GetStats().has_valid_lease && !process_.IsStopping();
     membership_.SetSuspected(membership_.GetLocalMember().node_id, !is_serving_);
-    runner_.CloseExpiredStreams();
+    runner_.GetStreamManager().CloseExpiredStreams();
     runner_.GetSessions().CloseExpiredSessions();
     process_.GetRuntime().SleepFor(kMaintenanceInterval);
   }

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "db/manifest/request_records.h"
+#include "server/query/pipeline_executor.h"
+
+namespace coldpage {
+
+// A client's request, as far as it has been checked.
+struct Query {
+  // Replaces a stateless baton by `stream_state`, after which the query is a new stream.
+  void ResolveStatelessBaton() {
+    if (!pipeline.baton) return;
+    if (const auto state = DecodeStatelessBaton(*pipeline.baton, database_name)) {
+      stream_state = *state;
+      pipeline.baton.reset();
+    }
+  }
+
+  std::string database_name;
+  RequestContext context;
+  Pipeline pipeline;
+  uint64_t fingerprint = 0;          // See ComputeRequestFingerprint.
+  StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.
+  PortableStreamState stream_state;  // With which a new stream starts.
+  bool is_detached_stream = false;   // See StreamManager::DetachStream.
+  bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
+  bool has_local_stream = false;     // Set by RunQuery if this node holds the stream afterwards.
+  bool is_forwarded = false;
+  // A read that its sender can run too. RunQuery returns an error if this node fails or stalls.
+  bool is_offloaded = false;
+  bool can_leave_queue = false;      // See StreamManager::SetReroutesWaiters.
+  bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
+  Duration upgrade_lock_timeout{0};  // Set by RunQuery. See RequestOptions.
+  TimePoint start_time;
+  Duration start_cpu_time{0};
+  MemoryAccount* account = nullptr;
+  std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
+  std::function<bool()> is_owner_draining;  // Optional. See Router::IsOwnerDraining.
+  // Optional. See Router::FetchCachedReply.
+  std::function<std::optional<HttpResponse>()> fetch_remote_reply;
+  // If set, at most one copy of the query commits. See server/query/request_copy.h.
+  std::optional<RequestIdentity> identity;
+  // For a read that the node makes itself. If set, it receives the rows instead of the response,
+  // and the error of a statement becomes that of the query.
+  RowConsumer consume_row;
+};
+
+}  // namespace coldpage
