@@ -1,6 +1,9 @@
 #include "snapshot/preload_builder.h"
 
+#include <map>
+
 #include "snapshot/database_access.h"
+#include "snapshot/section_bundle.h"
 
 namespace coldpage {
 namespace {
@@ -12,6 +15,11 @@ class EmptySectionSource final : public SectionSource {
  public:
   Bytes FindSection(const SectionInfo& /*section*/) override { return {}; }
 };
+
+// A section or a bundle is a hint: it can be missing, or belong to another version.
+bool IsMissingHint(const Status& status) {
+  return status.code() == StatusCode::kNotFound || status.code() == StatusCode::kOutOfRange;
+}
 
 }  // namespace
 
@@ -47,6 +55,7 @@ Status PreloadBuilder::LoadSegments(const Content& content,
   const auto join_index = JoinIndexReader::Create(
       std::make_shared<const std::vector<TreeEntry>>(DecodeInstalledDirectory(*view)), {},
       no_sections);
+  bundled_sections_ = ListBundledSections(*view, join_index->ListSections());
   for (const SectionInfo& section : join_index->DescribeSections()) {
     if (section.is_embedded) continue;
     for (const SectionInfo& object : ListSectionObjects(section)) {
@@ -91,6 +100,36 @@ Status PreloadBuilder::LoadBootParts(const Content& content, const BootParts& pa
   return {};
 }
 
+Status PreloadBuilder::LoadBundledBlobs() {
+  std::map<uint64_t, Blob*> blobs_by_offset;
+  uint64_t offset = 0;
+  for (const SectionInfo& section : bundled_sections_) {
+    const auto blob = std::ranges::find(blobs_, section.checksum, &Blob::checksum);
+    if (blob != blobs_.end() && blob->bytes.empty() &&
+        !(previous_index_ && previous_index_->blobs.contains(section.checksum))) {
+      blobs_by_offset[offset] = &*blob;
+    }
+    offset += section.size;
+  }
+  if (blobs_by_offset.empty()) return {};
+  const uint64_t start_offset = blobs_by_offset.begin()->first;
+  const auto [last_offset, last_blob] = *blobs_by_offset.rbegin();
+  const uint64_t length = last_offset + last_blob->read.expected_bytes - start_offset;
+  if (GetStripeCount(length) >= blobs_by_offset.size()) return {};
+  const Future<Result<Bytes>> reply = StartRead(
+      {GetSectionKey(database_name_, kBundleSectionName), {start_offset, length}, length});
+  const Result<Bytes>& bundle = reply.WaitForValue();
+  if (IsMissingHint(bundle.status())) return {};
+  RETURN_IF_ERROR(bundle);
+  for (const auto& [blob_offset, blob] : blobs_by_offset) {
+    if (blob_offset - start_offset >= bundle->size()) break;
+    const std::string_view bytes =
+        bundle->view().substr(blob_offset - start_offset, blob->read.expected_bytes);
+    if (ComputeChecksum(bytes) == blob->checksum) blob->bytes = bundle->Slice(bytes);
+  }
+  return {};
+}
+
 Future<Result<Bytes>> PreloadBuilder::StartRead(const StripedRead& read) {
   Future<Result<Bytes>> reply(scheduler_.GetRuntime());
   StartStripedRead(scheduler_, read,
@@ -121,6 +160,7 @@ Status PreloadBuilder::WriteFile(PreloadIndex index, std::string_view manifest_b
     RETURN_IF_ERROR(writer_.KeepBlobs(*previous_index_));
     blobs_.clear();
   }
+  RETURN_IF_ERROR(LoadBundledBlobs());
   for (size_t start = 0, end = 0; start < blobs_.size(); start = end) {
     for (uint64_t byte_count = 0; end < blobs_.size() && byte_count < kPreloadBatchBytes; ++end) {
       byte_count += blobs_[end].read.expected_bytes;
@@ -145,9 +185,7 @@ Status PreloadBuilder::LoadBlobs(std::span<Blob> blobs) {
   }
   for (const auto& [blob, reply] : replies) {
     const Result<Bytes>& bytes = reply.WaitForValue();
-    // A section is a hint: it can be missing, or belong to another version.
-    const StatusCode code = bytes.status().code();
-    if (code == StatusCode::kNotFound || code == StatusCode::kOutOfRange) continue;
+    if (IsMissingHint(bytes.status())) continue;
     RETURN_IF_ERROR(bytes);
     if (ComputeChecksum(bytes->view()) == blob->checksum) blob->bytes = *bytes;
   }

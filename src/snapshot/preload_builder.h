@@ -37,6 +37,8 @@ class PreloadBuilder {
 
   // Reads the parts from their objects, where they are adjacent, and installs them.
   Status LoadBootParts(const Content& content, const BootParts& parts);
+  // Reads missing blobs from the section bundle, if that saves requests. Its damage is ignored.
+  Status LoadBundledBlobs();
   Future<Result<Bytes>> StartRead(const StripedRead& read);
   Status LoadBlobs(std::span<Blob> blobs);
 
@@ -48,6 +50,7 @@ class PreloadBuilder {
   const std::optional<PreloadIndex> previous_index_;
   PreloadStore::Writer writer_;
   std::vector<Blob> blobs_;
+  std::vector<SectionInfo> bundled_sections_;
 };
 
 }  // namespace coldpage

@@ -37,12 +37,16 @@ Result<Bytes> ExtractSection(const std::vector<std::shared_ptr<SharedRequest>>& 
 }  // namespace
 
 std::vector<SectionInfo> ListBundledSections(Snapshot& snapshot) {
-  std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
+  return ListBundledSections(snapshot.GetView(), snapshot.OpenJoinIndex()->ListSections());
+}
+
+std::vector<SectionInfo> ListBundledSections(const ContentView& view,
+                                             std::vector<SectionInfo> sections) {
   std::erase_if(sections, [](const SectionInfo& section) {
     return section.is_embedded || !section.is_essential;
   });
-  std::vector<SectionInfo> bundled_sections = ListBootParts(snapshot.GetView());
-  if (const SegmentRef& boot = snapshot.GetContent().boot();
+  std::vector<SectionInfo> bundled_sections = ListBootParts(view);
+  if (const SegmentRef& boot = view.GetContent().boot();
       boot.length() > kMaxHintedBootSegmentBytes) {
     bundled_sections.insert(bundled_sections.begin(), GetBootSection(boot));
   }

@@ -18,6 +18,9 @@ inline constexpr uint64_t kMaxBundleBytes = 4 * kMiB;
 // Returns a boot segment that is outside the boot hint or the parts of one that is in it, and then
 // the essential external sections if they all fit. Requires that every part is installed.
 std::vector<SectionInfo> ListBundledSections(Snapshot& snapshot);
+// `sections` is JoinIndex::ListSections of `view`.
+std::vector<SectionInfo> ListBundledSections(const ContentView& view,
+                                             std::vector<SectionInfo> sections);
 
 // Blocks, and sends no request if the bundle of `snapshot` is empty.
 Status WriteSectionBundle(const PageStores& stores, Snapshot& snapshot);

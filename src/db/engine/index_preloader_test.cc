@@ -1,5 +1,6 @@
 #include "db/engine/index_preloader.h"
 
+#include "snapshot/section_bundle.h"
 #include "tests/support/engine_fixture.h"
 #include "tests/support/test_files.h"
 #include "util/checksum.h"
@@ -50,6 +51,7 @@ class IndexPreloaderTest : private TemporaryDirectory, public EngineFixture {
       ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
     }
   }
+  std::string GetFilePath() { return GetPath("file"); }
   std::string GetPreloadPath(const std::string& node_id) {
     return GetPath(
         fmt::format("{}/{:016x}.preload.coldpage-cache", node_id, ComputeChecksum(kTenant)));
@@ -94,6 +96,33 @@ TEST_F(IndexPreloaderTest, IdleDatabaseCostsTwoRequestsAndIsNeverPolled) {
   runtime_.SleepFor(options_.limits.idle_timeout + 2min);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)), 1);
   EXPECT_EQ(node.CountRequests(StoreMethod::kPut, GetBootHintKey(kTenant)), 0);
+}
+
+TEST_F(IndexPreloaderTest, ReadsSectionsFromTheBundleUnlessItIsDamaged) {
+  // The keys do not compress, so their sections are not embedded.
+  RunSqlOnFile(GetFilePath(), R"(
+    CREATE TABLE links(id INTEGER PRIMARY KEY, next_id REFERENCES links, other_id REFERENCES links);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 100000)
+    INSERT INTO links SELECT n, n * n * n % 99991 + 1, n * n % 99989 + 1 FROM series)");
+  ASSERT_OK(ImportDatabase(*tool_->engine, GetFilePath(), kTenant, {.should_overwrite = true}));
+  const std::string bundle_key = GetSectionKey(kTenant, kBundleSectionName);
+  const auto count_section_reads = [&](const std::string& node_id) {
+    member_ids_->clear();
+    const TestProcess& node = StartPreloadingNode(node_id);
+    EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
+    const size_t read_count = node.CountRequests(StoreMethod::kGet, GetSectionKey(kTenant, ""));
+    StopNode(node);
+    return read_count;
+  };
+  const size_t bundled_read_count = count_section_reads("a");
+  const std::string bundle(store_.GetObject(bundle_key).value_or(Bytes()).view());
+  for (const auto& [node_id, damaged_bundle] :
+       {std::pair("b", bundle.substr(0, 1000)), std::pair("c", "x" + bundle)}) {
+    store_.PutObject(bundle_key, damaged_bundle);
+    EXPECT_GT(count_section_reads(node_id), bundled_read_count + 1);
+    EXPECT_EQ(std::filesystem::file_size(GetPreloadPath(node_id)),
+              std::filesystem::file_size(GetPreloadPath("a")));
+  }
 }
 
 TEST_F(IndexPreloaderTest, LargeFleetPollsLessOftenAndStillFollowsChanges) {
