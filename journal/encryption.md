@@ -31,3 +31,22 @@ the hydration copy, page checksums and backups. Most are read by range, and seve
 - **Cache files use the database's key, which is never on the disk.** A key from the branch key would keep a restarted node's first wakes at one round,
   but a destruction would not reach a stopped node's disk. A preloaded node has the rings in memory.
 - **A fork is encrypted again** with its own key. Sharing its source's keys would make a destruction miss, or break, the fork.
+
+## Results
+
+Each run had 150 cold wakes of tenants of 5 to 30 MB, on 2 nodes over TLS. All processes shared 3 CPUs of a machine with a load average of 40 to 55.
+
+| Version | Node CPU time for each wake, ms | p99, ms |
+|---|---|---|
+| No master key | 25.1; then, alternating, 26.1, 25.5, 25.9 | 174; 175, 170, 176 |
+| Every reply decrypted on arrival | 35.7 | 179 |
+| Hydrated blocks decrypted when a frame is read | 28.0; then, alternating, 28.6, 31.3, 24.1 | 175; 174, 173, 172 |
+
+The first version missed the target of 10% more CPU time by a factor of four: a quiet wake downloads 7.6 MB, most of it the hydration copy, and SQLite
+reads little of that. The hydrator now keeps the ciphertext, and decrypts the blocks under each range that it returns. The mean of the alternating runs
+is then 8% above the plain one, but their spread exceeds that difference. Herds and large tenants were not measured.
+
+## Not built
+
+The object keys under `sections/` show the names of tables. Round 1 requests them before it has the database's key, so hiding them would need a key of the
+whole store that never rotates.
