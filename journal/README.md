@@ -105,6 +105,7 @@ describes the present.
 - [herd.md](herd.md): A herd of wakes
 - [full-link.md](full-link.md): Hedging while the link is full
 - [request-context.md](request-context.md): One context for a request, and one schema cache
+- [scan-window.md](scan-window.md): An adaptive limit for the bytes of scans, and the rest of a herd's tail
 - [http-threading.md](http-threading.md): HTTP threading
 - [caches.md](caches.md): Memory and disk caches
 - [fetch-memory.md](fetch-memory.md): Memory of fetches and of idle databases

@@ -82,6 +82,12 @@ LoadState BandwidthModel::RecordProgress(Transfer& transfer, uint64_t received_b
   return LoadState::kIdle;
 }
 
+double BandwidthModel::ComputeSlowdown(const Transfer& transfer, uint64_t byte_count,
+                                       TimePoint now) const {
+  return ToSeconds(now - transfer.start_time) * GetConnectionBytesPerSecond() /
+         std::max(byte_count, kMinSampleBytes);
+}
+
 double BandwidthModel::GetConnectionSeconds(TimePoint now) const {
   return connection_seconds_ + transfer_count_ * ToSeconds(now - update_time_);
 }

@@ -26,6 +26,9 @@ class BandwidthModel {
                         TimePoint now);
   // Returns the load that a transfer shows when only `received_bytes` have arrived.
   LoadState RecordProgress(Transfer& transfer, uint64_t received_bytes, TimePoint now) const;
+  // Returns the time of `transfer`, divided by that of `byte_count` on an unshared link. A small
+  // transfer counts as one whose time is measurable.
+  double ComputeSlowdown(const Transfer& transfer, uint64_t byte_count, TimePoint now) const;
 
   double GetConnectionBytesPerSecond() const { return connection_rate_.bytes_per_second; }
   double GetNodeBytesPerSecond() const { return node_rate_.bytes_per_second; }

@@ -27,6 +27,11 @@ struct Fetch {
     return request.method != StoreMethod::kGet && request.method != StoreMethod::kList;
   }
   bool IsOptional() const { return options.context.priority == Priority::kOptional; }
+  bool IsScanRead() const {
+    const Priority priority = options.context.priority;
+    return request.method == StoreMethod::kGet &&
+           (priority == Priority::kLarge || priority == Priority::kSpeculative);
+  }
   int CountAttemptsInFlight() const {
     return std::ranges::count(attempts, true, &Attempt::is_in_flight);
   }

@@ -100,13 +100,20 @@ FetchId FetchDispatcher::Submit(StoreRequest request, FetchOptions options,
 
 // Scans leave the shared link to the two rounds of a surge's other wakes, on all nodes.
 TimePoint FetchDispatcher::GetEarliestStartTime(const Fetch& fetch) {
-  const Priority priority = fetch.options.context.priority;
-  if ((priority != Priority::kLarge && priority != Priority::kSpeculative) ||
-      fetch.request.method != StoreMethod::kGet || !IsSaturated() ||
-      !store_.GetTraits().is_remote) {
+  if (!fetch.IsScanRead() || !IsSaturated() || !store_.GetTraits().is_remote) {
     return TimePoint::min();
   }
-  return load_monitor_.GetSurgeStartTime() + 2 * MeasureCostModel().GetInputs().high_latency;
+  return GetSurgeEndTime();
+}
+
+TimePoint FetchDispatcher::GetSurgeEndTime() const {
+  return load_monitor_.GetSurgeStartTime() + 2 * GetHighLatency();
+}
+
+Duration FetchDispatcher::GetHighLatency() const {
+  CostInputs inputs = options_.fixed_cost_inputs.value_or(CostInputs());
+  if (!options_.fixed_cost_inputs) latency_model_.UpdateCostInputs(inputs);
+  return inputs.high_latency;
 }
 
 void FetchDispatcher::Cancel(FetchId fetch_id) {
@@ -261,7 +268,7 @@ void FetchDispatcher::HandleHeaders(const FetchPointer& fetch, size_t attempt_in
   if (body_size != UINT64_MAX && body_size > fetch->byte_count) {
     fetch->deadline +=
         ComputeTimeoutExtension(body_size) - ComputeTimeoutExtension(fetch->byte_count);
-    GetClass(*fetch).active_bytes += body_size - fetch->byte_count;
+    AddActiveBytes(*fetch, body_size - fetch->byte_count);
     fetch->byte_count = body_size;
   }
   // Both times only move later, and the pending timer schedules the next one.
@@ -337,12 +344,29 @@ void FetchDispatcher::EnqueueFetch(const FetchPointer& fetch) {
 }
 
 // Optional bytes beyond the bandwidth-delay product would only slow down the transfers of queries.
-bool FetchDispatcher::HasFreeSlot(const PriorityClass& priority_class) {
+bool FetchDispatcher::HasFreeSlot(const Fetch& fetch) {
+  const PriorityClass& priority_class = GetClass(fetch);
   if (!priority_class.HasFreeSlot(load_monitor_.GetBudget())) return false;
-  if (priority_class.priority != Priority::kOptional) return true;
+  if (fetch.IsOptional()) return priority_class.active_bytes <= EstimateBandwidthDelayBytes();
+  return !fetch.IsScanRead() || priority_class.scan_window.HasRoom() ||
+         !store_.GetTraits().is_remote;
+}
+
+double FetchDispatcher::EstimateBandwidthDelayBytes() {
   const CostModel model = MeasureCostModel();
-  return model.EstimateTransferTime(priority_class.active_bytes) <=
-         std::max(model.GetInputs().high_latency, model.EstimateRoundTime());
+  return model.GetInputs().node_bytes_per_second *
+         ToSeconds(std::max(model.GetInputs().high_latency, model.EstimateRoundTime()));
+}
+
+void FetchDispatcher::AddActiveBytes(const Fetch& fetch, uint64_t byte_count) {
+  PriorityClass& priority_class = GetClass(fetch);
+  priority_class.active_bytes += byte_count;
+  if (!fetch.IsScanRead()) return;
+  if (priority_class.scan_window.IsEmpty()) {
+    priority_class.scan_window.SetLimit(std::min<double>(
+        EstimateBandwidthDelayBytes(), load_monitor_.GetBudget().max_initial_scan_bytes));
+  }
+  priority_class.scan_window.AddBytes(byte_count);
 }
 
 bool FetchDispatcher::HasToken(const Fetch& fetch, TimePoint now) const {
@@ -355,9 +379,10 @@ void FetchDispatcher::DispatchQueuedFetches() {
   bool is_backlog_long = false;
   for (PriorityClass& priority_class : classes_) {
     FairQueue& queue = priority_class.queue;
-    while (!is_shut_down_ && queue.GetItemCount() > 0 && HasFreeSlot(priority_class)) {
-      const TimePoint now = runtime_.GetTime();
+    while (!is_shut_down_ && queue.GetItemCount() > 0) {
       const Fetch& next = *fetches_.at(queue.GetFirstItem());
+      if (!HasFreeSlot(next)) break;
+      const TimePoint now = runtime_.GetTime();
       const Duration delay = request_budget_.ComputeDelay(next, now);
       if (delay == Duration::zero()) {
         ActivateFetch(fetches_.at(queue.PopItem()));
@@ -391,7 +416,7 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
   PriorityClass& priority_class = GetClass(*fetch);
   priority_class.queued_upload_bytes -= fetch->request.body.size();
   ++priority_class.active_count;
-  priority_class.active_bytes += fetch->byte_count;
+  AddActiveBytes(*fetch, fetch->byte_count);
   fetch->state = Fetch::State::kActive;
   fetch->has_first_byte = false;
   const TimePoint now = runtime_.GetTime();
@@ -417,7 +442,9 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
 
 void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
   StoreRequest request = fetch->request;
-  request.is_saturated = IsSaturated();
+  // Handshakes would delay the wakes of a surge. Later they replace the closed connections.
+  request.is_saturated = IsSaturated() && (load_monitor_.GetBottleneck() != Bottleneck::kLink ||
+                                           runtime_.GetTime() < GetSurgeEndTime());
   ++stats_.request_count;
   stats_.put_count += request.method == StoreMethod::kPut;
   stats_.hedged_request_count += fetch->CountAttemptsInFlight() > 0;
@@ -502,9 +529,16 @@ void FetchDispatcher::EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t 
   attempt.is_in_flight = false;
   --GetClass(fetch).in_flight_count;
   if (!attempt.transfer) return;
-  load_monitor_.ReportLoad(bandwidth_model_.EndTransfer(*attempt.transfer, body_size,
-                                                        fetch.IsOptional(), runtime_.GetTime()),
-                           Bottleneck::kLink);
+  const TimePoint now = runtime_.GetTime();
+  if (fetch.IsScanRead() && fetch.state == Fetch::State::kActive && body_size > 0 &&
+      GetClass(fetch).scan_window.RecordTransfer(
+          body_size, bandwidth_model_.ComputeSlowdown(*attempt.transfer, body_size, now),
+          GetHighLatency())) {
+    load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kLink);
+  }
+  load_monitor_.ReportLoad(
+      bandwidth_model_.EndTransfer(*attempt.transfer, body_size, fetch.IsOptional(), now),
+      Bottleneck::kLink);
 }
 
 void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
@@ -570,6 +604,7 @@ void FetchDispatcher::LeaveState(Fetch& fetch) {
   } else if (fetch.state == Fetch::State::kActive) {
     --priority_class.active_count;
     priority_class.active_bytes -= fetch.byte_count;
+    if (fetch.IsScanRead()) priority_class.scan_window.RemoveBytes(fetch.byte_count);
   }
   fetch.hedge_time = fetch.state_end_time = kNoDeadline;
 }

@@ -46,9 +46,14 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   bool IsSaturated() const { return load_monitor_.GetState() >= LoadState::kSaturated; }
   CostModel MeasureCostModel() REQUIRES(mutex_);
   bool CanHedge(const Fetch& fetch) const REQUIRES(mutex_);
-  bool HasFreeSlot(const PriorityClass& priority_class) REQUIRES(mutex_);
+  bool HasFreeSlot(const Fetch& fetch) REQUIRES(mutex_);
+  double EstimateBandwidthDelayBytes() REQUIRES(mutex_);
+  void AddActiveBytes(const Fetch& fetch, uint64_t byte_count) REQUIRES(mutex_);
   bool HasToken(const Fetch& fetch, TimePoint now) const REQUIRES(mutex_);
   TimePoint GetEarliestStartTime(const Fetch& fetch) REQUIRES(mutex_);
+  // Returns when the first wakes of the last surge have had two rounds.
+  TimePoint GetSurgeEndTime() const REQUIRES(mutex_);
+  Duration GetHighLatency() const REQUIRES(mutex_);
   bool TrySendLateHedge(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
   void EnqueueFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void DispatchQueuedFetches() REQUIRES(mutex_);

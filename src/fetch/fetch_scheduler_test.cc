@@ -194,7 +194,7 @@ TEST_F(FetchSchedulerTest, LowerClassesDoNotDelayInteractiveRequests) {
        {Priority::kLarge, Priority::kSpeculative, Priority::kBackground}) {
     SubmitReads(1000, priority, "scan", scan);
   }
-  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 128 + 128 + 96);
+  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 32 + 32 + 96);
   EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
   EXPECT_EQ(GetElapsedTime(), 100ms);
   runtime_.SleepFor(2s);

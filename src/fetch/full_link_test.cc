@@ -139,12 +139,30 @@ TEST_F(FullLinkTest, ScansWaitForTheFirstTwoRoundsOfASurge) {
   EXPECT_EQ(CountRequests(), 4);
 }
 
+TEST_F(FullLinkTest, AvoidsHandshakesOnlyDuringTheFirstTwoRoundsOfASurge) {
+  std::vector<bool> saturation_flags;
+  store_->SetFaultHook([&](const StoreRequest& request) {
+    saturation_flags.push_back(request.is_saturated);
+    return StoreFault();
+  });
+  const auto read_byte = [&] {
+    SubmitRead(1, {});
+    runtime_.SleepFor(400ms);
+  };
+  monitor_.ReportSurge();
+  read_byte();
+  read_byte();
+  monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kCpu);
+  read_byte();
+  EXPECT_EQ(saturation_flags, (std::vector{true, false, true}));
+}
+
 TEST_F(FullLinkTest, LimitsTheBytesOfLargeFetchesButNotTheirRequests) {
   monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kLink);
   for (int index = 0; index < 300; ++index) SubmitRead(1, {.context = {Priority::kLarge}});
   EXPECT_EQ(CountRequests(), 300);
   for (int index = 0; index < 30; ++index) SubmitRead(kMiB, {.context = {Priority::kLarge}});
-  EXPECT_EQ(CountRequests(), 300 + 16);
+  EXPECT_EQ(CountRequests(), 300 + 8);
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 namespace coldpage {
 namespace {
 
-// The target of a two-round query is the sum of these quantiles of a single request.
-constexpr double kFirstRoundQuantile = 0.25;
+// The target of a two-round query is this quantile of a single request, after that of
+// TrafficBudget::target_first_round_quantile.
 constexpr double kLastRoundQuantile = 0.95;
 // Without load, a query is in the tail once it ends after a first round of this quantile and a last
 // one of kLastRoundQuantile. Only that delay is worth the copies of a wide round.
@@ -86,7 +86,7 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
   const double unused_budget_fraction =
       std::max(1 - GetExcessRequestCount() / kMaxMeanTimeExcessRequestCount, 0.0);
   const DelayWeights weights{
-      .slack_ms = GetSlackMs(round, kFirstRoundQuantile, {}).value_or(0),
+      .slack_ms = GetSlackMs(round, budget.target_first_round_quantile, {}).value_or(0),
       .tail_slack_ms = is_idle ? GetSlackMs(round, kTailFirstRoundQuantile, round.processing_time)
                                : std::nullopt,
       .mean_time_weight = is_idle ? kMeanTimeWeight * unused_budget_fraction : 0};

@@ -12,10 +12,11 @@ struct ClassLimits {
   size_t max_queued_count;
 };
 
-// Indexed by Priority. 64 MiB in flight sustain about 500 MB/s at 120 ms a request.
+// Indexed by Priority. 64 MiB in flight sustain about 500 MB/s at 120 ms a request. A ScanWindow
+// lowers the limits of large and speculative reads.
 constexpr ClassLimits kClassLimits[kPriorityCount] = {
     {SIZE_MAX, UINT64_MAX, 1, SIZE_MAX}, {1024, 256 * kMiB, 1, 16'384},
-    {512, 128 * kMiB, 1.0 / 8, 65'536},  {512, 128 * kMiB, 1.0 / 16, 65'536},
+    {512, 128 * kMiB, 1.0 / 8, 65'536},  {512, 256 * kMiB, 1.0 / 16, 65'536},
     {256, 96 * kMiB, 1.0 / 32, 65'536},  {256, 96 * kMiB, 1.0 / 32, 65'536},
     {64, 128 * kMiB, 0, 65'536},
 };

@@ -2,6 +2,7 @@
 
 #include "fetch/fair_queue.h"
 #include "fetch/fetch_scheduler.h"
+#include "fetch/scan_window.h"
 
 namespace coldpage {
 
@@ -21,6 +22,7 @@ struct PriorityClass {
   size_t active_count = 0;     // Requests with an attempt in flight.
   uint64_t active_bytes = 0;   // Their expected sizes.
   size_t in_flight_count = 0;  // Attempts, hedged copies included.
+  ScanWindow scan_window;      // Of the active requests for which Fetch::IsScanRead is true.
 };
 
 }  // namespace coldpage

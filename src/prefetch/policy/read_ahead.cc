@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t kMinWindowBytes = 256 * kKiB;  // Stored bytes.
 // Under load, the fetch scheduler has at most this many bytes of all scans in flight.
-constexpr uint64_t kMaxLoadedWindowBytes = 8 * kMiB;
+constexpr uint64_t kMaxLoadedWindowBytes = 16 * kMiB;
 constexpr uint64_t kBatchesPerWindow = 4;
 constexpr uint64_t kMaxBatchPageBytes = 8 * kMiB;
 // Pages that compress better than this count as if they did not, which bounds their number.
