@@ -44,7 +44,7 @@ def items_node(node: Node) -> Node:
 
 
 @pytest.mark.parametrize("query, headers, expected_code, expected_text", [
-    ("?version=before", {}, "INVALID_ARGUMENT", "version"),
+    ("?at=before", {}, "INVALID_ARGUMENT", "at"),
     ("", {"X-Turso-Encryption-Key": "c2VjcmV0"}, "UNSUPPORTED", "remoteEncryptionKey"),
     ("", {"X-Namespace": "acm"}, "UNSUPPORTED", "x-namespace"),
     ("", {"X-Namespace-Bin": "b3RoZXI"}, "UNSUPPORTED", "x-namespace-bin"),

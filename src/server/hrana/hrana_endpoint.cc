@@ -76,10 +76,12 @@ RequestPermissions GetPermissions(const HttpHead& head, const Access& access) {
 
 Query MakeQuery(HttpExchange& exchange, const Access& access) {
   Query query{.database_name = std::string(HranaEndpoint::GetDatabaseName(exchange.GetPath())),
+              .version_selector = exchange.GetQueryParameter("version"),
               .start_time = GetSystemRuntime().GetTime(),
               .start_cpu_time = GetThreadCpuTime(),
               .account = &exchange.GetAccount()};
   query.context.permissions = GetPermissions(exchange.GetHead(), access);
+  query.context.permissions.allows_writes &= query.version_selector.empty();
   query.context.is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); };
   return query;
 }
@@ -144,7 +146,7 @@ class RoutedQuery {
         query_(MakeQuery(exchange, access)),
         is_forwarded_(history.is_forwarded),
         request_{.database_name = query_.database_name,
-                 .target = exchange.GetPath(),
+                 .target = exchange.GetHead().target,
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
                  .is_client_disconnected = query_.context.is_client_disconnected,
                  .history = std::move(history),
@@ -337,6 +339,8 @@ class RoutedQuery {
   }
 
   Result<HttpResponse> StartStream() {
+    // Any node can read a past version, and a peer of release 0.3.0 would ignore the parameter.
+    if (!query_.version_selector.empty()) return RunLocally();
     if (query_.is_offloaded) {
       if (node_.rebalancer.AcceptsOffloadedReads()) return RunLocally();
       return HttpResponse{.status_code = kNotServingStatusCode};
@@ -392,6 +396,7 @@ class RoutedQuery {
   }
 
   DatabaseTraffic::QueryDescription DescribeTraffic() const {
+    if (!query_.version_selector.empty()) return {};
     if (query_.pipeline.baton) return {OwnershipUse::kHeldStream};
     if (request_.can_commit || request_.may_take_lock || MayConfigureStream(query_.pipeline)) {
       return {OwnershipUse::kNewStream};

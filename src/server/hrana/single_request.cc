@@ -79,9 +79,10 @@ HttpResponse HandleVersion1Request(const HttpService& service, HttpExchange& exc
   const Result<std::string_view> field_json =
       FindObjectField(exchange.GetBody(), field_name, exchange.GetAccount());
   if (!field_json.ok()) return MakeErrorResponse(field_json.status());
+  const std::string query_string = exchange.GetHead().target.substr(exchange.GetPath().size());
   InternalRequest request(
-      MakePipelineHead(HranaEndpoint::GetDatabaseName(exchange.GetPath()), "v2/pipeline",
-                       exchange.GetHead()),
+      MakePipelineHead(HranaEndpoint::GetDatabaseName(exchange.GetPath()),
+                       "v2/pipeline" + query_string, exchange.GetHead()),
       fmt::format(R"({{"requests":[{{"type":"{}","{}":{}}},{{"type":"close"}}]}})",
                   is_batch ? "batch" : "execute", field_name, *field_json),
       [&exchange] { return exchange.IsClientDisconnected(); });

@@ -1,6 +1,8 @@
 #include "server/http/request_options.h"
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 #include "db/base/peer_client.h"
 
@@ -24,12 +26,21 @@ std::vector<std::string_view> GetDatabaseRouteParameters(std::string_view route)
   return {};
 }
 
+bool ReadsVersions(std::string_view path) {
+  constexpr std::array kEndpoints = {"/v1/execute",  "/v1/batch",  "/v2/pipeline",
+                                     "/v3/pipeline", "/v3/cursor", "/dump"};
+  const std::string_view endpoint =
+      path.substr(std::min(path.find('/', std::strlen("/db/")), path.size()));
+  return std::ranges::count(kEndpoints, endpoint) != 0;
+}
+
 std::vector<std::string_view> GetParameterNames(const HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
   if (path.starts_with(kAdminDatabasePrefix)) {
     return GetDatabaseRouteParameters(GetRouteName(exchange));
   }
   if (path.starts_with("/db/") && path.ends_with("/changes")) return {"since", "tables", "follow"};
+  if (path.starts_with("/db/") && ReadsVersions(path)) return {"version"};
   if (path == "/admin/databases") return {"prefix"};
   if (path == "/admin/changes") return {"cursor"};
   if (path.starts_with("/admin/jobs/") && path.ends_with("/resume")) return {"max_failures"};

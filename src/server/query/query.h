@@ -17,6 +17,7 @@ struct Query {
   }
 
   std::string database_name;
+  std::string version_selector;  // Empty for the current version. See ConnectionOptions.
   RequestContext context;
   Pipeline pipeline;
   uint64_t fingerprint = 0;          // See ComputeRequestFingerprint.

@@ -125,14 +125,14 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
         "the node is near its memory limit, and the database holds much of its request memory");
   }
   RETURN_IF_ERROR(quarantine_.GetDatabaseQuarantine().CheckDatabase(query.database_name));
-  // A statement checks the token against the version that it reads.
+  // A statement checks the token against the version that it reads, unless that is a past one.
   const bool holds_stream_without_statement =
       query.pipeline.statements.empty() && !ClosesStream(query.pipeline) &&
       (query.pipeline.baton || query.is_detached_stream ||
        query.stream_state.has_empty_transaction || !query.stored_sql.texts.empty());
-  RETURN_IF_ERROR(CheckTokenIsNotRevoked(engine_, query.database_name,
-                                         query.context.permissions.token_issue_time,
-                                         holds_stream_without_statement));
+  RETURN_IF_ERROR(CheckTokenIsNotRevoked(
+      engine_, query.database_name, query.context.permissions.token_issue_time,
+      holds_stream_without_statement || !query.version_selector.empty()));
   const auto trace = std::make_shared<QueryTrace>(query.start_time);
   const bool is_cold = is_new_stream && !GetSessions().HasIdleSession(query.database_name);
   AdmissionController::Ticket ticket(

@@ -44,6 +44,7 @@ void StreamManager::DetachStream(Query& query, size_t body_bytes) {
   std::optional<Stream> stream =
       streams_.TakeStream(*query.pipeline.baton, [&](const Stream& held) {
         return held.session->GetDatabaseName() == query.database_name &&
+               held.session->GetVersionSelector() == query.version_selector &&
                held.session->IsStreamPortable() && CanMoveStoredSql(held.stored_sql, body_bytes);
       });
   // The node that continues it knows nothing of this one's lease.
@@ -64,6 +65,10 @@ Result<Stream> StreamManager::OpenStream(Query& query) {
   if (query.pipeline.baton) {
     std::optional<Stream> stream = streams_.TakeStream(*query.pipeline.baton);
     if (!stream) return Status(StatusCode::kNotFound, "the baton has expired or was already used");
+    if (stream->session->GetVersionSelector() != query.version_selector) {
+      return Status(StatusCode::kInvalidArgument,
+                    "every request of a stream needs the same parameter version");
+    }
     RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, stream->stored_sql, *query.account));
     if (!CanContinueStream(query, *stream, MayCommitChanges(query.pipeline, *stream->session))) {
       return Status(StatusCode::kNotFound, "its node has lost its lease, or cannot read it");
@@ -72,9 +77,10 @@ Result<Stream> StreamManager::OpenStream(Query& query) {
     return *std::move(stream);
   }
   RETURN_IF_ERROR(charge_stored_sql(query.stored_sql));
-  std::unique_ptr<SqlSession> session = sessions_.TakeIdleSession(query.database_name);
+  std::unique_ptr<SqlSession> session =
+      query.version_selector.empty() ? sessions_.TakeIdleSession(query.database_name) : nullptr;
   if (!session) {
-    ASSIGN_OR_RETURN(session, sessions_.OpenSession(query.database_name));
+    ASSIGN_OR_RETURN(session, sessions_.OpenSession(query.database_name, query.version_selector));
   }
   RETURN_IF_ERROR(session->SetPortableState(query.stream_state));
   return Stream{std::move(session)};

@@ -16,11 +16,15 @@ uint64_t EstimateSessionBytes(const SqlSession& session) {
 
 }  // namespace
 
-Result<std::unique_ptr<SqlSession>> SessionPool::OpenSession(const std::string& database_name) {
-  return SqlSession::Open(engine_, database_name, options_, budget_);
+Result<std::unique_ptr<SqlSession>> SessionPool::OpenSession(const std::string& database_name,
+                                                             const std::string& version_selector) {
+  SessionOptions options = options_;
+  options.connection.version_selector = version_selector;
+  return SqlSession::Open(engine_, database_name, options, budget_);
 }
 
 void SessionPool::ReleaseSession(std::unique_ptr<SqlSession> session) {
+  if (!session->GetVersionSelector().empty()) return;
   // Other connections keep their statistics after ANALYZE, which need not change the schema.
   const size_t name_hash = std::hash<std::string>()(session->GetDatabaseName());
   std::atomic<TimePoint>& analysis_time = analysis_times_[name_hash % analysis_times_.size()];

@@ -27,7 +27,9 @@ class SessionPool {
   std::unique_ptr<SqlSession> TakeIdleSession(const std::string& database_name) {
     return sessions_.Take(database_name);
   }
-  Result<std::unique_ptr<SqlSession>> OpenSession(const std::string& database_name);
+  // A session on a past version is never kept.
+  Result<std::unique_ptr<SqlSession>> OpenSession(const std::string& database_name,
+                                                  const std::string& version_selector = {});
   // Keeps `session` if it can be reused, or else closes it, which rolls back its transaction.
   void ReleaseSession(std::unique_ptr<SqlSession> session);
 

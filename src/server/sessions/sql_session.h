@@ -99,6 +99,7 @@ class SqlSession {
   uint64_t GetUnsavedCommitCount() const { return connection_->GetUnsavedCommitCount(); }
   bool IsInterrupted() const { return !interruption_.ok(); }
   const std::string& GetDatabaseName() const { return database_name_; }
+  const std::string& GetVersionSelector() const { return connection_options_.version_selector; }
   uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
   // See ReaderSnapshots.
   bool IsReaderExpired() const { return reader_ && reader_->IsExpired(); }
