@@ -36,3 +36,15 @@ receives the rows.
 
 ## Measurements
 
+One run of `coldpage-bench jobs`, with the arguments in [the manual](../docs/jobs.md#speed), on three cores that also ran tests at times.
+
+| Job on 20,200 tenants | Time | Databases a second for each node | Store requests a second | Wakes: p50, p99, maximum |
+|---|---|---|---|---|
+| Migration, 6 nodes, one killed | 339 s | 9.9 | 1,291 | 123, 184, 241 ms |
+| Restore, 5 nodes, one killed | 465 s | 8.7 | 761 | 109, 174, 370 ms |
+
+- The migration repeated 6 databases that had already been migrated, and counted them as skipped.
+- Neither job reached its rate of 20. One sample during the restore showed the cores a quarter busy, so the limit is probably the 8 databases in
+  progress for each node, at 0.8 to 0.9 s each.
+- The restore's wakes took fewer rounds, since the nodes' caches were not dropped after the migration.
+- Not measured: the same wakes without a job, and what the suppression of hydration and the limit under load gain by themselves.
