@@ -143,6 +143,18 @@ def test_check_keeps_deferred_foreign_keys(nodes: list[Node], begin_sql: str) ->
     assert nodes[0].run_sql(name, "SELECT parent FROM children") == [(1,), (2,), (3,)]
 
 
+@pytest.mark.parametrize("is_limited", [False, True])
+def test_check_keeps_deferred_foreign_keys_of_single_write(nodes: list[Node],
+                                                           is_limited: bool) -> None:
+    name = f"restricted-{is_limited:d}"
+    nodes[0].create_database(name, """CREATE TABLE parents(id INTEGER PRIMARY KEY);
+        CREATE TABLE children(parent REFERENCES parents ON DELETE RESTRICT);
+        INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1)""")
+    nodes[0].run_sql(name, "SELECT * FROM parents", "PRAGMA defer_foreign_keys = ON",
+                     "REPLACE INTO parents VALUES (1)",
+                     token=sign_table_token(name, "parents", "children") if is_limited else None)
+
+
 def test_failed_write_ends_its_transaction(nodes: list[Node]) -> None:
     nodes[0].create_database("full", SCHEMA_SQL)
     nodes[0].call_admin("POST", "full/settings?max_bytes=1000000")
