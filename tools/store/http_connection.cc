@@ -2,7 +2,6 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -10,6 +9,7 @@
 
 #include "tools/store/control_api.h"
 #include "tools/store/s3_xml.h"
+#include "tools/store/tls_codec.h"
 #include "util/bytes.h"
 
 namespace coldpage::rig {
@@ -41,11 +41,8 @@ class SocketConnection final : public HttpConnection,
     if (state_.faults.IsAddressHung(local_address_)) return CloseAfterHang();
     ResetParser();
     CheckIdleTimeout();
-    if (tls_context == nullptr) return ReadMore();
-    tls_stream_ = std::make_unique<TlsStream>(socket_, *tls_context);
-    tls_stream_->async_handshake(TlsStream::server, [self = shared_from_this()](ErrorCode error) {
-      error ? self->Close() : self->ReadMore();
-    });
+    if (tls_context != nullptr) tls_.emplace(*tls_context->native_handle());
+    ReadMore();
   }
 
   asio::any_io_executor GetExecutor() override { return socket_.get_executor(); }
@@ -55,10 +52,11 @@ class SocketConnection final : public HttpConnection,
 
   void WriteBytes(std::string_view bytes, Task on_written) override {
     written_bytes_ += bytes.size();
-    auto handler = [self = shared_from_this(), on_written = std::move(on_written)](
-                       ErrorCode error, size_t) { error ? self->Close() : on_written(); };
-    tls_stream_ ? asio::async_write(*tls_stream_, asio::buffer(bytes), std::move(handler))
-                : asio::async_write(socket_, asio::buffer(bytes), std::move(handler));
+    if (tls_ && !tls_->Encrypt(bytes)) return Close();
+    const Bytes records = tls_ ? Bytes(tls_->TakeOutput()) : Bytes();
+    asio::async_write(socket_, asio::buffer(tls_ ? records.view() : bytes),
+                      [self = shared_from_this(), records, on_written = std::move(on_written)](
+                          ErrorCode error, size_t) { error ? self->Close() : on_written(); });
   }
 
   void FinishRequest() override {
@@ -76,8 +74,6 @@ class SocketConnection final : public HttpConnection,
   }
 
  private:
-  using TlsStream = asio::ssl::stream<asio::ip::tcp::socket&>;
-
   void CloseAfterHang() {
     if (!state_.faults.IsAddressHung(local_address_)) return Close();
     idle_timer_.expires_after(kBlackholePollInterval);
@@ -101,15 +97,28 @@ class SocketConnection final : public HttpConnection,
     auto handler = [self = shared_from_this()](ErrorCode error, size_t byte_count) {
       if (error || self->input_.size() > kMaxPipelinedBytes) return self->Close();
       self->last_activity_time_ = GetSteadyTime();
-      self->input_.append(self->read_buffer_.data(), byte_count);
+      if (!self->AddInput({self->read_buffer_.data(), byte_count})) return self->Close();
       self->ParseInput();
       self->ReadMore();
     };
-    tls_stream_ ? tls_stream_->async_read_some(asio::buffer(read_buffer_), std::move(handler))
-                : socket_.async_read_some(asio::buffer(read_buffer_), std::move(handler));
+    socket_.async_read_some(asio::buffer(read_buffer_), std::move(handler));
+  }
+
+  // Returns false if the TLS connection has ended.
+  bool AddInput(std::string_view bytes) {
+    if (tls_) return tls_->Decrypt(bytes, input_);
+    input_ += bytes;
+    return true;
+  }
+
+  // Writes bytes that are not a request's final reply, and then continues to parse.
+  void WriteInterimBytes(std::string_view bytes) {
+    is_busy_ = true;
+    WriteBytes(bytes, [this] { FinishRequest(); });
   }
 
   void ParseInput() {
+    if (!is_busy_ && tls_ && tls_->HasOutput()) WriteInterimBytes({});
     while (!is_busy_ && IsOpen() && (!input_.empty() || parser_->is_done())) {
       if (parser_->is_done()) return DispatchRequest();
       const bool had_headers = parser_->is_header_done();
@@ -139,8 +148,7 @@ class SocketConnection final : public HttpConnection,
         parser_->keep_alive() && (request_limit == 0 || request_count_ < request_limit);
     if (!IsControlRequest(request)) received_.account = state_.counters.CountRequest(request);
     if (!parser_->is_done() && request.GetHeader("expect") == "100-continue") {
-      is_busy_ = true;
-      WriteBytes("HTTP/1.1 100 Continue\r\n\r\n", [this] { FinishRequest(); });
+      WriteInterimBytes("HTTP/1.1 100 Continue\r\n\r\n");
     }
   }
 
@@ -181,7 +189,7 @@ class SocketConnection final : public HttpConnection,
   }
 
   asio::ip::tcp::socket socket_;
-  std::unique_ptr<TlsStream> tls_stream_;
+  std::optional<TlsCodec> tls_;
   asio::steady_timer idle_timer_{socket_.get_executor()};
   RigState& state_;
   const RequestHandler& handle_request_;
