@@ -34,6 +34,8 @@ constexpr Duration kBusyReservedTime = milliseconds(30);
 // Wakes accumulate when the transfer threads lack CPU time, which no wait for a slot shows. Above
 // this reserved time, their duplicates only lengthen that backlog (journal/mechanisms.md).
 constexpr Duration kSaturatedReservedTime = milliseconds(170);
+// Saturation makes wakes cheaper. If it ended for that, their duplicates would fill the CPUs again.
+constexpr Duration kContinuedSaturationReservedTime = milliseconds(120);
 // A full link saves bytes by more requests, for which the CPUs have no time above this.
 constexpr Duration kMaxFullLinkReservedTime = milliseconds(100);
 // A burst may queue for long. The limit falls with the age of the backlog, to its minimum.
@@ -50,6 +52,11 @@ constexpr Duration kDispatchInterval = milliseconds(4);
 
 thread_local AdmissionController::Ticket* current_ticket = nullptr;
 std::atomic<size_t> idle_cpu_count = 0;
+
+Duration GetMaxUnsaturatedReservedTime(Bottleneck bottleneck) {
+  if (bottleneck == Bottleneck::kLink) return kMaxFullLinkReservedTime;
+  return bottleneck == Bottleneck::kCpu ? kContinuedSaturationReservedTime : kSaturatedReservedTime;
+}
 
 void UpdateMeanCost(Duration& mean, Duration sample, int window_count) {
   mean += (std::min(sample, 2 * kMinScanCost) - mean) / window_count;
@@ -281,8 +288,7 @@ void AdmissionController::StartWakes(TimePoint now) {
     ++wake_count_;
     const Duration reserved_time = DivideAmongCpus(reserved_cost_);
     UpdateMeanCost(mean_reserved_time_, reserved_time, 2 * kCostWindowCount);
-    const bool is_link_bottleneck = load_monitor_.GetBottleneck() == Bottleneck::kLink;
-    if (reserved_time > (is_link_bottleneck ? kMaxFullLinkReservedTime : kSaturatedReservedTime)) {
+    if (reserved_time > GetMaxUnsaturatedReservedTime(load_monitor_.GetBottleneck())) {
       load_monitor_.ReportLoad(LoadState::kSaturated);
     } else if (std::min(reserved_time, mean_reserved_time_) > kBusyReservedTime) {
       load_monitor_.ReportLoad(LoadState::kBusy);

@@ -209,7 +209,12 @@ TEST_F(AdmissionControllerTest, AccumulatingWakesSaturateTheNodeBeforeAnyWakeQue
   };
   start_periodic_wakes(200ms);
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kBusy);
+  // About 150 ms of reserved time does not start saturation, but continues it.
+  start_periodic_wakes(320ms);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kBusy);
   start_periodic_wakes(500ms);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kSaturated);
+  start_periodic_wakes(320ms);
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kSaturated);
   start_periodic_wakes(200ms);
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kBusy);
