@@ -10,7 +10,7 @@ namespace coldpage {
 using enum Opcode;
 
 // A test that only chooses between values matters only if those values do.
-void DataFlowGraph::AddConditions(const Instruction& jump, const std::vector<int>& inputs) {
+void DataFlowGraph::AddConditions(const Instruction& jump, const NodeList& inputs) {
   const int end = jump.opcode <= kNotNull && jump.opcode != kCompare
                       ? FindExpressionEnd(program_.routines[routine_index_], address_)
                       : 0;
@@ -27,7 +27,7 @@ void DataFlowGraph::AddConditions(const Instruction& jump, const std::vector<int
 void DataFlowGraph::VisitValue(Instruction& instruction) {
   const auto [p1, p2, p3] = std::tuple(instruction.p1, instruction.p2, instruction.p3);
   const Opcode opcode = instruction.opcode;
-  std::vector<int> inputs;
+  NodeList inputs;
   if (opcode == kCopy || opcode == kMove) {
     for (int offset = 0; offset <= p3; ++offset) Write(p2 + offset, Read(p1 + offset));
     return;
@@ -121,7 +121,7 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
 }
 
 void DataFlowGraph::MarkReachable(const Sink& start) {
-  std::vector<Sink> stack = {start};
+  boost::container::small_vector<Sink, 32> stack = {start};
   while (!stack.empty()) {
     const auto [index, mark] = stack.back();
     stack.pop_back();

@@ -21,7 +21,7 @@ bool IsConstraintCheck(const Routine& routine, int address) {
 }  // namespace
 
 void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& cursor,
-                              const std::vector<int>& key) {
+                              const NodeList& key) {
   const bool is_write = instruction.opcode >= kInsert;
   const bool is_tree = cursor.root_page != 0;
   const bool is_fetched = is_tree
@@ -52,7 +52,7 @@ void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& curso
 // An entry is found by its rowid, in the index's own section, if the table has no section for a
 // column that locates it. Those are the columns whose sections in the index are essential.
 void DataFlowGraph::VisitEntryDeletion(const Instruction& instruction, CursorState& cursor) {
-  const std::vector<int> key = ReadRange(instruction.p2, instruction.count);
+  const NodeList key = ReadRange(instruction.p2, instruction.count);
   VisitSeek(instruction, cursor, key);
   if (key.empty() || cursor.root_page == 0 || reader_.IsTreeEmbedded(cursor.root_page)) return;
   const JoinIndexReader& join_index = reader_.GetJoinIndex();
@@ -71,7 +71,7 @@ void DataFlowGraph::VisitRead(Instruction& instruction, CursorState& cursor) {
   const int column = is_column ? instruction.p2 : kRowidColumn;
   Node node{.inputs = {cursor.position}, .instruction = &instruction};
   if (cursor.record_register > 0) {
-    const std::vector<int> fields = GetFields(cursor.record_register);
+    const NodeList fields = GetFields(cursor.record_register);
     node.inputs = {std::cmp_less(column, fields.size()) && is_column
                        ? fields[column]
                        : registers_[cursor.record_register].node};
@@ -93,13 +93,13 @@ void DataFlowGraph::VisitRead(Instruction& instruction, CursorState& cursor) {
 }
 
 void DataFlowGraph::VisitEphemeralInsert(const Instruction& instruction, CursorState& cursor) {
-  const std::vector<int> fields = GetFields(instruction.p2);
+  const NodeList fields = GetFields(instruction.p2);
   if (instruction.opcode == kInsert)
     AddInput(GetEphemeralColumn(cursor, kRowidColumn), Read(instruction.p3));
   for (size_t column = 0; column < fields.size() && !IsExhausted(); ++column) {
     const int node = GetEphemeralColumn(cursor, static_cast<int>(column));
     AddInput(node, fields[column]);
-    std::vector<int> inner_fields = nodes_[fields[column]].fields;
+    NodeList inner_fields = nodes_[fields[column]].fields;
     for (int& field : inner_fields) field = AddNode({{field, cursor.position}});
     if (node != 0) nodes_[node].fields = std::move(inner_fields);
     if (column < cursor.key_column_count) AddInput(cursor.position, fields[column]);
@@ -153,7 +153,7 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
   } else if (opcode == kIdxDelete) {
     VisitEntryDeletion(instruction, cursor);
   } else if (opcode == kInsert || opcode == kIdxInsert) {
-    VisitSeek(instruction, cursor, opcode == kInsert ? std::vector{Read(p3)} : GetFields(p2));
+    VisitSeek(instruction, cursor, opcode == kInsert ? NodeList{Read(p3)} : GetFields(p2));
     // Later statements can read the written row.
     for (const int field : GetFields(p2)) written_values_.push_back(field);
     Read(p2);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <climits>
 
 #include "prefetch/analysis/data_flow.h"
@@ -16,6 +17,7 @@ class DataFlowGraph {
     size_t instruction_count = 0;
     for (const Routine& routine : program.routines)
       instruction_count += routine.instructions.size();
+    nodes_.reserve(std::min(2 * instruction_count, kMaxReservedNodeCount));
     max_visited_count_ =
         std::min(kMaxVisitedValuesPerInstruction * instruction_count, kMaxVisitedValueCount);
   }
@@ -24,11 +26,15 @@ class DataFlowGraph {
 
  private:
   static constexpr size_t kMaxNodeCount = 200'000;
+  static constexpr size_t kMaxReservedNodeCount = 1024;
   static constexpr size_t kMaxTrackedColumnCount = 2048;
   static constexpr size_t kMaxJoinedCursorCount = 64;
   // One instruction can read thousands of registers. The analysis ends after this many values.
   static constexpr size_t kMaxVisitedValuesPerInstruction = 64;
   static constexpr size_t kMaxVisitedValueCount = 1'000'000;
+
+  // Indexes in `nodes_`. Most values have few inputs, which then need no allocation.
+  using NodeList = boost::container::small_vector<int, 4>;
 
   enum Mark : uint8_t {
     kEmbeddedSeekMark = 1,
@@ -43,13 +49,14 @@ class DataFlowGraph {
     uint8_t mark = 0;
   };
 
+  // NOLINTNEXTLINE(bugprone-exception-escape): the move of a NodeList allocates nothing.
   struct Node {
-    std::vector<int> inputs;
+    NodeList inputs;
     Instruction* instruction = nullptr;
     TreeColumn column;           // Root page zero for a computed value.
     bool is_row_choice = false;  // Its inputs only select a row, and are not part of a key.
     uint8_t marks = 0;
-    std::vector<int> fields;  // Of a record, which can itself be a field of a sorter's row.
+    NodeList fields;  // Of a record, which can itself be a field of a sorter's row.
   };
 
   struct RegisterState {
@@ -67,14 +74,14 @@ class DataFlowGraph {
     int record_register = 0;
     int first_overflow_column = INT_MAX;  // Reading it usually takes more pages than the leaf.
     size_t key_column_count = 0;
-    std::vector<int> columns;  // Of an ephemeral table. The first is the rowid.
+    NodeList columns;  // Of an ephemeral table. The first is the rowid.
   };
 
   void VisitRoutine(size_t routine_index);
   void VisitValue(Instruction& instruction);
-  void AddConditions(const Instruction& jump, const std::vector<int>& inputs);
+  void AddConditions(const Instruction& jump, const NodeList& inputs);
   void VisitCursor(Instruction& instruction);
-  void VisitSeek(const Instruction& instruction, CursorState& cursor, const std::vector<int>& key);
+  void VisitSeek(const Instruction& instruction, CursorState& cursor, const NodeList& key);
   void VisitEphemeralInsert(const Instruction& instruction, CursorState& cursor);
   void VisitKeyedSeek(const Instruction& instruction, CursorState& cursor);
   void VisitEntryDeletion(const Instruction& instruction, CursorState& cursor);
@@ -111,11 +118,11 @@ class DataFlowGraph {
     registers_[index].is_read = true;
     return registers_[index].node;
   }
-  std::vector<int> GetFields(int index) const { return nodes_[registers_[index].node].fields; }
+  NodeList GetFields(int index) const { return nodes_[registers_[index].node].fields; }
   // Omits registers that do not exist. P1 of Program is negative for an INSERT, which has no old
   // row, and ResolveTriggers, a heuristic, can pair it with a trigger that reads one.
-  std::vector<int> ReadRange(int first, int count) {
-    std::vector<int> nodes;
+  NodeList ReadRange(int first, int count) {
+    NodeList nodes;
     const int end = std::min<int>(first + count, registers_.size());
     for (int index = std::max(first, 0); index < end; ++index) {
       nodes.push_back(Read(index));
@@ -150,10 +157,10 @@ class DataFlowGraph {
   std::map<std::pair<size_t, int>, int> parameters_;
   std::vector<Sink> sinks_;
   // The index seeks since the last page read. One that finds no row skips the following reads.
-  std::vector<int> filtering_positions_;
-  std::vector<int> conditions_;
-  std::vector<int> written_values_;
-  std::vector<int> sought_positions_;    // Since the start of the last subquery.
+  NodeList filtering_positions_;
+  NodeList conditions_;
+  NodeList written_values_;
+  NodeList sought_positions_;            // Since the start of the last subquery.
   size_t guarding_condition_count_ = 0;  // The conditions that precede some page read.
   bool has_limit_ = false;
   bool has_calls_ = false;              // Address order is then not the order of execution.
