@@ -245,6 +245,7 @@ def test_jobs_store_no_sql_text(store: EncryptedStore, tmp_path: Path) -> None:
     cli.run_command("sql", "--all", "--on-nodes", "INSERT INTO notes(body) VALUES ('a secret')")
     cli.run_command("key", "rotate", "--all")
     cli.run_command("jobs")
+    assert "is encrypted" in store.make_programs("").run_command("jobs", exit_code=1).stderr
     paths = [path for path in (tmp_path / "store" / "jobs").rglob("*") if path.is_file()]
     assert paths and all(b"CPMF" in path.read_bytes() and b"a secret" not in path.read_bytes()
                          for path in paths)

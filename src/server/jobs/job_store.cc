@@ -6,6 +6,7 @@
 #include "db/base/confirmed_read.h"
 #include "db/engine/settings.h"
 #include "db/manifest/version_selector.h"
+#include "keys/block_codec.h"
 #include "server/jobs/job_operation.h"
 #include "sql/analysis.h"
 #include "util/backoff.h"
@@ -71,6 +72,10 @@ Result<StoredJobObject<Value>> ReadJobObject(Engine& engine, const std::string& 
   if (response.status().code() == StatusCode::kNotFound) return StoredJobObject<Value>();
   RETURN_IF_ERROR(response);
   const std::string_view bytes = response->body.view();
+  if (ParseKeyId(bytes)) {
+    return MakeError(StatusCode::kUnsupported,
+                     "{} is encrypted; check COLDPAGE_MASTER_KEY and COLDPAGE_KEY_STORE", key);
+  }
   if (!is_intact(bytes)) return MakeError(StatusCode::kCorrupt, "{} is damaged; delete it", key);
   try {
     return StoredJobObject<Value>{
