@@ -106,7 +106,8 @@ describes the present.
 - [full-link.md](full-link.md): Hedging while the link is full
 - [request-context.md](request-context.md): One context for a request, and one schema cache
 - [scan-window.md](scan-window.md): An adaptive limit for the bytes of scans, and the rest of a herd's tail
-- [http-threading.md](http-threading.md): HTTP threading
+- [http-threading.md](http-threading.md): HTTP threading, before the event loops
+- [event-loops.md](event-loops.md): Event loops, multiplexed peer connections and tenant affinity
 - [caches.md](caches.md): Memory and disk caches
 - [fetch-memory.md](fetch-memory.md): Memory of fetches and of idle databases
 - [node-limits.md](node-limits.md): Node limits

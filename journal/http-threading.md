@@ -1,5 +1,7 @@
 # HTTP threading
 
+[Event loops](event-loops.md) have replaced the thread for each connection.
+
 ## Problem
 
 A warm point query has about 60 µs for everything (15,000 a second per core), yet a cold query

@@ -124,6 +124,8 @@ def test_invalid_trace_line_is_named(bench: Bench) -> None:
 
 @pytest.mark.parametrize("arguments, series, minimum_count", [
     (["warm-reads", "--tenants", "2", "--clients", "2", "--duration-s", "0.5"], "warm reads", 2),
+    (["warm-reads", "--tenants", "3", "--clients", "2", "--duration-s", "0.5", "--queries", "2",
+      "--nodes", "2", "--forwarded", "--zipf", "--read-rate", "40"], "warm reads", 20),
     (["commits", "--commits", "10", "--warm"], "commits", 10),
     (["hot-tenant", "--commits", "64", "--clients", "16"], "commits", 64),
     (["scan", "--sql", "SELECT sum(length(data)) FROM items"], "cold scans", 1),
