@@ -60,3 +60,29 @@ The other tenants' slowest wake took 154 ms, against 140 ms before the failure. 
 
 Two runs failed at their start, because the members of the previous run on the same store had been killed with their leases. The benchmark now stops its
 remaining nodes with SIGTERM. The paused runs of 15 nodes after the change can have had such members too.
+
+## One wait for each read
+
+A wake on a node without the store waited 250 ms for the report of its stall, and in a third of the cases as long again on the next member.
+
+- A read from a node without load now runs on that node after one timeout. That wakes the database on a node which will not keep it, but
+  only for the requests that discover a failure.
+- Six unanswered requests count as a silence after 1.1 times the p90 latency, so the third heartbeat, at 170 ms, reports it. Other requests
+  wait for a second report, which is about when they left before.
+
+The two were measured together. With 60 wakes in the second after 6 of 18 nodes lost the store, the slowest of each run took 591 and 732 ms before,
+and 711, 347 and 336 ms after. The 711 is unexplained. An entry node that counts as busy still waits twice.
+
+These are single runs of the command above, on five CPUs of a busy machine. Each value is a p99 in ms, which in the first two columns is the slowest request.
+
+| Failure | Their first queries in 15 s | Afterwards | Their writes | Other tenants' first queries |
+|---|---|---|---|---|
+| 15 cut off from the store | 318 | 202 | 1,309 | 317 |
+| 15 paused | 254 | 183 | 1,366 | 225 |
+| 15 killed | 257 | 212 | 1,422 | 238 |
+| 5 paused | 193 | 208 | 1,408 | 235 |
+
+Three runs with TLS on six CPUs of an idle machine missed the targets, with and without the change, and often before the failure (p99 249 to 705 ms).
+After the cut, their tenants' slowest first query took 513 to 1,445 ms without the change, and 1,121 to 1,786 ms with it, beside four other scenarios instead of three.
+After a pause it took 306 and 490 ms without, and 359 to 758 ms with it. The probable cause is CPU time: each node keeps 256 connections to the store and renews them in waves, at about 7 ms
+for the two ends of a handshake. Two of the runs failed because a node's first listing of `pending-deletions/` timed out. The scenarios now get 13 CPUs, on which they have not run yet.

@@ -77,3 +77,24 @@ Three of those four wakes were in the first 10 s, before the nodes had found the
 A node cannot serve while the store refuses its writes, so the router's wait also ends after 2 s of replies. Without a bound, reads failed after 30 s.
 A limit does not help if the store throttles over 60% of the requests at random, and falls nevertheless.
 Reads and writes of one priority share a queue, so a limited upload can delay a large read behind it.
+
+## Retries with copies
+
+With status 503 for a tenth of the requests, a wide round nearly always needs a retry, and often two. A query's retry now has up to three copies.
+They come from the budget for stragglers, so an outage gets at most a tenth more requests. In `store-errors`, three alternating runs on an idle machine,
+the p99 fell from 351, 365 and 353 ms to 335, 315 and 305 ms, and a wake made 22.3 requests instead of 21.4. That build also hedged a
+[wake's manifest reads](second-statement.md). The median stays at 180 ms, against 140 ms without errors, probably because hydration is limited.
+Counting failures in the choice of first copies was not built, since under a real limit it would add to the throttling.
+
+## The start of a new fleet's preload
+
+In `new-fleet`, 12 nodes start their preload at once, under 330 GETs a second. A node that got almost no request through fell to the minimum rate, took
+that for an outage, and was unlimited again within seconds. Now it holds that rate, and the preload's replies no longer lower the limit of queries.
+
+| One run each, on a busy machine | Tenants | Of 400 wakes, above 300 ms | The last of them | p99; slowest, ms | Preloaded in 90 s |
+|---|---|---|---|---|---|
+| Before | 9,000 | 13 | At 26 s | 403; 2,261 | 236 |
+| After | 1,500 | 8 | At 7 s | 455; 573 | 106 |
+
+The workloads and other parts of the builds differ, so this shows only when the slow wakes occur. The p99 misses its target of 300 ms, because the nodes
+find the limit by exhausting it. A slow start of the preload would soften that, and was not built.
