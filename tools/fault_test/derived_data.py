@@ -46,7 +46,7 @@ class DerivedData:
         """A file's name and the tenant's key prefix start with the same 16-bit hash."""
         name_hash = self.prefix_urls[tenant].rpartition("/")[2].partition("-")[0]
         return [path for node in self.nodes
-                for path in node.cache_directory.glob(f"{name_hash}*.preload.coldpage-cache")
+                for path in node.cache_directory.glob(f"{name_hash}*preload.coldpage-cache")
                 if tenant.encode() in read_file(path)]
 
     def read_preload_file(self, tenant: str) -> bytes:

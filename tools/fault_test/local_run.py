@@ -135,7 +135,12 @@ class LocalRun:
                                                 arguments.burst_s, not arguments.busy_machine)
         counts = {**phase.event_counts, **counts}
         print("Coverage:", ", ".join(f"{name} {count}" for name, count in counts.items()))
+        # These count the files in which a tenant's row bytes are found.
+        plain_counts = {name: counts.pop(name) for name in list(counts)
+                        if arguments.encrypt and name.startswith("cache_files_before_")}
         return [*phase.violations,
+                *(Violation("encryption", "", f"{name} is {count}")
+                  for name, count in plain_counts.items() if count > 0),
                 *(Violation("recovery", name, "is not served after the burst")
                   for name in unavailable_tenants),
                 *(Violation("coverage", "", f"{name} is 0") for name, count in counts.items()
