@@ -35,7 +35,9 @@ constexpr Duration kBusyReservedTime = milliseconds(30);
 // this reserved time, their duplicates only lengthen that backlog (journal/mechanisms.md).
 constexpr Duration kSaturatedReservedTime = milliseconds(170);
 // Saturation makes wakes cheaper. If it ended for that, their duplicates would fill the CPUs again.
-constexpr Duration kContinuedSaturationReservedTime = milliseconds(120);
+// So it continues while the reserved time and its mean over a long window are above this.
+constexpr Duration kContinuedSaturationReservedTime = milliseconds(110);
+constexpr int kSustainedLoadWindowCount = 64;
 // A full link saves bytes by more requests, for which the CPUs have no time above this.
 constexpr Duration kMaxFullLinkReservedTime = milliseconds(100);
 // A burst may queue for long. The limit falls with the age of the backlog, to its minimum.
@@ -52,11 +54,6 @@ constexpr Duration kDispatchInterval = milliseconds(4);
 
 thread_local AdmissionController::Ticket* current_ticket = nullptr;
 std::atomic<size_t> idle_cpu_count = 0;
-
-Duration GetMaxUnsaturatedReservedTime(Bottleneck bottleneck) {
-  if (bottleneck == Bottleneck::kLink) return kMaxFullLinkReservedTime;
-  return bottleneck == Bottleneck::kCpu ? kContinuedSaturationReservedTime : kSaturatedReservedTime;
-}
 
 void UpdateMeanCost(Duration& mean, Duration sample, int window_count) {
   mean += (std::min(sample, 2 * kMinScanCost) - mean) / window_count;
@@ -288,7 +285,15 @@ void AdmissionController::StartWakes(TimePoint now) {
     ++wake_count_;
     const Duration reserved_time = DivideAmongCpus(reserved_cost_);
     UpdateMeanCost(mean_reserved_time_, reserved_time, 2 * kCostWindowCount);
-    if (reserved_time > GetMaxUnsaturatedReservedTime(load_monitor_.GetBottleneck())) {
+    sustained_reserved_time_ +=
+        (reserved_time - sustained_reserved_time_) / kSustainedLoadWindowCount;
+    const Bottleneck bottleneck = load_monitor_.GetBottleneck();
+    const bool is_saturation_continued =
+        bottleneck == Bottleneck::kCpu &&
+        std::min(reserved_time, sustained_reserved_time_) > kContinuedSaturationReservedTime;
+    if (is_saturation_continued ||
+        reserved_time >
+            (bottleneck == Bottleneck::kLink ? kMaxFullLinkReservedTime : kSaturatedReservedTime)) {
       load_monitor_.ReportLoad(LoadState::kSaturated);
     } else if (std::min(reserved_time, mean_reserved_time_) > kBusyReservedTime) {
       load_monitor_.ReportLoad(LoadState::kBusy);

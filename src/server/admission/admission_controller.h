@@ -174,6 +174,7 @@ class AdmissionController {
   size_t wake_count_ GUARDED_BY(mutex_) = 0;  // With a reservation.
   Duration reserved_cost_ GUARDED_BY(mutex_){0};
   Duration mean_reserved_time_ GUARDED_BY(mutex_){0};  // Of each CPU, at the start of recent wakes.
+  Duration sustained_reserved_time_ GUARDED_BY(mutex_){0};  // The same, over a longer window.
   // When the CPUs would finish all started wakes, if those did not wait for the store.
   TimePoint wake_finish_time_ GUARDED_BY(mutex_);
 
