@@ -283,3 +283,66 @@ A profile of a `suite` herd, at 16.3 ms for a wake, shows what a cache of analys
 
 So it would save under 3%, less the comparison of 96 kB, and it was not built. Root pages and page layouts are equal only among the forks of a benchmark.
 Closing the oldest idle connection on another thread would take 0.6 ms from a reply while the pool is full, and save no CPU time.
+
+## The end of saturation
+
+At 130 wakes a second on one core, a wake made 8 to 10 requests, against 7 to 8 in 0.3.0. Counts for each second showed why. A saturated node's wakes
+are cheaper, so their reserved time fell below 170 ms, and saturation ended. The node then sent 12 to 14 requests for each wake until it was saturated again.
+In one run, such a second held 20 of the 36 wakes above 300 ms. Saturation now continues while the reserved time, and its mean over 64 wakes, exceed 110 ms.
+
+The pairs below ran at the same time, with 2,000 wakes each, on a machine whose load average was about 50. Its stalls set most of the high p99 values,
+so these runs show fewer requests, but no lower p99. The builds also differ in unrelated changes.
+
+| Rule | Wakes a second | Requests before | After | p99 ms before | After |
+|---|---|---|---|---|---|
+| Saturation starts at 120 ms | 130 | 7.8 | 7.5 | 319 | 302 |
+| | 85 | 13.3 | 8.7 | 289 | 300 |
+| It continues above 120 ms | 130 | 7.6, 8.0, 7.7, 7.9 | 7.5, 7.6, 7.6, 7.5 | 409, 372, 358, 353 | 524, 305, 771, 302 |
+| | 85 | 13.7, 14.0 | 11.0, 11.7 | 274, 260 | 296, 294 |
+| **It continues above a mean of 110 ms** | 130 | 9.9, 8.3, 7.7 | 7.9, 7.4, 7.7 | 296, 316, 315 | 299, 321, 463 |
+| | 85 | 14.0, 13.3 | 13.5, 12.6 | 253, 292 | 274, 283 |
+
+### Options without a gain
+
+These were switches in one build. Eight ran beside each other, on four CPUs each of an otherwise idle machine with 32, with 3,000 wakes. None was kept.
+
+| 130 wakes a second | p99 ms | Requests | CPU ms |
+|---|---|---|---|
+| Unchanged | 334, 310, 320 | 7.9 to 9.0 | 5.2 to 5.5 |
+| Saturation starts at 120 ms, as in all rows below | 301, 308, 325 | 7.5 | 4.9 to 5.2 |
+| A third copy of a last round that starts after 140 ms | 300, 342, 331 | 8.1 to 8.2 | 5.0 to 5.5 |
+| That, and the oldest wake gets a slot first | 297, 334, 296 | 8.2 to 8.4 | 5.0 to 5.4 |
+| A third copy after 135 ms, and a second from the 75th percentile | 358, 382, 357 | 8.8 to 9.0 | 5.3 to 5.6 |
+| A quarter of the price of handshakes, which gives 620 kB instead of 790 | 336, 310, 303 | 8.2 to 8.3 | 5.0 to 5.1 |
+
+| 200 wakes a second | p99 ms, with refusals at their own latency | Failed requests | CPU ms |
+|---|---|---|---|
+| Unchanged | 777, 834, 835 | 9, 0, 24 | 4.7 to 4.8 |
+| SQLite waits for its whole round, which saves 2 of 21 context switches | 859, 420, 725 | 59, 0, 10 | 4.4 to 5.0 |
+| jemalloc without decay, and with thread caches of 64 slots, up to 128 KiB | 783, 779, 883 | 49, 13, 45 | 4.6 to 4.9 |
+| Both, and the oldest wake first | 822, 946, 475 | 33, 60, 0 | 4.5 to 4.7 |
+| Both, and the client's event loops collect events for 0.7 ms | 966, 399, 794 | 160, 0, 30 | 4.4 to 4.9 |
+| Transparent huge pages | 700, 378, 416 | 9, 0, 0 | 4.3 to 4.7 |
+
+Huge pages are again the best. But in one pair on a shared host they took 5.4 ms against 4.7, and their effect on the memory limit is still untested.
+
+The profile of an overloaded core has no large item. Shares in percent: reading and decrypting replies 14, and 5 more for their page faults; the planner 17;
+SQLite's steps 16, with most of the 7 for zstd; the allocator 9; starting requests 7; handshakes 6; context switches 5. A wake keeps about 450 kB, so its
+110 page faults continue until the cache is full. The data flow analysis took 2.4, and now keeps a value's inputs inline, which was not measured alone.
+
+On `suite`, SQLite's schema parse takes 32%, closing connections 9, the planner's own reading and filtering of the schema 13, and the computed indexes 4.
+The allocator is about a quarter of the first two. An arena for each connection was not built: its blocks can outlive it, and a large statement's would stay allocated.
+
+### The rig's share of a herd
+
+In a herd of 188 wakes on 2 nodes of 2 CPUs, the rig took about 37% of the samples of itself and the nodes. In its profile, which includes the deletion of the tenants, context switches
+had 22%, OpenSSL 20% and `send` 17%. It now sends a slice of 64 KiB in one call, where Asio's TLS stream made one for each record. Two simultaneous pairs at
+170 wakes a second took 6.2 s of its CPU time against 6.5, and 6.9 against 7.9. The load generator was not profiled.
+
+| 1,500 wakes on 16 nodes, tenants up to 600 MB, with that rig | All but scans, p99 ms | CPU ms |
+|---|---|---|
+| Unchanged | 620, 682, 676 | 13.5 to 14.9 |
+| Scans wait longer, and get no spare CPU while wakes run; wakes start at once up to 250 ms of each CPU | 654, 682, 683 | 14.0 to 15.5 |
+| The same up to 140 ms, with older wakes first and one wait for a round | 629, 637, 614 | 14.3 to 14.6 |
+
+No order of the work comes near 450 ms. The wakes and the rig together need more CPU time than that leaves.
