@@ -33,6 +33,16 @@ state and no replacement, a node had 43 to 74 of its 256 connections left.
 | Spread over 1 s | 728; 23 | 337; 8 |
 | 10 wakes a second | 644; 35 | 323; 7 |
 
+Much of the remaining tail was hydration that nothing cancelled, because earlier herds and scans had taught the node that the congested rate was its own.
+While the link is full, only optional transfers now lower that estimate, so a link that is always slow is still learned. The runs below also have the copies of the next section.
+
+| p99 ms; wakes above 300 ms | Every transfer lowers it | Only optional ones, ever | **Only optional ones on a full link** |
+|---|---|---|---|
+| Spread over 1 s | 351; 8 | 290; 2 | 292; 2 |
+| 10 wakes a second | 273; 1 | | 292; 3 |
+
+On an idle link, a scan of 57 MB took 475 and 547 ms with the window, and 523 and 577 without.
+
 ## Copies in a simultaneous herd
 
 Single runs cannot tell policies apart whose p99 differs by 5 ms. So a simulation replayed the request sizes of 537 logged wakes in 400 to 1,500 herds, with a shared link,
@@ -51,6 +61,23 @@ the connection pools and the hedging rule. For the unchanged policy it gave 198,
 
 The best of 130 random policies had 275 ms. About 0.4% of the wakes are joins of 285 to 450 requests, more than a node has connections.
 Merging the largest of them down to 234 requests takes 15.6 MB instead of 4.
+
+In runs of 537 wakes, the chosen policy had 216 and 274 ms at p50 and p99, against 202 and 272. So it saves requests, and its gain at p99 is only simulated.
+Preloaded, p99 was 219 ms against 202. That tail is joins of over 100 requests, and the gaps of the first three wakes of each node, which plan before the surge shows.
+
+## The cost of a wake
+
+Means of the simultaneous reference herd, without scans. The floors are those of SQLite's own pages, and of one manifest and two dependent reads.
+
+| | Now | Floor |
+|---|---|---|
+| Distinct bytes | 368 kB, half of them in each round | About 63 kB |
+| Requests | 19.6, of which 10.6 are distinct | 3 |
+| CPU time of the query's thread | 3.4 ms | 0.6 ms for SQLite |
+| CPU time of the node, on `realistic` with X25519 | 10.2 ms | About 2.3 ms with decoding, the cipher and socket calls |
+
+Over the workload's sizes, an import stores 0.639 bytes for each byte of the files, and 0.3.0 stores 0.637 for the same files.
+A commit to tenants of up to 30 MB takes 95.6 ms at p50, and 96.1 on 0.3.0.
 
 ## Failures
 
@@ -94,4 +121,4 @@ took 577 tenants from 21,790 requests to 15,690, while other changes to the part
 
 - A cache of schemas by hash, and a split overlay. With ten times the bandwidth, the simulated p99 falls by 6 ms, which bounds their gain on the reference schema.
 - Fewer bytes for the largest scan. Its `LIKE` reads all 1,457 MB of one table, which the 582 MB are at a ratio of 0.40. So 5 s need better compression.
-- A signal from other nodes. In the first 300 ms of a spread herd, nodes that have seen no slow transfer still hydrate, and those wakes are most of its remaining tail.
+- A signal from other nodes. In the first 300 ms of a spread herd, nodes that have seen no slow transfer still hydrate, and those wakes are about half of its remaining tail.

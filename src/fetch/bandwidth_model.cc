@@ -39,7 +39,7 @@ BandwidthModel::Transfer BandwidthModel::StartTransfer(TimePoint now) {
 }
 
 LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_count,
-                                      bool reports_progress, TimePoint now) {
+                                      bool reports_progress, TimePoint now, bool is_link_full) {
   SetTransferCount(transfer_count_ - 1, now);
   if (byte_count < kMinSampleBytes || now == transfer.start_time) return LoadState::kIdle;
   const double concurrency = GetMeanConcurrency(transfer, now);
@@ -47,10 +47,12 @@ LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_co
   const double excess_seconds = GetExcessSeconds(transfer, byte_count, now) / concurrency;
 
   const double rate = byte_count / ToSeconds(now - transfer.start_time);
-  const bool is_link_full = concurrency * GetConnectionBytesPerSecond() > GetNodeBytesPerSecond();
+  const bool exceeds_node_rate =
+      concurrency * GetConnectionBytesPerSecond() > GetNodeBytesPerSecond();
   const bool is_slow = rate * kRateTolerance < GetConnectionBytesPerSecond();
-  const bool is_limited_by_node = concurrency > kRateTolerance && (is_link_full || is_slow);
-  if (is_limited_by_node || concurrency * rate > GetNodeBytesPerSecond()) {
+  const bool is_limited_by_node = concurrency > kRateTolerance && (exceeds_node_rate || is_slow);
+  if ((is_limited_by_node && (reports_progress || !is_link_full)) ||
+      concurrency * rate > GetNodeBytesPerSecond()) {
     node_rate_.AddSample(concurrency * rate);
   }
   if (!is_limited_by_node) connection_rate_.AddSample(rate);

@@ -21,9 +21,11 @@ class BandwidthModel {
   Transfer StartTransfer(TimePoint now);
   // Returns the load that recent transfers show. `byte_count` is what is known to have arrived.
   // A transfer that `reports_progress` shows load only through RecordProgress, because its total
-  // time includes the time for which its bytes waited in the socket.
+  // time includes the time for which its bytes waited in the socket. While `is_link_full`, only
+  // such a transfer lowers the node's rate. A herd or a scan would otherwise make the congested
+  // rate the expected one, and hide the next congestion.
   LoadState EndTransfer(const Transfer& transfer, uint64_t byte_count, bool reports_progress,
-                        TimePoint now);
+                        TimePoint now, bool is_link_full = false);
   // Returns the load that a transfer shows when only `received_bytes` have arrived.
   LoadState RecordProgress(Transfer& transfer, uint64_t received_bytes, TimePoint now) const;
   // Returns the time of `transfer`, divided by that of `byte_count` on an unshared link. A small

@@ -90,6 +90,15 @@ TEST_F(BandwidthModelTest, CancelsWideOptionalRoundOnCongestedLink) {
   EXPECT_LT(store_->GetSentBytes() - start_bytes, 10e6);
 }
 
+TEST_F(BandwidthModelTest, CongestedScanDoesNotHideTheNextCongestion) {
+  RunRounds(2, 200, Priority::kOptional);
+  store_->SetBandwidth({.shared_bytes_per_second = 100e6});
+  RunRounds(1, 600);
+  runtime_.SleepFor(2s);
+  EXPECT_GT(GetInputs().node_bytes_per_second, 400e6);
+  EXPECT_LT(RunRounds(1, 40, Priority::kOptional), 40);
+}
+
 TEST_F(BandwidthModelTest, YieldsToSustainedSlowdownAndRecovers) {
   RunRounds(30, 1);
   store_->SetBandwidth({.shared_bytes_per_second = 15e6});

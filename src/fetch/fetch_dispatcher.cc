@@ -537,7 +537,8 @@ void FetchDispatcher::EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t 
     load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kLink);
   }
   load_monitor_.ReportLoad(
-      bandwidth_model_.EndTransfer(*attempt.transfer, body_size, fetch.IsOptional(), now),
+      bandwidth_model_.EndTransfer(*attempt.transfer, body_size, fetch.IsOptional(), now,
+                                   load_monitor_.GetBottleneck() == Bottleneck::kLink),
       Bottleneck::kLink);
 }
 
