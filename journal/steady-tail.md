@@ -86,6 +86,17 @@ Random draws of the reference delays for the 2 GB mix, with unlimited connection
 
 One run each of 200 wakes over TLS, on 4 CPUs of a busy machine, before and after these three changes: p95 328 and 277 ms, p99 368 and 295, and 133 and 120 requests.
 
+Commit f1b99283 then alternated three times with 54c71fcc, with 6 CPUs for each case. Other tenants of the host disturbed all but the first pair, which the table shows, and slightly its first run.
+The later runs had a p99 of 324 to 749 ms after the change, and 791 to 1,414 before it.
+
+| p99 ms | 54c71fcc | f1b99283 |
+|---|---|---|
+| 2 GB; requests; MB for a wake | 312; 144; 35 | 298; 130; 15 |
+| Applications | 350 | 308 |
+| `suite-uuid`, all sizes; its ranked searches | 300; 739 | 301; 610 |
+
+So both targets are still missed, and the draws above are 37 ms too optimistic. The cause of the slow searches was not examined.
+
 ## Tenants of 10 GB
 
 Each row is one run of 100 wakes on 3 nodes, which shared 4 CPUs with the store at a load average of 40 to 65. A p99 is the second slowest wake.
