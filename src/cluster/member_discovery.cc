@@ -24,7 +24,6 @@ constexpr size_t kMaxCheckedSuspectCount = 32;
 constexpr size_t kMaxStartLeaseReadCount = 32;
 constexpr size_t kMaxIdentifiedMemberCount = 8;  // In one round of probes.
 constexpr size_t kProbedActiveMemberCount = 2;
-constexpr int kMaxLoadAttemptCount = 8;
 // The members that an announcement has not reached by then learn of the change from a listing.
 constexpr Duration kMaxAnnouncementTime = std::chrono::seconds(2);
 // Limits a node's announcements to 10 requests a second on average.
@@ -48,17 +47,12 @@ std::optional<BuildInfo> IdentifyBuild(const PeerReply& reply) {
 }  // namespace
 
 Status MemberDiscovery::LoadMembers() {
-  Result<HolderUrls> holders = Status(StatusCode::kUnavailable, "no attempt");
-  for (int attempt = 0;
-       attempt < kMaxLoadAttemptCount && holders.status().code() == StatusCode::kUnavailable;
-       ++attempt) {
-    const Status status = Refresh(false);
-    holders = status.ok() ? ListHolders(kMaxStartLeaseReadCount) : status;
-  }
-  RETURN_IF_ERROR(holders);
-  ApplyHolders(*holders, false);
+  RETURN_IF_ERROR(Refresh(false));
+  ASSIGN_OR_RETURN(const HolderUrls holders,
+                   ListHolders(kMaxStartLeaseReadCount, FetchOptions().timeout));
+  ApplyHolders(holders, false);
   // Many nodes are starting, and a request from each to each would overload them.
-  if (node_count_ > CountNodes(*holders)) PostponeAnnouncements(node_count_);
+  if (node_count_ > CountNodes(holders)) PostponeAnnouncements(node_count_);
   return {};
 }
 
@@ -85,15 +79,17 @@ Status MemberDiscovery::Refresh(bool lists_leases) {
   RETURN_IF_ERROR(heartbeats_.WriteIfDue(
       node_id, /*is_forced=*/has_changed && !directory_.GetHolders().contains(node_id)));
   if (!lists_leases) return {};
-  ASSIGN_OR_RETURN(const HolderUrls holders, ListHolders(SIZE_MAX));
+  ASSIGN_OR_RETURN(const HolderUrls holders,
+                   ListHolders(SIZE_MAX, MakeMembershipFetchOptions().timeout));
   ApplyHolders(holders, false);
   return directory_.Publish(holders);
 }
 
-Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count) {
+Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count, Duration listing_timeout) {
   Runtime& runtime = scheduler_.GetRuntime();
   const TimePoint start_time = runtime.GetTime();
-  ASSIGN_OR_RETURN(const std::vector<std::string> node_ids, heartbeats_.ListRecentNodes());
+  ASSIGN_OR_RETURN(const std::vector<std::string> node_ids,
+                   heartbeats_.ListRecentNodes(listing_timeout));
   std::set<std::string> suspected_ids;
   for (Member& member : SampleMembers(membership_.GetSuspectedMembers(), kMaxCheckedSuspectCount)) {
     suspected_ids.insert(std::move(member.node_id));

@@ -63,7 +63,7 @@ class MemberDiscovery {
 
   // Returns the holders of live leases that have a heartbeat. Omits those whose URLs it does not
   // know after `max_read_count` lease reads.
-  Result<HolderUrls> ListHolders(size_t max_read_count);
+  Result<HolderUrls> ListHolders(size_t max_read_count, Duration listing_timeout);
   void ApplyHolders(const HolderUrls& holders, bool is_directory);
   void RemoveAbsentHolders();
   void PostponeAnnouncements(size_t member_count);

@@ -81,12 +81,12 @@ TEST_F(MemberDiscoveryTest, StartReadsABoundedNumberOfLeases) {
   EXPECT_EQ(PublishAndCountMembers(), 502);
 }
 
-TEST_F(MemberDiscoveryTest, StartOutlastsATimeout) {
+TEST_F(MemberDiscoveryTest, StartWaitsForADelayedListing) {
   RenewLeases(1);
   const TimePoint end_time = runtime_.GetTime() + std::chrono::seconds(10);
-  ASSERT_OK(reader_.discovery.Refresh(false));
-  reader_.store->SetFaultHook([&](const auto&) {
-    return runtime_.GetTime() < end_time ? StoreFault::Fail() : StoreFault();
+  reader_.store->SetFaultHook([&](const StoreRequest& request) {
+    const bool fails = request.method == StoreMethod::kList && runtime_.GetTime() < end_time;
+    return fails ? StoreFault::Fail() : StoreFault();
   });
   ASSERT_OK(reader_.discovery.LoadMembers());
   EXPECT_EQ(reader_.membership.GetActiveMembers().size(), 3);

@@ -24,10 +24,12 @@ Status MemberHeartbeats::WriteIfDue(const std::string& node_id, bool is_forced) 
   return {};
 }
 
-Result<std::vector<std::string>> MemberHeartbeats::ListRecentNodes() {
+Result<std::vector<std::string>> MemberHeartbeats::ListRecentNodes(Duration timeout) {
+  FetchOptions options = MakeMembershipFetchOptions();
+  options.timeout = timeout;
   const TimePoint start_time = scheduler_.GetRuntime().GetTime();
   ASSIGN_OR_RETURN(const std::vector<ListedObject> objects,
-                   ListNodeObjects(scheduler_, kHeartbeatPrefix, MakeMembershipFetchOptions()));
+                   ListNodeObjects(scheduler_, kHeartbeatPrefix, options));
   WallTime newest_time;  // This node's own object makes it a recent time on the store's clock.
   for (const ListedObject& object : objects)
     newest_time = std::max(newest_time, object.last_modified);

@@ -16,7 +16,7 @@ class MemberHeartbeats {
   // These block.
   Status WriteIfDue(const std::string& node_id, bool is_forced);
   // Also deletes a bounded number of old heartbeats.
-  Result<std::vector<std::string>> ListRecentNodes();
+  Result<std::vector<std::string>> ListRecentNodes(Duration timeout);
 
  private:
   FetchScheduler& scheduler_;

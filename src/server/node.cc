@@ -2,6 +2,7 @@
 
 #include "cluster/peer_protocol.h"
 #include "cluster/store_identity.h"
+#include "fetch/retry_policy.h"
 #include "server/admin/fleet_feed_routes.h"
 #include "server/admission/slot_releasing_runtime.h"
 #include "server/monitoring/process_memory.h"
@@ -51,6 +52,21 @@ std::vector<std::string> ListPlacementNodeIds(const Membership& membership) {
 void WaitUntil(TimePoint deadline, const std::function<bool()>& is_finished) {
   Runtime& runtime = GetSystemRuntime();
   while (!is_finished() && runtime.GetTime() < deadline) runtime.SleepFor(kDrainPollInterval);
+}
+
+// The steps that a running node repeats have short timeouts. At its start, they get as long as any
+// other store request.
+Status RetryStartStep(std::string_view description, const std::function<Status()>& run_step) {
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint deadline = runtime.GetTime() + FetchOptions().timeout;
+  for (int failure_count = 1;; ++failure_count) {
+    const Status status = run_step();
+    if (!IsTransientError(status.code()) || runtime.GetTime() >= deadline) {
+      return status.AddContext(description);
+    }
+    GetLogger().warn("cannot {} yet: {}", description, status.ToString());
+    runtime.SleepFor(ComputeBackoff(failure_count, runtime.GenerateRandom()));
+  }
 }
 
 }  // namespace
@@ -125,8 +141,10 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   RETURN_IF_ERROR(CreateEngine(options, resources));
   std::unique_ptr<Node> node(new Node(std::move(options), std::move(resources)));
   Node* const self = node.get();
-  RETURN_IF_ERROR(self->discovery_.LoadMembers().AddContext("list the members"));
-  RETURN_IF_ERROR(self->PurgeDeletedDatabases().AddContext("erase the deleted databases"));
+  RETURN_IF_ERROR(
+      RetryStartStep("list the members", [self] { return self->discovery_.LoadMembers(); }));
+  RETURN_IF_ERROR(RetryStartStep("erase the deleted databases",
+                                 [self] { return self->PurgeDeletedDatabases(); }));
   if (const Status status = self->quarantine_.LoadRecords(); !status.ok()) {
     GetLogger().warn("cannot list the quarantined requests: {}", status.ToString());
   }

@@ -38,11 +38,6 @@ std::optional<NameList> DecodeNameList(std::string_view bytes) {
   return reader.ok() ? std::optional(std::move(list)) : std::nullopt;
 }
 
-Status ListPendingObjects(FetchScheduler& scheduler, const std::string& prefix,
-                          const std::function<Status(const StoreResponse&)>& visit_page) {
-  return scheduler.ListAll({.key = prefix}, MakeNameLogFetchOptions(), visit_page);
-}
-
 }  // namespace
 
 Status NameLog::AppendName(const std::string& database_name) {
@@ -109,25 +104,30 @@ Status NameLog::ReadPendingNames(const std::vector<ListedObject>& objects,
 
 Result<std::set<std::string>> NameLog::ListPendingNames() {
   std::set<std::string> names;
-  RETURN_IF_ERROR(ListPendingObjects(scheduler_, pending_prefix_, [&](const StoreResponse& page) {
-    return ReadPendingNames(page.objects, names);
-  }));
+  // A process lists once, at its start, and a prefix with many deleted objects can take seconds.
+  const FetchOptions options{.context = MakeNameLogFetchOptions().context};
+  RETURN_IF_ERROR(scheduler_.ListAll(
+      {.key = pending_prefix_}, options,
+      [&](const StoreResponse& page) { return ReadPendingNames(page.objects, names); }));
   return names;
 }
 
 Status NameLog::AppendPendingNames() {
-  return ListPendingObjects(scheduler_, pending_prefix_, [&](const StoreResponse& page) -> Status {
-    std::set<std::string> names;
-    RETURN_IF_ERROR(ReadPendingNames(page.objects, names));
-    if (!names.empty()) RETURN_IF_ERROR(TryAppendNames({names.begin(), names.end()}));
-    return RunInParallel(
-        scheduler_.GetRuntime(), page.objects.size(), kPendingNameConcurrency, [&](size_t index) {
-          return scheduler_
-              .Execute({.method = StoreMethod::kDelete, .key = page.objects[index].key},
-                       MakeNameLogFetchOptions())
-              .status();
-        });
-  });
+  const FetchOptions options = MakeNameLogFetchOptions();
+  return scheduler_.ListAll(
+      {.key = pending_prefix_}, options, [&](const StoreResponse& page) -> Status {
+        std::set<std::string> names;
+        RETURN_IF_ERROR(ReadPendingNames(page.objects, names));
+        if (!names.empty()) RETURN_IF_ERROR(TryAppendNames({names.begin(), names.end()}));
+        return RunInParallel(
+            scheduler_.GetRuntime(), page.objects.size(), kPendingNameConcurrency,
+            [&](size_t index) {
+              return scheduler_
+                  .Execute({.method = StoreMethod::kDelete, .key = page.objects[index].key},
+                           options)
+                  .status();
+            });
+      });
 }
 
 Status NameLog::TryAppendNames(const std::vector<std::string>& database_names, bool should_retry) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fetch/retry_policy.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -187,7 +188,7 @@ void NodeLease::SendPoll(int copy_count) {
 void NodeLease::RunIncarnations() {
   for (;;) {
     const Status status = CatchExceptions([this] { return RunIncarnation(); });
-    start_result_.SetValue(status);
+    if (!IsTransientError(status.code()) || shutdown_.IsSet()) start_result_.SetValue(status);
     if (shutdown_.IsSet()) return;
     const bool was_registered = incarnation_ != 0;
     // Whoever sees the incarnation cleared also sees the loss.
