@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "cluster/peer_protocol.h"
+#include "db/engine/settings.h"
 #include "fleet/statement_fingerprint.h"
 #include "format/keys.h"
 #include "server/admission/limits.h"
@@ -369,6 +370,10 @@ class RoutedQuery {
           "send ROLLBACK, and route each client through one instance of the load balancer");
     }
     const bool is_local = *node_id == node_.membership.GetLocalMember().node_id;
+    // A peer of release 0.3.0 would ignore the parameter.
+    if (!is_local && !query_.version_selector.empty()) {
+      RETURN_IF_ERROR(RequireFencedStore(node_.engine, "another node's stream on a past version"));
+    }
     request_.can_commit = query_.context.permissions.allows_writes;
     Result<HttpResponse> response = Status(StatusCode::kNotFound, "its node is unreachable");
     if (is_local || !is_forwarded_) {

@@ -24,7 +24,6 @@ Result<std::unique_ptr<SqlSession>> SessionPool::OpenSession(const std::string& 
 }
 
 void SessionPool::ReleaseSession(std::unique_ptr<SqlSession> session) {
-  if (!session->GetVersionSelector().empty()) return;
   // Other connections keep their statistics after ANALYZE, which need not change the schema.
   const size_t name_hash = std::hash<std::string>()(session->GetDatabaseName());
   std::atomic<TimePoint>& analysis_time = analysis_times_[name_hash % analysis_times_.size()];

@@ -501,7 +501,9 @@ std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
     return ApiError{"SQLITE_READONLY", "attempt to write in a READONLY transaction"};
   }
   if (!context_->permissions.allows_writes) {
-    return ApiError{"SQLITE_READONLY", "attempt to write with a read-only token"};
+    return ApiError{"SQLITE_READONLY", GetVersionSelector().empty()
+                                           ? "attempt to write with a read-only token"
+                                           : "attempt to write a past version"};
   }
   if (!context_->GetFailure().ok()) return ToStatementError(context_->GetWriteRefusal());
   if (has_undetected_rollback_) return MakeClosedTransactionError();

@@ -114,7 +114,7 @@ class SqlSession {
   // Returns whether the stream has no state other than GetPortableState.
   bool IsStreamPortable() const {
     return (IsAutocommit() || HasEmptyTransaction()) && !sandbox_.HasSessionState() &&
-           !has_undetected_rollback_;
+           !has_undetected_rollback_ && GetVersionSelector().empty();
   }
   PortableStreamState GetPortableState() const;
   // Each stream starts with this call.
