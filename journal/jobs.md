@@ -48,3 +48,15 @@ One run of `coldpage-bench jobs`, with the arguments in [the manual](../docs/job
   progress for each node, at 0.8 to 0.9 s each.
 - The restore's wakes took fewer rounds, since the nodes' caches were not dropped after the migration.
 - Not measured: the same wakes without a job, and what the suppression of hydration and the limit under load gain by themselves.
+
+## An independent test
+
+A model that had not written the code killed, drained, paused and cut off four nodes at random during migrations, restores and undos of 150
+databases, and paused and resumed each job. It also restored databases during concurrent writes, and compared the undo with the confirmed
+commits. No write was repeated or lost. Its finds were elsewhere:
+
+- [A past version's stream returned current rows](bugs/past-version-stream.md).
+- [A job stored a row's text in an error](bugs/job-error-quotes-row.md).
+- [An undo skipped databases silently](bugs/undo-skips-database.md).
+- [`--into` refused a column named `rowid`](bugs/result-file-rowid.md).
+- [A job's input was misread](bugs/job-input-misread.md).

@@ -51,6 +51,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [lost-name-without-objects.md](lost-name-without-objects.md): A lost name without objects cannot be told from an unused one
 - [recovery-loses-backup-label.md](recovery-loses-backup-label.md): A recovery erased versions that only the backup had
 - [restarted-manifest.md](restarted-manifest.md): A lost manifest restarted at version 1
+- [undo-skips-database.md](undo-skips-database.md): An undo skipped databases silently
 
 ## Deletion or cleanup raced with another process
 
@@ -91,6 +92,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [listing-includes-journals.md](listing-includes-journals.md): A journal failed a directory pass
 - [overlapping-updates-fail.md](overlapping-updates-fail.md): Overlapping updates exhausted their attempts
 - [repeated-update-refused.md](repeated-update-refused.md): Repeated passes made the last pass of a cutover fail
+- [result-file-rowid.md](result-file-rowid.md): `--into` refused a column named `rowid`
 - [terminated-import-leaves-copy.md](terminated-import-leaves-copy.md): A terminated import left a tenant's copy in TMPDIR
 - [transfer-releases-host-locks.md](transfer-releases-host-locks.md): The C API released its host's file locks
 - [update-skipped-by-metadata.md](update-skipped-by-metadata.md): A pass that skipped a file fenced no earlier pass
@@ -102,6 +104,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [drizzle-foreign-keys.md](drizzle-foreign-keys.md): A Drizzle migration deleted rows that drizzle-kit keeps
 - [drizzle-kit-column-changes.md](drizzle-kit-column-changes.md): drizzle-kit's push did not change a column
 - [dump-does-not-load.md](dump-does-not-load.md): A dump failed, did not load, or loaded as another database
+- [job-input-misread.md](job-input-misread.md): A job's input was misread
 - [lease-loss-truncates-dump.md](lease-loss-truncates-dump.md): A lease loss truncated a running dump
 - [migration-file-names.md](migration-file-names.md): File names selected or ordered the wrong migrations
 - [migration-history-gaps.md](migration-history-gaps.md): Two checks of the migration history could be bypassed
@@ -146,6 +149,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [native-transaction-outlives-entry-node.md](native-transaction-outlives-entry-node.md): A native client's transaction outlived its entry node
 - [negative-rows-read.md](negative-rows-read.md): A query could set its own `rows_read`
 - [null-baton-in-transaction.md](null-baton-in-transaction.md): An interrupted transaction ended with a null baton
+- [past-version-stream.md](past-version-stream.md): A past version's stream returned current rows
 - [pooled-connection-state.md](pooled-connection-state.md): A pooled connection answered from an earlier stream's state
 - [reply-forms.md](reply-forms.md): Replies that misled their clients
 - [serverless-transaction-partly-saved.md](serverless-transaction-partly-saved.md): Turso's serverless driver saved the rest of a failed transaction (partly open)
@@ -215,6 +219,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [credential-refresh.md](credential-refresh.md): A process crashed if it exited during a credential refresh
 - [early-token-survives-revocation.md](early-token-survives-revocation.md): A token from a fast clock survived its revocation
 - [effects-before-token-check.md](effects-before-token-check.md): A token had effects before it was checked
+- [job-error-quotes-row.md](job-error-quotes-row.md): A job stored a row's text in an error
 - [observed-columns-full.md](observed-columns-full.md): One tenant could fill the fleet's observed columns for good
 - [planner-replaces-module.md](planner-replaces-module.md): The planner freed SQLite's FTS5 module
 - [planner-unbounded-search.md](planner-unbounded-search.md): The planner's full-text work had no bound

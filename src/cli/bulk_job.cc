@@ -125,8 +125,8 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
                   skipped_count, labels.skipped, failed_count,
                   format_throughput(ToSeconds(runtime.GetTime() - start_time)));
   if (failed_count == 0) return {};
-  return MakeError(error_code, "{} of {} databases failed; run the command again to resume",
-                   failed_count, names.size());
+  return MakeError(error_code, "{} of {} databases failed; {}", failed_count, names.size(),
+                   labels.remedy);
 }
 
 }  // namespace coldpage

@@ -32,6 +32,7 @@ struct BulkLabels {
   std::string_view skipped;  // Why items are skipped, such as "already exist".
   // Optional. The size of the items that are done, which `run_item` increases.
   const std::atomic<uint64_t>* byte_count = nullptr;
+  std::string remedy = "run the command again to resume";  // Of failed items.
 };
 
 // Calls `run_item` for each name, in parallel and at a limited rate. It prints each failure and

@@ -60,7 +60,7 @@ Status RunVerify(Engine& engine, const std::string& database_name) {
 Status VerifyAllDatabases(Engine& engine, const JobArguments& job) {
   if (job.runs_on_nodes) return RunJobOnNodes(engine, job);
   DiscardingRowSink rows;
-  return RunJobLocally({engine, nullptr, rows}, job, /*run_id=*/0, "deleted");
+  return RunJobLocally({engine, nullptr, rows}, job, /*run_id=*/0, {"verify", "deleted"});
 }
 
 }  // namespace

@@ -65,10 +65,10 @@ CLI::Option* AddNodeJobOptions(CLI::App& command, CLI::Option* all_option,
 }
 
 Status RunJobLocally(const MigrationContext& context, const JobArguments& arguments,
-                     uint64_t run_id, std::string_view skip_reason) {
+                     uint64_t run_id, const BulkLabels& labels) {
   ASSIGN_OR_RETURN(const auto operation, JobOperation::Create(arguments.spec, run_id));
   ASSIGN_OR_RETURN(const auto names, SelectDatabases(context.engine, arguments.spec));
-  return RunBulkJob(names, arguments.bulk, {GetJobKindName(arguments.spec.kind), skip_reason},
+  return RunBulkJob(names, arguments.bulk, labels,
                     std::bind_front(&JobOperation::RunOnDatabase, operation, context));
 }
 
@@ -87,6 +87,7 @@ Status RunQueryOnNodes(Engine& engine, const JobArguments& arguments, RowSink& r
     return {StatusCode::kInvalidArgument,
             "nodes return no rows of SQL that writes; omit either --into or --on-nodes"};
   }
+  RETURN_IF_ERROR(CheckNodesRunJobs(engine));
   const nlohmann::json json = ConvertSpecToJson(spec);
   RETURN_IF_ERROR(ParseJobSpec(spec.kind, json));
   std::string body;
@@ -106,10 +107,13 @@ Status RunQueryOnNodes(Engine& engine, const JobArguments& arguments, RowSink& r
     return is_refused ? reply.error : Status(StatusCode::kUnavailable, reply.error.message());
   };
   const auto run_query = [&](const std::string& name) -> Result<ItemOutcome> {
+    RETURN_IF_ERROR(rows.FlushRows());
     for (ItemRetryPolicy retry_policy;;) {
-      RETURN_IF_ERROR(rows.FlushRows());
       Result<ItemOutcome> outcome = send_query(name);
-      if (outcome.ok()) return outcome;
+      if (outcome.ok()) {
+        RETURN_IF_ERROR(rows.FlushRows());
+        return outcome;
+      }
       const std::optional<Duration> delay = retry_policy.ChooseDelay(outcome.status(), runtime);
       if (!delay) return outcome;
       runtime.SleepFor(*delay);

@@ -20,7 +20,7 @@ CLI::Option* AddJobOptions(CLI::App& command, CLI::Option* all_option, JobArgume
 CLI::Option* AddNodeJobOptions(CLI::App& command, CLI::Option* all_option, JobArguments& arguments);
 
 Status RunJobLocally(const MigrationContext& context, const JobArguments& arguments,
-                     uint64_t run_id, std::string_view skip_reason);
+                     uint64_t run_id, const BulkLabels& labels);
 // Creates the job, and prints its id. Unless detached, it then calls FollowJob.
 Status RunJobOnNodes(Engine& engine, const JobArguments& arguments);
 // A query is no stored job: this process sends each database to a node, and receives its rows.

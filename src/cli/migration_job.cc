@@ -78,7 +78,8 @@ Status ApplyMigrationJob(const MigrationContext& context, const MigrationJob& jo
                                    : RunQueryOnNodes(context.engine, arguments, context.rows);
   }
   const std::string_view skip_reason = DescribeSkippedDatabases(arguments.spec);
-  if (!job.database_name) return RunJobLocally(context, arguments, /*run_id=*/0, skip_reason);
+  if (!job.database_name)
+    return RunJobLocally(context, arguments, /*run_id=*/0, {"sql", skip_reason});
   ASSIGN_OR_RETURN(const auto operation, JobOperation::Create(arguments.spec, /*run_id=*/0));
   ASSIGN_OR_RETURN(const ItemOutcome outcome,
                    operation->RunOnDatabase(context, *job.database_name));

@@ -9,8 +9,6 @@
 namespace coldpage {
 namespace {
 
-constexpr std::string_view kRestoreSkipReason = "unchanged, or created later";
-
 struct RestoreArguments {
   std::string database_name;
   std::string selector;
@@ -19,6 +17,11 @@ struct RestoreArguments {
   std::string resumed_run_id;
   JobArguments job{.spec = {.kind = JobKind::kRestore}};
 };
+
+std::string_view DescribeSkippedRestores(const RestoreTarget& target) {
+  return target.undone_run_id.empty() ? "unchanged, or created later"
+                                      : "not restored by that run, or already undone";
+}
 
 Status RestoreOneDatabase(Engine& engine, const RestoreArguments& arguments) {
   ASSIGN_OR_RETURN(const RestoreReport report,
@@ -38,9 +41,10 @@ Status PrintPlannedRestores(Engine& engine, const JobArguments& job, uint64_t ru
     return ItemOutcome::kDone;
   };
   ASSIGN_OR_RETURN(const auto names, SelectDatabases(engine, job.spec));
-  return RunBulkJob(names, job.bulk, {"dry run", kRestoreSkipReason}, [&](const std::string& name) {
-    return RunAndCloseDatabase(engine, name, std::bind_front(print_plan, name));
-  });
+  return RunBulkJob(names, job.bulk, {"dry run", DescribeSkippedRestores(job.spec.restore)},
+                    [&](const std::string& name) {
+                      return RunAndCloseDatabase(engine, name, std::bind_front(print_plan, name));
+                    });
 }
 
 Status RestoreAllDatabases(Engine& engine, const RestoreArguments& arguments) {
@@ -49,10 +53,16 @@ Status RestoreAllDatabases(Engine& engine, const RestoreArguments& arguments) {
   ASSIGN_OR_RETURN(const uint64_t run_id, arguments.resumed_run_id.empty()
                                               ? GenerateRunId(engine)
                                               : ParseRunId(arguments.resumed_run_id));
+  if (FormatRunId(run_id) == job.spec.restore.undone_run_id) {
+    return {StatusCode::kInvalidArgument,
+            "an undo is a run with its own id; pass the id that it printed to --resume"};
+  }
   if (arguments.is_dry_run) return PrintPlannedRestores(engine, job, run_id);
   if (job.runs_on_nodes) return RunJobOnNodes(engine, job);
   ASSIGN_OR_RETURN(const StoreFormat format, engine.GetContext().store_format.ReadStoreFormat());
+  BulkLabels labels{"restore", DescribeSkippedRestores(job.spec.restore)};
   if (GetStoreFeatures(format).has_restore_records) {
+    labels.remedy = "run the command again with --resume " + FormatRunId(run_id);
     PrintLine("{}", FormatRunId(run_id));
     PrintDiagnostic(
         "restore: `coldpage restore --all --undo {0}` undoes this run. To repeat it without "
@@ -67,7 +77,7 @@ Status RestoreAllDatabases(Engine& engine, const RestoreArguments& arguments) {
   }
   RETURN_IF_ERROR(FlushOutput());
   DiscardingRowSink rows;
-  Status status = RunJobLocally({engine, nullptr, rows}, job, run_id, kRestoreSkipReason);
+  Status status = RunJobLocally({engine, nullptr, rows}, job, run_id, labels);
   if (const Status stored = engine.StoreFleetChanges(); !stored.ok()) {
     PrintWarning("restore", "the next cold queries can be slower: " + stored.ToString());
   }

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "server/jobs/job_item.h"
 #include "sql/tokenizer.h"
@@ -83,6 +85,21 @@ Status ResultFile::MakeSqliteError() const {
   return MakeError(StatusCode::kIoError, "write {}: {}", path_, sqlite3_errmsg(handle_.get()));
 }
 
+// ALTER TABLE refuses the names rowid and oid, which a query can return.
+Status ResultFile::AddColumn(const std::string& quoted_name) {
+  const int max_column_count = sqlite3_limit(handle_.get(), SQLITE_LIMIT_COLUMN, -1);
+  if (std::cmp_greater(column_names_.size(), max_column_count)) {
+    return MakeError(StatusCode::kLimitExceeded,
+                     "{} cannot have more than {} columns; name those that the query returns",
+                     path_, max_column_count);
+  }
+  return RunSql(
+      fmt::format("PRAGMA writable_schema = ON; "
+                  "UPDATE sqlite_schema SET sql = substr(sql, 1, length(sql) - 1) || ', {})'; "
+                  "PRAGMA schema_version = {}; PRAGMA writable_schema = RESET",
+                  boost::replace_all_copy(quoted_name, "'", "''"), column_names_.size()));
+}
+
 Result<sqlite3_stmt*> ResultFile::PrepareInsert(const std::vector<std::string>& names) {
   StatementHandle& insert = inserts_[names];
   if (insert) return insert.get();
@@ -96,7 +113,7 @@ Result<sqlite3_stmt*> ResultFile::PrepareInsert(const std::vector<std::string>& 
     }
     columns.push_back(QuoteIdentifier(column));
     if (column_names_.insert(ConvertToLowerCase(column)).second) {
-      RETURN_IF_ERROR(RunSql("ALTER TABLE results ADD COLUMN " + columns.back()));
+      RETURN_IF_ERROR(AddColumn(columns.back()));
     }
   }
   const std::string sql =

@@ -25,6 +25,7 @@ class ResultFile final : public RowSink {
  private:
   Status RunSql(const std::string& sql) REQUIRES(mutex_);
   Status MakeSqliteError() const REQUIRES(mutex_);
+  Status AddColumn(const std::string& quoted_name) REQUIRES(mutex_);
   Result<sqlite3_stmt*> PrepareInsert(const std::vector<std::string>& names) REQUIRES(mutex_);
   Status InsertRow(std::string_view row) REQUIRES(mutex_);
 

@@ -9,8 +9,11 @@ from typing import Any
 import pytest
 
 from support.cluster import Cluster, Node
+from support.deployment import Deployment
+from support.expensive_sql import COUNTER
 from support.processes import wait_until
 from support.programs import Programs
+from support.tokens import sign_token
 
 COUNTER_SQL = "CREATE TABLE counter(value); INSERT INTO counter VALUES (0)"
 INCREMENT_SQL = "UPDATE counter SET value = value + 1"
@@ -119,10 +122,14 @@ def test_bad_jobs_are_refused(cluster: Cluster, commands: Programs, tmp_path: Pa
     create_tenants(node, 1)
     for path, body in [("/sql", {"sql": "SELECT 1"}), ("/sql", {"sql": 1}), ("/sql", []),
                        ("/sql", {"sql": INCREMENT_SQL, "rate": 0}), ("/gc", {"dry_run": True}),
-                       ("/restore", {"at": "yesterday"})]:
+                       ("/restore", {"at": "yesterday"}), ("/verify", {"match": []}),
+                       ("/verify", {"shard_count": -1}), ("/verify", {"concurrency": 1.5})]:
         call_jobs(node, "POST", path, body, status=400)
     call_jobs(node, "GET", "/0123456789abcdef", status=404)
     assert call_jobs(node, "GET", "") == {"jobs": []}
+    nested_arrays = b"\x81" * 1_000_000
+    assert b"not the CBOR" in node.send_request(
+        "POST", "/internal/jobs/query/t0", nested_arrays).body
 
     path = tmp_path / "attached.db"
     attach_id = call_jobs(node, "POST", "/sql",
@@ -131,6 +138,76 @@ def test_bad_jobs_are_refused(cluster: Cluster, commands: Programs, tmp_path: Pa
     assert "not allowed on a node" in str(wait_for_state(node, attach_id, "failed")["failures"])
     assert "no database name matches" in wait_for_state(node, unmatched_id, "failed")["error"]
     assert not path.exists()
+
+
+def test_stored_errors_quote_no_row(cluster: Cluster) -> None:
+    node = cluster.start_node()
+    node.create_database("acme", """
+        CREATE TABLE notes(body UNIQUE); INSERT INTO notes VALUES ('my-secret');
+        CREATE VIRTUAL TABLE search USING fts5(text);
+        CREATE TRIGGER refuse BEFORE DELETE ON notes
+        BEGIN SELECT RAISE(ABORT, 'no such table: ' || OLD.body); END""")
+    expected_texts = {
+        "DELETE FROM notes": "is not stored",
+        "UPDATE notes SET body = (SELECT count(*) FROM search(body))": "is not stored",
+        "INSERT INTO notes SELECT * FROM notes": "UNIQUE constraint failed: notes.body",
+        "ALTER TABLE notes ADD title NOT NULL": "Cannot add a NOT NULL column",
+        "UPDATE notes SET": "incomplete input",
+        "UPDAT notes": "syntax error"}
+    job_ids = [call_jobs(node, "POST", "/sql", {"sql": sql})["id"] for sql in expected_texts]
+    for job_id, expected_text in zip(job_ids, expected_texts.values()):
+        error = wait_for_state(node, job_id, "failed")["failures"][0]["error"]
+        assert expected_text in error and "secret" not in error
+
+
+def test_job_sets_the_user_version(cluster: Cluster, commands: Programs) -> None:
+    node = cluster.start_node()
+    create_tenants(node, 1)
+    commands.run_command("sql", "--all", "PRAGMA user_version = 4", "--on-nodes")
+    assert node.run_sql("t0", "PRAGMA user_version") == [(4,)]
+
+
+@pytest.mark.parametrize("options", [[], ["--on-nodes"]], ids=["command", "nodes"])
+def test_summary_follows_the_compactions(deployment: Deployment, options: list[str]) -> None:
+    deployment.create_database("acme")
+    if options:
+        deployment.start_node()
+    deployment.rig.set_profile("reference")
+    command = deployment.start_command(
+        "sql", "--all", *options,
+        f"CREATE TABLE t AS {COUNTER} SELECT randomblob(500) FROM counter LIMIT 3000")
+    assert command.stderr and any("sql: 1 done" in line for line in command.stderr)
+    command.kill()
+    deployment.kill_nodes()
+    assert [entry["role"] for entry in deployment.query_json("inspect", "acme")["roles"]] == [
+        "table"]
+
+
+def test_each_request_needs_its_scope_and_is_audited(cluster: Cluster) -> None:
+    cluster.environment["COLDPAGE_TOKEN"] = key = "a" * 32
+    log_path = cluster.work_directory / "audit.log"
+    node = cluster.start_node("--audit-log", log_path)
+    create_tenants(node, 2)
+    job_path = "/admin/jobs/" + call_jobs(node, "POST", "/verify", {"rate": 0.001})["id"]
+    requests: list[tuple[str, str, object, str | None]] = [
+        ("GET", "/admin/jobs", None, "read"), ("GET", job_path, None, "read"),
+        ("POST", "/admin/jobs/sql", {"sql": "UPDATE counter SET value = 'literal'"}, "write"),
+        ("POST", "/admin/jobs/restore", {"undo": "1" * 16}, "write"),
+        *(("POST", f"/admin/jobs/{kind}", {}, "operate") for kind in ("verify", "gc")),
+        *(("POST", f"{job_path}/{name}", {}, "operate") for name in ("pause", "resume", "cancel")),
+        ("POST", "/internal/jobs/query/t0", {}, None)]
+    for method, path, body, expected_scope in requests:
+        for scope in ("read", "export", "create", "write", "delete", "operate"):
+            token = sign_token({"access": "admin", "scope": scope, "sub": scope, "exp": 2 ** 32},
+                               key)
+            response = node.send_request(
+                method, path, None if body is None else json.dumps(body).encode(), token=token)
+            assert response.status == (200 if scope == expected_scope else 403), (path, scope)
+    records = [json.loads(line) for line in log_path.read_text().splitlines()]
+    assert [(record["target"], record["subject"]) for record in records
+            if record["message"] == "admin action" and record.get("subject")] == [
+        (path, scope) for method, path, _, scope in requests if method == "POST" and scope]
+    assert "literal" not in log_path.read_text()
 
 
 @pytest.mark.slow

@@ -20,14 +20,16 @@ struct FuzzTarget {
 std::vector<FuzzTarget> ListEngineTargets();
 std::vector<FuzzTarget> ListFormatTargets();
 std::vector<FuzzTarget> ListHintTargets();
+std::vector<FuzzTarget> ListJobTargets();
 std::vector<FuzzTarget> ListKeyTargets();
 std::vector<FuzzTarget> ListProtocolTargets();
 std::vector<FuzzTarget> ListSqliteTargets();
 
 inline std::vector<FuzzTarget> ListFuzzTargets() {
   std::vector<FuzzTarget> targets;
-  for (const auto list_targets : {ListEngineTargets, ListFormatTargets, ListHintTargets,
-                                  ListKeyTargets, ListProtocolTargets, ListSqliteTargets}) {
+  for (const auto list_targets :
+       {ListEngineTargets, ListFormatTargets, ListHintTargets, ListJobTargets, ListKeyTargets,
+        ListProtocolTargets, ListSqliteTargets}) {
     for (FuzzTarget& target : list_targets()) targets.push_back(std::move(target));
   }
   return targets;

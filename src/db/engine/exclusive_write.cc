@@ -23,7 +23,6 @@ Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
 }
 
 void AppendRestoreRecord(RestoreRecord record, Manifest& next) {
-  constexpr int kMaxRestoreRecordCount = 8;
   record.set_lineage_id(next.lineage_id());
   record.set_commit_number(next.content().commit_number());
   if (next.restores_size() >= kMaxRestoreRecordCount) next.mutable_restores()->DeleteSubrange(0, 1);

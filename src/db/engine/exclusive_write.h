@@ -6,6 +6,8 @@
 
 namespace coldpage {
 
+inline constexpr int kMaxRestoreRecordCount = 8;
+
 using ManifestCheck = std::function<Status(const Manifest&)>;
 
 // Returns kUnavailable on a node whose lease is revoked, or whose request is cancelled. The client

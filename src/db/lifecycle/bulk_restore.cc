@@ -39,6 +39,20 @@ bool HasPagesOfVersion(const Manifest& manifest, uint64_t version) {
          last.commit_number() == manifest.content().commit_number();
 }
 
+// As FindRestoreRecord, but returns an error if later runs can have displaced the record.
+Result<const RestoreRecord*> LookUpRestoreRecord(const Manifest& manifest, uint64_t run_id) {
+  const RestoreRecord* const record = FindRestoreRecord(manifest, run_id);
+  if (record != nullptr || manifest.restores_size() < kMaxRestoreRecordCount ||
+      manifest.restores(0).run_id() < run_id) {
+    return record;
+  }
+  return MakeError(StatusCode::kNotFound,
+                   "database {0:?} remembers {1} later runs, and no longer whether run {2} of {3} "
+                   "has restored it; find the version with `coldpage versions {0}`",
+                   manifest.database_name(), kMaxRestoreRecordCount, FormatRunId(run_id),
+                   FormatWallTime(GetRunStartTime(run_id)));
+}
+
 }  // namespace
 
 uint64_t GenerateRunId(Engine& engine) {
@@ -88,13 +102,14 @@ Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::str
                                                   const RestoreTarget& target, uint64_t run_id) {
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadLiveManifest(engine, database_name));
   const Manifest& manifest = stored->manifest;
-  if (const RestoreRecord* const record = FindRestoreRecord(manifest, run_id)) {
+  ASSIGN_OR_RETURN(const RestoreRecord* record, LookUpRestoreRecord(manifest, run_id));
+  if (record != nullptr) {
     return PlannedRestore{.source = {.version = record->source_version()}, .is_applied = true};
   }
   std::string selector = target.time;
   if (selector.empty()) {
     ASSIGN_OR_RETURN(const uint64_t undone_run_id, ParseRunId(target.undone_run_id));
-    const RestoreRecord* const record = FindRestoreRecord(manifest, undone_run_id);
+    ASSIGN_OR_RETURN(record, LookUpRestoreRecord(manifest, undone_run_id));
     if (record == nullptr) return std::nullopt;
     selector = std::to_string(record->replaced_version());
   }

@@ -99,6 +99,7 @@ void ReinstateDatabase(const DeletedDatabase& entry, Manifest copy, Manifest& ne
   next.mutable_retained()->Swap(copy.mutable_retained());
   next.mutable_grace_periods()->Swap(copy.mutable_grace_periods());
   next.mutable_archive()->Swap(copy.mutable_archive());
+  next.mutable_restores()->Swap(copy.mutable_restores());
   next.set_archive_start_version(copy.archive_start_version());
   next.set_allocated_settings(copy.release_settings());
   next.set_allocated_replay_chain(copy.release_replay_chain());

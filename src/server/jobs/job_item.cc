@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "server/api/api_error.h"
+#include "server/jobs/cbor_decoder.h"
 #include "util/backoff.h"
 
 namespace coldpage {
@@ -64,7 +65,8 @@ Result<ItemOutcome> DecodeItemReply(const HttpResponse& response, RowSink& rows)
                      "a node replied with HTTP status {}: {:.200}", response.status_code,
                      response.body);
   }
-  const auto reply = nlohmann::json::from_cbor(response.body);
+  ASSIGN_OR_RETURN(const nlohmann::json reply,
+                   DecodeJobCbor(response.body, /*allows_floats=*/false));
   // The numbers of the codes can differ between builds.
   auto code = StatusCode::kOk;
   while (code != StatusCode::kInternal &&

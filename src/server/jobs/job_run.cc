@@ -1,7 +1,6 @@
 #include "server/jobs/job_run.h"
 
 #include <map>
-#include <regex>
 #include <set>
 
 #include "server/api/api_error.h"
@@ -20,23 +19,6 @@ constexpr size_t kMaxDispatchThreadCount = 1024;
 // The items of a loaded or failed node wait, and those of other nodes pass them, up to this count.
 constexpr size_t kMaxWaitingItemCount = 10'000;
 constexpr size_t kMaxStoredErrorBytes = 300;
-
-// SQLite's other messages, and those of RAISE, can quote a row.
-std::string FormatStoredError(const Status& error) {
-  static const std::regex kSchemaError(
-      R"(^(migration [^:]*: )?(line \d+: )?(no such (table|index|view|trigger|function|module)|)"
-      R"(no such column|(table|index|view|trigger) \S+ (already|has)|)"
-      R"(duplicate column|(UNIQUE|NOT NULL|CHECK|FOREIGN KEY) constraint failed|Cannot add a|)"
-      R"(near .*: syntax error|incomplete input|not authorized|the SQL ))");
-  const std::string message = error.message().substr(0, kMaxStoredErrorBytes);
-  if (error.code() != StatusCode::kInvalidArgument || std::regex_search(message, kSchemaError)) {
-    return Status(error.code(), message).ToString();
-  }
-  return Status(error.code(),
-                "the message can quote a row, and is not stored; run the command on this database "
-                "to see it")
-      .ToString();
-}
 
 class JobRun {
  public:
@@ -205,7 +187,7 @@ class JobRun {
       waiting_items_.emplace(runtime_.GetTime() + *delay, std::move(item));
       return;
     } else {
-      progress_.failures.push_back({item.name, FormatStoredError(status)});
+      progress_.failures.push_back({item.name, status.ToString().substr(0, kMaxStoredErrorBytes)});
     }
     pending_names_.erase(item.name);
   }

@@ -101,6 +101,7 @@ std::optional<JobKind> ParseJobKind(std::string_view name) {
 nlohmann::json ConvertSpecToJson(const JobSpec& spec) {
   nlohmann::json json;
   VisitSpecFields(spec, [&](const char* name, const auto& value) { json[name] = value; });
+  if (spec.name_patterns.empty()) json.erase("match");
   return json;
 }
 
@@ -109,6 +110,11 @@ Result<JobSpec> ParseJobSpec(JobKind kind, const nlohmann::json& json) {
   JobSpec spec{.kind = kind};
   for (const auto& field : json.items()) {
     bool is_known = false;
+    // The conversion would wrap a negative number, and truncate a fraction.
+    if (field.value().is_number() && !field.value().is_number_unsigned() && field.key() != "rate") {
+      return MakeError(StatusCode::kInvalidArgument, "{:?} cannot be negative or a fraction",
+                       field.key().substr(0, 40));
+    }
     try {
       VisitSpecFields(spec, [&](const char* name, auto& value) {
         if (field.key() != name) return;
@@ -122,6 +128,9 @@ Result<JobSpec> ParseJobSpec(JobKind kind, const nlohmann::json& json) {
       return MakeError(StatusCode::kInvalidArgument, "a {} job has no field {:?}",
                        GetJobKindName(kind), field.key().substr(0, 40));
     }
+  }
+  if (json.contains("match") && spec.name_patterns.empty()) {
+    return Status(StatusCode::kInvalidArgument, "match is empty; omit it to select every database");
   }
   RETURN_IF_ERROR(CheckJobLimits(spec));
   if (kind == JobKind::kSql) RETURN_IF_ERROR(CheckMigrationPlan(spec.migration));

@@ -7,6 +7,7 @@
 #include "db/engine/settings.h"
 #include "db/manifest/version_selector.h"
 #include "keys/block_codec.h"
+#include "server/jobs/cbor_decoder.h"
 #include "server/jobs/job_operation.h"
 #include "sql/analysis.h"
 #include "util/backoff.h"
@@ -14,6 +15,14 @@
 #include "util/log.h"
 
 namespace coldpage {
+
+// An unknown state is one of a later release.
+// NOLINTNEXTLINE(readability-identifier-naming): nlohmann::json finds it by its name.
+static void from_json(const nlohmann::json& json, JobState& state) {
+  constexpr std::array kStates = {JobState::kRunning, JobState::kPaused, JobState::kFailed,
+                                  JobState::kCancelled, JobState::kDone};
+  state = kStates.at(json.get<size_t>());
+}
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFailure, database_name, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, is_listed, total_count, next_offset, done_count,
@@ -42,6 +51,12 @@ struct ActiveJobSet {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActiveJobSet, ids, nonce)
 
+struct SpecObject {  // NOLINT(bugprone-exception-escape): the constructor of JSON null.
+  std::string kind;
+  nlohmann::json spec;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpecObject, kind, spec)
+
 template <typename Value>
 struct StoredJobObject {  // NOLINT(bugprone-exception-escape): the constructor of JSON null.
   Value value;
@@ -58,6 +73,15 @@ std::string GetJobKey(std::string_view prefix, uint64_t id) {
 
 std::string FormatJobChecksum(std::string_view payload, const std::string& key) {
   return fmt::format("{:016x}", ComputeChecksum(payload, ComputeChecksum(key)));
+}
+
+template <typename Value>
+Result<Value> DecodeJobPayload(std::string_view payload) try {
+  ASSIGN_OR_RETURN(const nlohmann::json json,
+                   DecodeJobCbor(payload, /*allows_floats=*/std::is_same_v<Value, SpecObject>));
+  return json.get<Value>();
+} catch (const std::exception& exception) {
+  return Status(StatusCode::kUnsupported, exception.what());
 }
 
 // An object is the checksum of its key and payload, and then the payload in CBOR.
@@ -77,12 +101,9 @@ Result<StoredJobObject<Value>> ReadJobObject(Engine& engine, const std::string& 
                      "{} is encrypted; check COLDPAGE_MASTER_KEY and COLDPAGE_KEY_STORE", key);
   }
   if (!is_intact(bytes)) return MakeError(StatusCode::kCorrupt, "{} is damaged; delete it", key);
-  try {
-    return StoredJobObject<Value>{
-        nlohmann::json::from_cbor(bytes.substr(kJobChecksumBytes)).get<Value>(), response->etag};
-  } catch (const nlohmann::json::exception& exception) {
-    return MakeError(StatusCode::kUnsupported, "cannot decode {}: {}", key, exception.what());
-  }
+  Result<Value> value = DecodeJobPayload<Value>(bytes.substr(kJobChecksumBytes));
+  if (!value.ok()) return value.status().AddContext("cannot decode " + key);
+  return StoredJobObject<Value>{*std::move(value), response->etag};
 }
 
 // Returns kPreconditionFailed unless the object has `etag`, or is missing if that is empty.
@@ -138,13 +159,13 @@ bool NeedsCoordinator(const JobRecord& record) {
 }
 
 Status CheckJobCanRunOnNodes(Engine& engine, const JobSpec& spec) {
-  RETURN_IF_ERROR(RequireFencedStore(engine, "a job on nodes"));
+  RETURN_IF_ERROR(CheckNodesRunJobs(engine));
   RETURN_IF_ERROR(ParseJobSpec(spec.kind, ConvertSpecToJson(spec)));
   if (spec.kind == JobKind::kRestore) return ResolveRestoreTarget(engine, spec.restore).status();
   const MigrationPlan& plan = spec.migration;
   if (spec.kind != JobKind::kSql ||
       (spec.version_selector.empty() &&
-       (!plan.migrations.empty() || AnalyzeSql(plan.sql).writes_before_transaction_end))) {
+       (!plan.migrations.empty() || !AnalyzeSql(plan.sql).is_repeatable))) {
     return {};
   }
   return {StatusCode::kInvalidArgument,
@@ -153,6 +174,18 @@ Status CheckJobCanRunOnNodes(Engine& engine, const JobSpec& spec) {
 }
 
 }  // namespace
+
+Status CheckNodesRunJobs(Engine& engine) {
+  engine.GetContext().probe.Start();
+  RETURN_IF_ERROR(engine.GetContext().probe.WaitForResult());
+  return RequireFencedStore(engine, "a job on nodes");
+}
+
+Result<JobRecord> DecodeJobRecord(std::string_view payload) {
+  return DecodeJobPayload<JobRecord>(payload);
+}
+
+nlohmann::json ConvertRecordToJson(const JobRecord& record) { return record; }
 
 std::optional<JobCommand> ParseJobCommand(std::string_view name) {
   if (name == "pause") return JobCommand::kPause;
@@ -192,15 +225,13 @@ nlohmann::ordered_json DescribeJob(const JobRecord& record, bool lists_failures)
 }
 
 Result<JobRecord> JobStore::CreateJob(const JobSpec& spec) {
-  engine_.GetContext().probe.Start();
-  RETURN_IF_ERROR(engine_.GetContext().probe.WaitForResult());
   RETURN_IF_ERROR(CheckJobCanRunOnNodes(engine_, spec));
   const JobRecord record{.id = GenerateRunId(engine_),
                          .kind_name = std::string(GetJobKindName(spec.kind)),
                          .max_failure_count = spec.max_failure_count,
                          .update_time = engine_.GetContext().GetUnixMilliseconds()};
   RETURN_IF_ERROR(CreateJobObject(engine_, GetJobKey(kJobSpecPrefix, record.id),
-                                  {{"kind", record.kind_name}, {"spec", ConvertSpecToJson(spec)}}));
+                                  SpecObject{record.kind_name, ConvertSpecToJson(spec)}));
   RETURN_IF_ERROR(CreateJobObject(engine_, GetJobKey(kJobRecordPrefix, record.id), record));
   RETURN_IF_ERROR(ActivateJob(record.id));
   if (const Status status = DeleteOldJobs(); !status.ok()) {
@@ -268,11 +299,11 @@ Result<JobRecord> JobStore::UpdateJob(uint64_t id, const RecordEdit& edit) {
 
 Result<JobSpec> JobStore::ReadSpec(uint64_t id) {
   ASSIGN_OR_RETURN(const auto stored,
-                   ReadJobObject<nlohmann::json>(engine_, GetJobKey(kJobSpecPrefix, id)));
+                   ReadJobObject<SpecObject>(engine_, GetJobKey(kJobSpecPrefix, id)));
   if (stored.etag.empty()) return MakeNoSuchJobError(id);
-  const std::optional<JobKind> kind = ParseJobKind(stored.value.value("kind", ""));
+  const std::optional<JobKind> kind = ParseJobKind(stored.value.kind);
   if (!kind) return Status(StatusCode::kUnsupported, "a later release has created the job");
-  return ParseJobSpec(*kind, stored.value.at("spec"));
+  return ParseJobSpec(*kind, stored.value.spec);
 }
 
 Result<std::string> JobStore::LoadNames(uint64_t id, const JobSpec& spec) {

@@ -47,6 +47,10 @@ struct JobRecord {
   JobProgress progress;
 };
 
+// A stored record has the CBOR of this JSON as its payload. Both are declared for the fuzzer.
+nlohmann::json ConvertRecordToJson(const JobRecord& record);
+Result<JobRecord> DecodeJobRecord(std::string_view payload);
+
 enum class JobCommand { kPause, kResume, kCancel };
 
 std::optional<JobCommand> ParseJobCommand(std::string_view name);
@@ -54,6 +58,9 @@ std::optional<JobCommand> ParseJobCommand(std::string_view name);
 std::string_view DescribeJobState(const JobRecord& record);
 // The form of the admin API.
 nlohmann::ordered_json DescribeJob(const JobRecord& record, bool lists_failures);
+
+// Returns an error if the store allows nodes of release 0.3.0, which run no jobs.
+Status CheckNodesRunJobs(Engine& engine);
 
 class JobStore {
  public:

@@ -6,6 +6,7 @@
 #include "format/keys.h"
 #include "server/admission/limits.h"
 #include "server/api/api_error.h"
+#include "server/jobs/cbor_decoder.h"
 #include "server/jobs/job_item.h"
 #include "server/jobs/job_store.h"
 #include "server/sessions/sqlite_account.h"
@@ -105,7 +106,7 @@ Result<std::shared_ptr<const JobOperation>> JobWorker::FindOperation(const Item&
     ASSIGN_OR_RETURN(const uint64_t job_id, ParseRunId(item.job_name));
     return LoadOperation(job_id);
   }
-  const auto json = nlohmann::json::from_cbor(item.body, true, /*allow_exceptions=*/false);
+  ASSIGN_OR_RETURN(const nlohmann::json json, DecodeJobCbor(item.body, /*allows_floats=*/true));
   ASSIGN_OR_RETURN(JobSpec spec, ParseJobSpec(JobKind::kSql, json));
   return JobOperation::Create(std::move(spec), 0);
 }
@@ -169,6 +170,7 @@ Result<ItemOutcome> JobWorker::RunItem(const Item& item, RowSink& rows) {
     yield_time = runtime.GetTime() + kItemYieldInterval;
     return check_is_current();
   };
+  const bool is_stored_job = item.job_name != kQueryJobName;
   const MigrationContext context{
       .engine = engine,
       .leased_engine = nullptr,
@@ -176,7 +178,8 @@ Result<ItemOutcome> JobWorker::RunItem(const Item& item, RowSink& rows) {
       .report_warning = [](std::string_view subject,
                            std::string_view text) { GetLogger().warn("{}: {}", subject, text); },
       .connection = node_.session.connection,
-      .allows_writes = item.job_name != kQueryJobName,
+      .allows_writes = is_stored_job,
+      .omits_values_from_errors = is_stored_job,
       .check_progress = check_progress,
       .check_commit =
           [&] {

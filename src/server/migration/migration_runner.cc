@@ -104,7 +104,9 @@ class MigrationAttempt {
       }
       RETURN_IF_ERROR(interruption_);
       if (context_.check_commit) RETURN_IF_ERROR(context_.check_commit());
-      RETURN_IF_ERROR(RunStatements(*connection_, "COMMIT", {}, {.defers_commits = true}));
+      RETURN_IF_ERROR(RunStatements(
+          *connection_, "COMMIT", {},
+          {.defers_commits = true, .omits_values_from_errors = context_.omits_values_from_errors}));
       has_effect_ |= outcome != StepOutcome::kSkipped;
     }
     return {};
@@ -142,6 +144,7 @@ Status MigrationTransaction::RunSql(const std::string& sql,
   return RunStatements(connection, sql, visit_row,
                        {.is_transaction_implicit = true,
                         .disables_foreign_key_actions = disables_foreign_key_actions,
+                        .omits_values_from_errors = context.omits_values_from_errors,
                         .sandbox = sandbox});
 }
 

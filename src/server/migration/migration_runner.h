@@ -20,6 +20,7 @@ struct MigrationContext {
   WarningReporter report_warning;
   ConnectionOptions connection;
   bool allows_writes = true;
+  bool omits_values_from_errors = false;  // See ScriptOptions.
   // Both are optional, and can block. An error ends the work without a further commit. The first
   // is called often while SQL runs, and the second before each commit.
   std::function<Status()> check_progress;

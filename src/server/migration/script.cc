@@ -25,6 +25,22 @@ Status AddLineNumber(const Status& error, std::string_view sql, std::string_view
   return error.AddContext(fmt::format("line {}", line_number));
 }
 
+// For the error of a running statement. RAISE, functions and virtual tables choose their own text.
+bool CanErrorQuoteRow(sqlite3* handle) {
+  switch (sqlite3_extended_errcode(handle)) {
+    case SQLITE_CONSTRAINT_CHECK:
+    case SQLITE_CONSTRAINT_FOREIGNKEY:
+    case SQLITE_CONSTRAINT_NOTNULL:
+    case SQLITE_CONSTRAINT_PRIMARYKEY:
+    case SQLITE_CONSTRAINT_UNIQUE:
+      return false;
+    case SQLITE_ERROR:
+      return !std::string_view(sqlite3_errmsg(handle)).starts_with("Cannot add a ");
+    default:
+      return true;
+  }
+}
+
 // Runs a script. It replaces the connection's authorizer while it exists.
 class ScriptRunner {
  public:
@@ -89,6 +105,16 @@ class ScriptRunner {
     return SQLITE_OK;
   }
 
+  void RecordRunError() {
+    error_ = GetConnectionError(connection_);
+    if (options_.omits_values_from_errors && error_.code() == StatusCode::kInvalidArgument &&
+        CanErrorQuoteRow(handle_)) {
+      error_ = {error_.code(),
+                "the message can quote a row, and is not stored; run the command on this database "
+                "to see it"};
+    }
+  }
+
   StatementCallbacks MakeCallbacks(const RowVisitor& visit_row) {
     const auto step_statement = [this, &visit_row](sqlite3_stmt* statement) {
       int result_code = SQLITE_OK;
@@ -98,11 +124,11 @@ class ScriptRunner {
         if (visit_row) visit_row(statement);
       }
       if (result_code != SQLITE_DONE || !connection_.GetTransactionError().ok()) {
-        error_ = GetConnectionError(connection_);
+        RecordRunError();
       }
       return error_.ok();
     };
-    return {step_statement, [this] { error_ = GetConnectionError(connection_); },
+    return {step_statement, [this] { RecordRunError(); },
             [this](std::string message) {
               error_ = {StatusCode::kInvalidArgument, std::move(message)};
             }};

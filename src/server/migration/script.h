@@ -16,7 +16,8 @@ struct ScriptOptions {
   bool defers_commits = false;           // See Connection::SetDefersNextCommit.
   // See ForeignKeyPolicy::DisableActions.
   bool disables_foreign_key_actions = false;
-  Sandbox* sandbox = nullptr;  // Optional. It is installed on the connection.
+  bool omits_values_from_errors = false;  // A message that can quote a row is replaced.
+  Sandbox* sandbox = nullptr;             // Optional. It is installed on the connection.
   // Optional. Called after each successful statement, with its end. An error stops the script.
   std::function<Status(size_t end_offset)> finish_statement;
 };
