@@ -11,6 +11,7 @@
 #include "tests/support/memory_page_source.h"
 #include "tests/support/test_files.h"
 #include "util/environment.h"
+#include "util/sqlite_api.h"
 #include "util/text.h"
 
 namespace coldpage {

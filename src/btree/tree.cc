@@ -234,6 +234,7 @@ Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t u
     }
   }
   std::vector<PageNumber> subtrees;
+  subtrees.reserve(rowids_by_subtree.size());
   for (const auto& entry : rowids_by_subtree) subtrees.push_back(entry.first);
   std::ranges::sort(subtrees, {}, [&](PageNumber page) { return rowids_by_subtree[page]; });
   return subtrees;

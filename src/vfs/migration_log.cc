@@ -4,6 +4,7 @@
 
 #include "sql/tokenizer.h"
 #include "util/text.h"
+#include "vfs/checks/migration_counter.h"
 #include "vfs/database_file.h"
 
 namespace coldpage {
