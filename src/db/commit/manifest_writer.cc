@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "db/commit/cleanup_markers.h"
+#include "db/commit/time_barrier.h"
 #include "db/manifest/catalog_markers.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/manifest_transition.h"
@@ -67,12 +68,8 @@ std::optional<WriteOutcome> ResolveRefusal(EngineContext& engine, const StoredMa
 
 // Returns nullopt if the feed does not report this write.
 std::optional<DatabaseChange> DescribeChange(const Manifest& base, const Manifest& next,
-                                             ChangeKind kind, const StoreRequest& request) {
-  // A process can learn of a finalization from the manifest, before it reads the store's format.
-  if (next.state_id() == base.state_id() ||
-      GetManifestFormatVersion(request.body.view()) < kNewestManifestFormatVersion) {
-    return std::nullopt;
-  }
+                                             ChangeKind kind) {
+  if (next.state_id() == base.state_id()) return std::nullopt;
   return DatabaseChange{next.database_name(), next.state_version(),
                         next.state() == Manifest::LIVE ? kind : ChangeKind::kDelete,
                         next.state_time()};
@@ -88,6 +85,22 @@ Status WaitUntilOpen(EngineContext& engine, ChangeRecorder::PendingChange& chang
         kManifestWriteBackoff.ComputeDelay(attempt_count, engine.runtime.GenerateRandom());
     if (!IsTransientError(status.code()) || !engine.destruction.SleepFor(delay)) return status;
   }
+}
+
+// Reports and fences `created` if a finalization has started while it was in flight, since the
+// listing of that finalization can lack it.
+Status FinalizeCreatedManifest(EngineContext& engine, const StoredManifest& created,
+                               const std::optional<DatabaseChange>& description) {
+  RETURN_IF_ERROR(engine.store_format.RefreshFormat());
+  if (!engine.store_format.GetFeatures().has_change_feed) return {};
+  if (description) {
+    ChangeRecorder::PendingChange change(engine.change_recorder, *description,
+                                         created.manifest.write_time());
+    RETURN_IF_ERROR(WaitUntilOpen(engine, change));
+    change.Finish(/*is_saved=*/true);
+  }
+  const Status status = WriteBarrier(engine, created).status();
+  return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
 }
 
 WriteOutcome SendManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
@@ -172,15 +185,23 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
                            ChangeKind kind, const std::shared_ptr<QueryTrace>& trace) {
   std::optional<StoreRequest> request;
   std::optional<ChangeRecorder::PendingChange> change;
+  std::optional<DatabaseChange> description;
+  bool is_finalized = false;
+  // A finalization fences every manifest that it lists, so only a creation can miss it.
+  const bool is_creation = base.manifest.state() == Manifest::ABSENT;
   // The caller must assume that an exception has followed the send.
   Status preparation = CatchExceptions([&]() -> Status {
     if (Status status = ValidateTransition(base.manifest, next); !status.ok()) {
       GetLogger().error("{}", status.message());
       return status;
     }
+    if (is_creation) RETURN_IF_ERROR(engine.store_format.RefreshFormat());
     ASSIGN_OR_RETURN(request, CreateManifestRequest(base, next, engine.store_format.GetFeatures()));
-    if (auto description = DescribeChange(base.manifest, next, kind, *request)) {
-      change.emplace(engine.change_recorder, *std::move(description), next.write_time());
+    // A process can learn of a finalization from the manifest, before it reads the store's format.
+    is_finalized = GetManifestFormatVersion(request->body.view()) >= kNewestManifestFormatVersion;
+    description = DescribeChange(base.manifest, next, kind);
+    if (description && is_finalized) {
+      change.emplace(engine.change_recorder, *description, next.write_time());
       RETURN_IF_ERROR(WaitUntilOpen(engine, *change));
     }
     return WriteCatalogMarker(engine.scheduler, base.manifest.state(), next,
@@ -191,6 +212,13 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
                              : WriteOutcome{std::move(preparation)};
   if (change && outcome.saved.status().code() != StatusCode::kCommitUnknown) {
     change->Finish(outcome.saved.ok());
+  }
+  if (is_creation && !is_finalized && outcome.saved.ok()) {
+    const Status status = FinalizeCreatedManifest(engine, **outcome.saved, description);
+    if (!status.ok()) {
+      GetLogger().warn("if the store was finalized during the creation of {:?}, finalize again: {}",
+                       (*outcome.saved)->manifest.database_name(), status.ToString());
+    }
   }
   return outcome;
 }

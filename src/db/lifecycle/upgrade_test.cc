@@ -2,6 +2,7 @@
 
 #include "db/engine/settings.h"
 #include "db/lifecycle/deletion.h"
+#include "db/lifecycle/fleet_feed.h"
 #include "tests/support/engine_fixture.h"
 #include "util/checksummed_payload.h"
 
@@ -37,6 +38,13 @@ class UpgradeTest : public EngineFixture {
   uint32_t GetManifestVersion(const std::string& name = kTenant) {
     return GetManifestFormatVersion(
         store_.GetObject(GetManifestKey(name)).value_or(Bytes()).view());
+  }
+
+  void ExpectFencedAndReported(const std::string& name) {
+    EXPECT_EQ(GetManifestVersion(name), 4);
+    runtime_.SleepFor(2s);
+    EXPECT_THAT(GetValueOrThrow(ReadFleetChanges(*StartProcess().engine, "")).changes,
+                testing::Contains(testing::Field(&DatabaseChange::database_name, name)));
   }
 
   // Writes a lease as builds of store formats 1 and 2 do.
@@ -120,6 +128,30 @@ TEST_F(UpgradeTest, WriterWithAnOutdatedFormatKeepsTheManifestVersion) {
   ASSERT_OK(PurgeDatabase(*tool_->engine, kTenant, true));
   ASSERT_OK(CreateDatabase(*tool_->engine, kTenant));
   EXPECT_EQ(GetManifestVersion(), 4);
+}
+
+TEST_F(UpgradeTest, CreationWithAnOutdatedFormatIsFencedAndReported) {
+  ASSERT_OK(FinalizeUpgrade(*StartProcess().engine));
+  ASSERT_EQ(tool_->engine->GetWritableFormat(), 3);
+  ASSERT_OK(CreateDatabase(*tool_->engine, "later"));
+  EXPECT_EQ(GetManifest("later").version(), 1);  // Its first write has the fence.
+  ExpectFencedAndReported("later");
+}
+
+TEST_F(UpgradeTest, CreationInFlightDuringFinalizationIsFencedAndReported) {
+  tool_->store->SetFaultHook([](const StoreRequest& request) {
+    return IsManifestWrite(request) ? StoreFault::HoldRequest() : StoreFault();
+  });
+  const Future<Status> creation =
+      StartTask([this] { return CreateDatabase(*tool_->engine, "later"); });
+  ASSERT_TRUE(tool_->store->WaitForHeldRequests(1));
+  ASSERT_OK(FinalizeUpgrade(*StartProcess().engine));
+  ASSERT_FALSE(store_.GetObject(GetManifestKey("later")).has_value());
+  tool_->store->SetFaultHook(nullptr);
+  tool_->store->ReleaseHeldRequests();
+  ASSERT_OK(creation.WaitForValue());
+  ExpectFencedAndReported("later");
+  EXPECT_OK(DeleteDatabase(*tool_->engine, "later"));
 }
 
 TEST_F(UpgradeTest, FinalizationContinuesAfterAFailureOfEachRequest) {
