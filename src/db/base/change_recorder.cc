@@ -13,8 +13,15 @@ namespace {
 constexpr double kEarlyRenewalFraction = 0.75;
 constexpr double kRenewalFraction = 0.375;
 constexpr Duration kFinalRecordTimeout = std::chrono::seconds(4);
+constexpr size_t kMaxConcurrentRecordCount = 8;
 // For this long after a relay was asked, a process stores no record only for its changes.
 constexpr Duration kRelayDuration = std::chrono::milliseconds(2500);
+
+Status MakeRecordTimeoutError(Duration timeout) {
+  return MakeError(StatusCode::kUnavailable,
+                   "the store did not save the change feed's record within {:.0f} ms",
+                   ToMilliseconds(timeout));
+}
 
 }  // namespace
 
@@ -87,10 +94,16 @@ ChangeRecorder::OpenName& ChangeRecorder::UseName(const std::string& database_na
   return name;
 }
 
-void ChangeRecorder::OpenDatabase(const std::string& database_name, bool starts_record) {
+void ChangeRecorder::OpenDatabase(const std::string& database_name, RecordStart start) {
   MutexLock lock(mutex_);
   if (is_closed_) return;
-  if (!UseName(database_name).is_stored && starts_record && is_enabled_()) StartRecord(lock);
+  if (UseName(database_name).is_stored || start == RecordStart::kWhenDue || !is_enabled_()) return;
+  if (start == RecordStart::kConcurrent && is_storing_ &&
+      concurrent_record_count_ < kMaxConcurrentRecordCount) {
+    StartConcurrentRecord(lock, database_name);
+  } else {
+    StartRecord(lock);
+  }
 }
 
 void ChangeRecorder::CloseDatabase(const std::string& database_name) {
@@ -123,6 +136,11 @@ void ChangeRecorder::StoreIfDue() {
 Status ChangeRecorder::Close() {
   MutexLock lock(mutex_);
   is_closed_ = true;
+  if (!record_finished_->WaitUntil(
+          lock, runtime_.GetTime() + kFinalRecordTimeout,
+          [this]() REQUIRES(mutex_) { return concurrent_record_count_ == 0; })) {
+    return MakeRecordTimeoutError(kFinalRecordTimeout);
+  }
   if (!may_have_open_record_ && !is_storing_ && queued_changes_.empty()) return {};
   return WaitForRecord(lock, kFinalRecordTimeout,
                        [this]() REQUIRES(mutex_) { return has_final_record_; });
@@ -136,9 +154,7 @@ Status ChangeRecorder::WaitForRecord(MutexLock& lock, Duration timeout,
     if (!is_storing_) {
       StartRecord(lock);
     } else if (!record_finished_->WaitOnce(lock, end_time) && !is_stored()) {
-      return MakeError(StatusCode::kUnavailable,
-                       "the store did not save the change feed's record within {:.0f} ms",
-                       ToMilliseconds(timeout));
+      return MakeRecordTimeoutError(timeout);
     }
   }
   return {};
@@ -183,24 +199,44 @@ std::shared_ptr<ChangeRecorder::Upload> ChangeRecorder::PrepareRecord() {
   return upload;
 }
 
-// The analysis does not relate `lock` to `mutex_`.
-void ChangeRecorder::StartRecord(MutexLock& lock) NO_THREAD_SAFETY_ANALYSIS {
+void ChangeRecorder::StartRecord(MutexLock& lock) {
   is_record_requested_ = is_storing_;
   if (is_storing_) return;
   const std::shared_ptr<Upload> upload = PrepareRecord();
   is_storing_ = true;
+  sent_deadline_ = upload->record.deadline;
+  SubmitRecord(lock, upload, &ChangeRecorder::FinishRecord);
+}
+
+// The record in flight does not replace this one, which has a higher sequence and the same
+// deadline.
+void ChangeRecorder::StartConcurrentRecord(MutexLock& lock, const std::string& database_name) {
+  const auto upload = std::make_shared<Upload>();
+  upload->record.deadline = sent_deadline_;
+  upload->record.open_names = {database_name};
+  upload->key = {writer_id_, ++sequence_, sent_deadline_};
+  open_names_.at(database_name).concurrent_sequence = sequence_;
+  may_have_open_record_ = true;
+  ++concurrent_record_count_;
+  SubmitRecord(lock, upload, &ChangeRecorder::FinishConcurrentRecord);
+}
+
+// The analysis does not relate `lock` to `mutex_`.
+void ChangeRecorder::SubmitRecord(MutexLock& lock, const std::shared_ptr<Upload>& upload,
+                                  void (ChangeRecorder::*finish)(Upload&, const Status&))
+    NO_THREAD_SAFETY_ANALYSIS {
   lock.unlock();
   const Status status = CatchExceptions([&] {
     MergeCommits(upload->record.changes);
     FetchOptions options = MakeFeedFetchOptions();
     options.context.priority = Priority::kControl;
     scheduler_.Submit(MakeFeedRecordRequest(upload->key, upload->record), std::move(options),
-                      [this, upload](const Result<StoreResponse>& response) {
-                        LogExceptions([&] { FinishRecord(*upload, response.status()); });
+                      [this, upload, finish](const Result<StoreResponse>& response) {
+                        LogExceptions([&] { (this->*finish)(*upload, response.status()); });
                       });
     return Status();
   });
-  if (!status.ok()) FinishRecord(*upload, status);
+  if (!status.ok()) (this->*finish)(*upload, status);
   lock.lock();
 }
 
@@ -212,7 +248,9 @@ void ChangeRecorder::FinishRecord(Upload& upload, const Status& status) {
   if (status.ok()) {
     deadline_ = record.deadline;
     has_final_record_ = upload.is_final;
-    if (upload.key.is_complete) may_have_open_record_ = !record.open_names.empty();
+    if (upload.key.is_complete && upload.key.sequence == sequence_) {
+      may_have_open_record_ = !record.open_names.empty();
+    }
     for (const std::string& name : record.open_names) {
       if (const auto entry = open_names_.find(name); entry != open_names_.end()) {
         entry->second.is_stored = true;
@@ -230,6 +268,20 @@ void ChangeRecorder::FinishRecord(Upload& upload, const Status& status) {
   if (upload.result) upload.result->SetValue(status);
   const bool has_work = !unstored_names_.empty() || !queued_changes_.empty();
   if (is_record_requested_ && status.ok() && has_work && !is_closed_) StartRecord(lock);
+}
+
+// After a failure, the name waits for the next record.
+void ChangeRecorder::FinishConcurrentRecord(Upload& upload, const Status& status) {
+  const MutexLock lock(mutex_);
+  --concurrent_record_count_;
+  record_finished_->NotifyAll();
+  // A complete record can have closed the name since.
+  const auto entry = open_names_.find(upload.record.open_names.front());
+  if (status.ok() && entry != open_names_.end() &&
+      entry->second.concurrent_sequence == upload.key.sequence) {
+    entry->second.is_stored = true;
+    std::erase(unstored_names_, entry->first);
+  }
 }
 
 void ChangeRecorder::RelayChanges(const std::function<Status(const std::string&)>& send) {

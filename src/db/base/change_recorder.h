@@ -23,6 +23,13 @@ namespace coldpage {
 FetchOptions MakeFeedFetchOptions();
 StoreRequest MakeFeedRecordRequest(FeedRecordKey key, const FeedRecord& record);
 
+// When the record of a new open name starts.
+enum class RecordStart {
+  kWhenDue,     // With StoreIfDue.
+  kNext,        // Once no other record is in flight, so that many names share one.
+  kConcurrent,  // At once, unless many are in flight.
+};
+
 // Thread-safe. It has no thread, and only the functions that say so block. `scheduler` must be shut
 // down before it is destroyed, unless Close has succeeded.
 class ChangeRecorder {
@@ -51,8 +58,8 @@ class ChangeRecorder {
   ChangeRecorder(FetchScheduler& scheduler, Duration record_lifetime, Duration idle_timeout,
                  std::function<bool()> is_enabled);
 
-  // Spares a later write the wait for its record. That starts now, or else with StoreIfDue.
-  void OpenDatabase(const std::string& database_name, bool starts_record = true);
+  // Spares a later write the wait for its record.
+  void OpenDatabase(const std::string& database_name, RecordStart start);
   void CloseDatabase(const std::string& database_name);
   // Starts a record if there are new names or changes, or the deadline is near. Call it each
   // second.
@@ -71,6 +78,7 @@ class ChangeRecorder {
     TimePoint expiry_time = TimePoint::min();
     size_t write_count = 0;
     bool is_stored = false;
+    uint64_t concurrent_sequence = 0;  // Of its concurrent record, if it has one.
   };
   struct Upload;
 
@@ -79,8 +87,14 @@ class ChangeRecorder {
   // Has no effect while a record is in flight, except that another follows it. Releases the lock
   // meanwhile.
   void StartRecord(MutexLock& lock) REQUIRES(mutex_);
+  // Stores a record of one name beside the one in flight. Releases the lock meanwhile.
+  void StartConcurrentRecord(MutexLock& lock, const std::string& database_name) REQUIRES(mutex_);
+  // Calls `finish` exactly once. Releases the lock meanwhile.
+  void SubmitRecord(MutexLock& lock, const std::shared_ptr<Upload>& upload,
+                    void (ChangeRecorder::*finish)(Upload&, const Status&)) REQUIRES(mutex_);
   std::shared_ptr<Upload> PrepareRecord() REQUIRES(mutex_);
   void FinishRecord(Upload& upload, const Status& status);
+  void FinishConcurrentRecord(Upload& upload, const Status& status);
   // Starts records until `is_stored` is true or one of them has failed.
   Status WaitForRecord(MutexLock& lock, Duration timeout, const std::function<bool()>& is_stored)
       REQUIRES(mutex_);
@@ -102,6 +116,8 @@ class ChangeRecorder {
   uint64_t writer_id_ GUARDED_BY(mutex_) = 0;
   uint64_t sequence_ GUARDED_BY(mutex_) = 0;
   uint64_t deadline_ GUARDED_BY(mutex_) = 0;
+  uint64_t sent_deadline_ GUARDED_BY(mutex_) = 0;  // Of the last record from StartRecord.
+  size_t concurrent_record_count_ GUARDED_BY(mutex_) = 0;
   uint64_t max_write_time_ GUARDED_BY(mutex_) = 0;
   uint64_t failure_count_ GUARDED_BY(mutex_) = 0;
   Status last_error_ GUARDED_BY(mutex_);

@@ -51,17 +51,19 @@ Result<DatabaseVersion> DatabaseHandle::BeginRead(const ReadOptions& options) {
   // A write often follows a read, and must not wait for the feed's record then.
   if (engine_.IsNode() && engine_.runtime.GetTime() >= next_open_time_.load() &&
       (options.expects_commit || engine_.IsPlacementNode(name_) || reader_->ReadUnderLease())) {
-    OpenForChanges(options.expects_commit || engine_.scheduler.AllowsOptionalWork());
+    const RecordStart read_start =
+        engine_.scheduler.AllowsOptionalWork() ? RecordStart::kNext : RecordStart::kWhenDue;
+    OpenForChanges(options.expects_commit ? RecordStart::kConcurrent : read_start);
   }
   return ReadCurrentVersion(options, engine_.lease && !options.expects_commit);
 }
 
-void DatabaseHandle::OpenForChanges(bool starts_record) {
+void DatabaseHandle::OpenForChanges(RecordStart start) {
   const TimePoint now = engine_.runtime.GetTime();
   if (now < next_open_time_.load()) return;
   // Otherwise a write still has to start the record.
-  if (starts_record) next_open_time_ = now + kOpenNameRenewalInterval;
-  engine_.change_recorder.OpenDatabase(name_, starts_record);
+  if (start != RecordStart::kWhenDue) next_open_time_ = now + kOpenNameRenewalInterval;
+  engine_.change_recorder.OpenDatabase(name_, start);
 }
 
 Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& options,

@@ -35,7 +35,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Maintenance& GetMaintenance() { return maintenance_; }
 
   // See ChangeRecorder::OpenDatabase. Takes no lock if it was called recently.
-  void OpenForChanges(bool starts_record = true);
+  void OpenForChanges(RecordStart start = RecordStart::kNext);
   // Called after each saved commit and takeover.
   void RecordWrite();
   void RecordUse() { last_use_time_ = engine_.runtime.GetTime(); }

@@ -114,6 +114,27 @@ TEST_F(FleetFeedTest, CommitOfANodeWaitsForNoRecord) {
   EXPECT_LT(runtime_.GetTime() - start_time, kStoreDelay + 10ms);
 }
 
+TEST_F(FleetFeedTest, WriteThatWakesWaitsForNoEarlierRecord) {
+  ASSERT_OK(CreateDatabase(*tool_->engine, "other"));
+  TestProcess& node = StartNode("a");
+  runtime_.SleepFor(5s);
+  ReadEntries();
+  const Future<Status> read = StartTask([&] { return node.Read().status(); });
+  runtime_.SleepFor(1ms);
+  const TimePoint start_time = runtime_.GetTime();
+  const Future<Status> wake =
+      StartTask([&] { return node.Open("other")->BeginRead({.expects_commit = true}).status(); });
+  runtime_.SleepFor(1ms);
+  LoseRecords(node);  // Those in flight are still stored.
+  ASSERT_OK(node.Increment(0, "other"));
+  EXPECT_LT(runtime_.GetTime() - start_time, 2 * kStoreDelay + 10ms);
+  ASSERT_OK(wake.WaitForValue());
+  ASSERT_OK(read.WaitForValue());
+  node.Disconnect();
+  runtime_.SleepFor(1min);
+  EXPECT_THAT(ReadEntries(), testing::Contains(DescribeState("unknown", "other")));
+}
+
 TEST_F(FleetFeedTest, CommitIsNotSentWithoutARecord) {
   TestProcess& writer = StartProcess();
   writer.store->SetFaultHook([](const StoreRequest& request) {
