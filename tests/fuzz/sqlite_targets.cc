@@ -1,9 +1,11 @@
 // The code that parses SQLite's own formats: B-tree pages, whole files and bytecode.
 
+#include <algorithm>
 #include <random>
 
 #include "btree/compare.h"
 #include "btree/record.h"
+#include "btree/row_diff.h"
 #include "btree/row_filter.h"
 #include "btree/tree.h"
 #include "sqlite_file/sqlite_file.h"
@@ -44,6 +46,35 @@ void ReadCells(PageSource& pages, const DatabaseHeader& header, PageNumber page_
   }
 }
 
+// Reads the changed rows of the tables `a` and `b`.
+void CompareRows(PageSource& base_pages, PageSource& next_pages) {
+  const Result<ComparedVersion> base = ReadComparedVersion(base_pages);
+  const Result<ComparedVersion> next = ReadComparedVersion(next_pages);
+  if (!base.ok() || !next.ok()) return;
+  std::vector<PageNumber> changed_pages;
+  for (PageNumber page = 1; page <= next_pages.GetPageCount(); ++page) {
+    if (page > base_pages.GetPageCount() ||
+        base_pages.ReadPage(page)->view() != next_pages.ReadPage(page)->view()) {
+      changed_pages.push_back(page);
+    }
+  }
+  RecentPages recent_pages;
+  TreeDiff diff(*base, *next, changed_pages, recent_pages);
+  if (!diff.MarkAllOverflowOwners().ok()) return;
+  const RowChangeVisitor visitor{[](const TableRow*, const TableRow*) { return Status(); },
+                                 [](uint64_t) { return Status(); }};
+  for (const std::string_view name : {"a", "b"}) {
+    const auto base_table = std::ranges::find(base->schema, name, &SchemaEntry::name);
+    const auto table = std::ranges::find(next->schema, name, &SchemaEntry::name);
+    if (base_table == base->schema.end() || table == next->schema.end()) continue;
+    const auto layout = ReadTableLayout(next_pages, next->header.encoding, *table);
+    const auto pages = diff.CompareTrees(base_table->root_page, table->root_page);
+    if (!layout.ok() || !pages.ok()) continue;
+    std::ignore =
+        VisitRowChanges(diff, {*layout, base_table->root_page, table->root_page, *pages}, visitor);
+  }
+}
+
 bool FuzzBtree(std::string_view input) {
   const Result<DatabaseHeader> header = ParseDatabaseHeader(input);
   if (!header.ok() || input.size() < header->page_size) return false;
@@ -54,6 +85,10 @@ bool FuzzBtree(std::string_view input) {
   }
   std::ignore = FilterTableRows(pages, *header, 1,
                                 {2, [](std::string_view name) { return name.size() % 2 == 0; }});
+  static const Inputs valid_files = CreateSampleFiles();
+  MemoryPageSource valid_pages(valid_files[header->encoding == TextEncoding::kUtf8 ? 0 : 1]);
+  CompareRows(valid_pages, pages);
+  CompareRows(pages, valid_pages);
   return ReadSchema(pages, *header).ok();
 }
 
