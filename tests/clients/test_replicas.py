@@ -6,6 +6,7 @@ import pytest
 
 from support.deployment import Deployment
 from support.javascript import needs_npm_packages
+from support.rig import BACKUP_URL
 from support.tokens import ADMIN_TOKEN, TOKEN_ENVIRONMENT, create_token
 
 pytestmark = needs_npm_packages
@@ -122,6 +123,32 @@ def test_replica_of_deleted_database_gets_no_mixed_pages(test: ReplicaTest) -> N
         test.run_script("await checkReplica(await openReplica())")
 
 
+def test_replica_gets_no_mixed_pages_after_recovery_from_backup(test: ReplicaTest) -> None:
+    """The lost commit and the first one after the recovery change equally many pages."""
+    test.nodes[0].create_database("acme", SCHEMA)
+    test.deployment.run_command("backup", BACKUP_URL)
+    test.run_script("await insertNotes(1); await checkReplica(await openReplica())")
+    test.deployment.kill_nodes()
+    test.deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
+    test.nodes = [test.deployment.start_node()]
+    test.run_script("await insertNotes(1)")
+    if test.kind == "libsql":
+        assert "delete its file" in test.get_sync_error()
+        for path in test.deployment.work_directory.glob("replica.db*"):
+            path.unlink()
+    test.run_script("await checkReplica(await openReplica())")
+
+
+def test_libsql_errors_name_their_cause(deployment: Deployment) -> None:
+    node = deployment.start_node("--restore-window", "0s")
+    node.create_items_database("acme")
+    generation = node.send_request("GET", "/db/acme/info").parse_json()["current_generation"]
+    assert b"--restore-window" in node.send_request("GET", f"/db/acme/export/{generation}").body
+    # Another node's clock can be in the next generation.
+    assert b"was not made from" not in node.send_request(
+        "GET", f"/db/acme/sync/{generation + 1}/1/129").body
+
+
 def test_unsupported_replicas_are_refused(test: ReplicaTest) -> None:
     test.deployment.import_database("acme", f"PRAGMA page_size=1024; {SCHEMA}")
     assert "page_size=1024" in test.get_sync_error()
@@ -149,10 +176,15 @@ def test_libsql_replica_crosses_generations(deployment: Deployment, tmp_path: Pa
         test.run_script("await insertNotes(9); await checkReplica(await openReplica());"
                         "await insertNotes(9)")
         generations.add((tmp_path / "replica.db-info").read_text().partition("generation")[2])
+        is_deleted = offset_seconds == 5 * GENERATION_SECONDS  # At the start of four generations.
+        if is_deleted:
+            test.nodes[0].call_admin("DELETE", "acme")
         deployment.kill_nodes()
         prefix = deployment.make_clock_prefix(offset_seconds)
         deployment.restart_rig(command_prefix=prefix)
         test.nodes = [deployment.start_node(command_prefix=prefix)]
+        if is_deleted:
+            test.nodes[0].call_admin("POST", "acme/undelete")
     assert len(generations) == 3
     # A new replica of an idle database starts a generation that has no commit.
     for path in tmp_path.glob("replica.db*"):

@@ -437,6 +437,9 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   const uint64_t now = next.write_time();
   next.set_commit_id(commit_id);
   if (base.state() == Manifest::ABSENT) next.set_origin_id(commit_id);
+  if (engine_.store_format.GetFeatures().has_recovery_counts) {
+    next.set_recovery_count(GetRecoveryCount(base));
+  }
   next.clear_reserved_until();
   if (group.request_log.ByteSizeLong() != 0) *next.mutable_request_log() = group.request_log;
   next.set_epoch(epoch_);

@@ -79,6 +79,10 @@ uint64_t GetCreationVersion(const Manifest& manifest) {
   return manifest.creation_lineage_id() == manifest.lineage_id() ? manifest.creation_version() : 0;
 }
 
+uint32_t GetRecoveryCount(const Manifest& manifest) {
+  return manifest.recovery_count() + (manifest.owner().id() == kBackupOwnerId ? 1 : 0);
+}
+
 void RecordEpochStart(const Manifest& base, int history_epoch_count, Manifest& next) {
   next.clear_history();
   if (base.state() != Manifest::ABSENT) next.add_history(base.commit_id());

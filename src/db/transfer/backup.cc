@@ -189,6 +189,7 @@ std::string SerializeStoredState(Manifest manifest) {
   manifest.clear_version();
   manifest.clear_epoch();
   manifest.clear_owner();
+  manifest.clear_recovery_count();
   manifest.clear_sealed_sequence();
   manifest.clear_commit_id();
   manifest.clear_history();

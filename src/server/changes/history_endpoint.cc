@@ -78,7 +78,7 @@ Status StreamRowFeed(HistoryRequest& request, std::optional<TableNames> table_na
     RETURN_IF_ERROR(write_changes());
     return follows ? FollowRowFeed(request, write_changes, write) : Status();
   };
-  return exchange.StreamResponse("application/x-ndjson", write_body, fields);
+  return request.StreamResponse("application/x-ndjson", write_body, fields);
 }
 
 }  // namespace

@@ -43,6 +43,18 @@ bool HistoryRequest::WaitForChange(TimePoint deadline) {
   return true;
 }
 
+Status HistoryRequest::StreamResponse(const std::string& content_type,
+                                      const std::function<Status(const BodyConsumer&)>& produce,
+                                      const HttpFields& fields) {
+  return exchange_.StreamResponse(content_type, produce, fields, [](const auto& send) {
+    AdmissionController::Ticket* const ticket = AdmissionController::Ticket::FindCurrent();
+    if (ticket != nullptr) ticket->Suspend();
+    Status status = send();
+    if (ticket != nullptr) ticket->AcquireSlot();
+    return status;
+  });
+}
+
 Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history) {
   const Duration start_cpu_time = GetThreadCpuTime();
   AdmissionController::Ticket ticket(

@@ -39,6 +39,10 @@ class HistoryRequest {
   // Refreshes the manifest until its pages have changed, or until `deadline`. Returns false if the
   // request should end, because of its node, its client, its token or the store.
   bool WaitForChange(TimePoint deadline);
+  // As that of HttpExchange, but it holds no CPU slot while it waits for the client.
+  Status StreamResponse(const std::string& content_type,
+                        const std::function<Status(const BodyConsumer&)>& produce,
+                        const HttpFields& fields = {});
   // Calls `read_history` with a CPU slot and a memory account, which the next two functions need.
   Status RunAdmitted(const std::function<Status()>& read_history);
   Status CheckProgress();

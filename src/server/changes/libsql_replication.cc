@@ -44,24 +44,39 @@ Status MakeReplicaError(const Manifest& manifest, std::string_view cause) {
                    cause, manifest.database_name());
 }
 
-// Returns the version at the start of `generation`, or the database's first one if it was created
-// in that generation.
+// Returns the oldest version that was not replaced at the time `start`, which can be empty.
+Result<RetainedVersion> FindFirstVersion(ArchiveReader& reader, const Manifest& manifest,
+                                         const std::string& start) {
+  RetainedVersion first;
+  RETURN_IF_ERROR(VisitVersions(reader, manifest, start, 1, [&](const RetainedVersion& version) {
+    first = version;
+    return Status();
+  }));
+  return first;
+}
+
+// Returns the version at the start of `generation`. If the database did not exist then, that is its
+// creation in that generation, or its undelete, which has the pages of its last version.
 Result<uint64_t> FindBaseVersion(DatabaseHandle& database, const Manifest& manifest,
                                  uint32_t generation) {
-  const std::string time =
-      FormatWallTime(ToWallTime(generation % kIntervalCount * kIntervalMilliseconds - 1));
+  const uint64_t base_time = generation % kIntervalCount * kIntervalMilliseconds - 1;
+  const std::string time = FormatWallTime(ToWallTime(base_time));
   ArchiveReader reader(database.GetEngine().scheduler, GetHistoryContext(), /*caches_nodes=*/true);
   const Result<FoundVersion> found = FindVersion(reader, manifest, time);
   if (found.ok()) return found->retained.version();
   if (found.status().code() != StatusCode::kNotFound) return found.status();
-  RetainedVersion first;
-  RETURN_IF_ERROR(VisitVersions(reader, manifest, time, 1, [&](const RetainedVersion& version) {
-    first = version;
-    return Status();
-  }));
-  if (first.version() == GetCreationVersion(manifest) &&
-      GetGeneration(manifest, first.time()) == generation) {
-    return first.version();
+  ASSIGN_OR_RETURN(const RetainedVersion first, FindFirstVersion(reader, manifest, time));
+  ASSIGN_OR_RETURN(const RetainedVersion oldest, FindFirstVersion(reader, manifest, ""));
+  const bool is_creation = first.version() == GetCreationVersion(manifest) &&
+                           GetGeneration(manifest, first.time()) == generation;
+  const bool is_undelete =
+      oldest.version() < first.version() && manifest.expired_through_time() < base_time;
+  if (is_creation || is_undelete) return first.version();
+  if (generation == GetCurrentGeneration(manifest)) {
+    return MakeError(StatusCode::kSnapshotExpired,
+                     "database {:?} no longer retains its version of {}; libSQL's replicas need a "
+                     "--restore-window of more than {} minutes",
+                     manifest.database_name(), time, kIntervalMilliseconds / 60'000);
   }
   return MakeReplicaError(manifest, "is older than the retained history of");
 }
@@ -72,7 +87,7 @@ Status StreamBaseFile(HistoryRequest& request, uint32_t generation, const Task& 
   ASSIGN_OR_RETURN(const uint64_t version, FindBaseVersion(database, manifest, generation));
   ASSIGN_OR_RETURN(const auto snapshot, LoadRetainedVersion(database, manifest, version));
   record_export();
-  return request.GetExchange().StreamResponse("application/octet-stream", [&](const auto& write) {
+  return request.StreamResponse("application/octet-stream", [&](const auto& write) {
     return ReadReplicaPages(request, snapshot, ListAllReplicaPages(*snapshot),
                             [&](PageNumber, const Bytes& page) { return write(page.view()); });
   });
@@ -197,8 +212,11 @@ Result<HttpResponse> HandleLibsqlReplication(HistoryRequest& request, std::strin
                                              FramePositionCache& positions,
                                              const Task& record_export) {
   ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers, ParseReplicationPath(endpoint));
-  const uint64_t now = request.GetDatabase()->GetEngine().GetUnixMilliseconds();
-  RETURN_IF_ERROR(request.RefreshManifest(now - now % kIntervalMilliseconds));
+  uint64_t interval =
+      request.GetDatabase()->GetEngine().GetUnixMilliseconds() / kIntervalMilliseconds;
+  // A node whose clock is slightly ahead can have started the next generation.
+  if (!numbers.empty() && numbers[0] % kIntervalCount == interval + 1) ++interval;
+  RETURN_IF_ERROR(request.RefreshManifest(interval * kIntervalMilliseconds));
   const Manifest& manifest = request.GetManifest();
   const uint32_t current_generation = GetCurrentGeneration(manifest);
   if (numbers.empty()) {

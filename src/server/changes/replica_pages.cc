@@ -56,7 +56,7 @@ Result<Bytes> ReadFirstReplicaPage(PageSource& pages) {
 
 uint64_t ComputeDatabaseIdentity(const Manifest& manifest) {
   return ComputeChecksum(manifest.database_name(), manifest.origin_id()) / 2 +
-         GetCreationVersion(manifest);
+         GetCreationVersion(manifest) + GetRecoveryCount(manifest);
 }
 
 Status CheckReplicaPageSize(const std::string& database_name, const Content& content) {

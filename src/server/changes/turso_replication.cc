@@ -118,7 +118,7 @@ Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
                               return WriteMessage(page, write);
                             });
   };
-  return request.GetExchange().StreamResponse("application/protobuf", [&](const auto& write) {
+  return request.StreamResponse("application/protobuf", [&](const auto& write) {
     return request.RunAdmitted([&] { return write_updates(write); });
   });
 }

@@ -185,7 +185,11 @@ void HttpExchange::AddCommonFields(HttpResponse& response) const {
 
 Status HttpExchange::StreamResponse(const std::string& content_type,
                                     const std::function<Status(const BodyConsumer&)>& produce,
-                                    const HttpFields& fields) {
+                                    const HttpFields& fields, const SendRunner& run_send) {
+  const auto send_chunk = [&](std::string_view bytes) {
+    const auto send = [&] { return connection_->WriteChunk(bytes); };
+    return run_send ? run_send(send) : send();
+  };
   std::string chunk;
   const auto flush_chunk = [&]() -> Status {
     if (!std::exchange(is_streamed_, true)) {
@@ -193,14 +197,14 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
       AddCommonFields(response);
       RETURN_IF_ERROR(connection_->WriteChunkedResponseHead(response, false));
     }
-    return chunk.empty() ? Status() : connection_->WriteChunk(std::exchange(chunk, {}));
+    return chunk.empty() ? Status() : send_chunk(std::exchange(chunk, {}));
   };
   Status status = produce([&](std::string_view bytes) {
     chunk.append(bytes);
     return chunk.size() < kChunkBytes && !bytes.empty() ? Status() : flush_chunk();
   });
   if (status.ok()) status = flush_chunk();
-  if (status.ok()) status = connection_->WriteChunk({});
+  if (status.ok()) status = send_chunk({});
   return status;
 }
 

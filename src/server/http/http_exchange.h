@@ -64,10 +64,11 @@ class HttpExchange {
 
   // Sends a 200 response with the body that `produce` passes to its argument. After an early
   // failure, an error can still be sent. A later failure truncates the response. Passing no bytes
-  // sends the buffered ones.
+  // sends the buffered ones. `run_send`, if set, calls each function that can wait for the client.
+  using SendRunner = std::function<Status(const std::function<Status()>& send)>;
   Status StreamResponse(const std::string& content_type,
                         const std::function<Status(const BodyConsumer&)>& produce,
-                        const HttpFields& fields = {});
+                        const HttpFields& fields = {}, const SendRunner& run_send = nullptr);
   bool IsResponseStreamed() const { return is_streamed_; }
   // Leaves the response and the rest of the connection to the caller. That counts as streamed.
   Result<std::unique_ptr<Socket>> DetachSocket();
