@@ -2,11 +2,12 @@
 
 import http.client
 import json
+import os
 import random
 import sqlite3
 import subprocess
 import uuid
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -64,6 +65,36 @@ def test_added_column_and_vacuum_change_no_row(node: Node, name: str) -> None:
     (change,) = read_changes(node, name, f"since={version}")
     assert "table" not in change
     assert [(entry["name"], entry["keeps_rows"]) for entry in change["after"]] == [("items", True)]
+
+
+@pytest.mark.parametrize("columns, values", [
+    ("value, added DEFAULT CURRENT_TIMESTAMP", "value, NULL"), ("value, added NOT NULL", "value, 1"),
+    ("value, added AS (id * 2) STORED", "value"), ("value INTEGER", "value"),
+    ("value UNIQUE", "value")])
+def test_rebuilt_table_starts_empty(node: Node, name: str, columns: str, values: str) -> None:
+    node.run_sql(name, "INSERT INTO items VALUES (1, '07'), (2, '07')")
+    node.run_sql(name, "BEGIN", f"CREATE TABLE rebuilt(id INTEGER PRIMARY KEY, {columns})",
+                 f"INSERT OR IGNORE INTO rebuilt SELECT id, {values} FROM items",
+                 "DROP TABLE items", "ALTER TABLE rebuilt RENAME TO items", "COMMIT")
+    copy = FeedCopy()
+    copy.apply_changes(read_changes(node, name, "since=0"))
+    assert read_tables(copy.connection) == {"items": node.run_sql(name, "SELECT * FROM items")}
+
+
+def test_stalled_readers_delay_no_query(cluster: Cluster) -> None:
+    """A tenant can keep at most two more CPU slots than the node has CPUs."""
+    node = cluster.start_node(
+        command_prefix=["taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))])
+    client = node.create_items_database("acme")
+    client.execute("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 400) "
+                   "INSERT INTO items(name) SELECT zeroblob(30000) FROM n")
+    with ExitStack() as exit_stack:
+        for _ in range(5):
+            connection = exit_stack.enter_context(
+                closing(http.client.HTTPConnection(node.address, timeout=20)))
+            connection.request("GET", "/db/acme/changes?since=0")
+            assert exit_stack.enter_context(connection.getresponse()).status == 200
+        assert client.execute("SELECT count(*) FROM items") == [(401,)]
 
 
 def test_shadow_tables_and_other_tables_are_omitted(node: Node, name: str) -> None:

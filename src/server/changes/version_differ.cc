@@ -97,7 +97,7 @@ Result<const TableLayout*> VersionDiffer::ReadLayout(const ComparedVersion& vers
   return &layout->second;
 }
 
-Status VersionDiffer::WriteSchemaChange(const TreeDiff& diff, const VisibleSchema& base_schema,
+Status VersionDiffer::WriteSchemaChange(TreeDiff& diff, const VisibleSchema& base_schema,
                                         ChangeLineWriter& writer,
                                         std::set<std::string>& emptied_table_names) {
   // A reader that replaces a table loses its indexes and triggers, so those are listed with it.
@@ -135,7 +135,11 @@ Status VersionDiffer::WriteSchemaChange(const TreeDiff& diff, const VisibleSchem
     if (base_entry != base_schema.end() && IsOrdinaryTable(base_entry->second)) {
       ASSIGN_OR_RETURN(const TableLayout* earlier, ReadLayout(diff.GetBase(), base_entry->second));
       ASSIGN_OR_RETURN(const TableLayout* layout, ReadLayout(diff.GetNext(), *entry));
-      keeps_rows = layout->IsExtensionOf(*earlier);
+      // A rebuild can have the same layout, but the old rows need not satisfy its types and
+      // constraints, and its defaults need not be constant. Unchanged pages rule that out.
+      ASSIGN_OR_RETURN(const TreeDifference pages,
+                       diff.CompareTrees(base_entry->second.root_page, entry->root_page));
+      keeps_rows = pages.IsEmpty() && layout->IsExtensionOf(*earlier);
     }
     if (!*keeps_rows) emptied_table_names.insert(entry->name);
   }

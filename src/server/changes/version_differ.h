@@ -42,7 +42,7 @@ class VersionDiffer {
   VisibleSchema SelectVisibleEntries(std::span<const SchemaEntry> schema) const;
   Result<const TableLayout*> ReadLayout(const ComparedVersion& version, const SchemaEntry& table);
   // Adds the tables that do not keep their rows to `emptied_table_names`.
-  Status WriteSchemaChange(const TreeDiff& diff, const VisibleSchema& base_schema,
+  Status WriteSchemaChange(TreeDiff& diff, const VisibleSchema& base_schema,
                            ChangeLineWriter& writer, std::set<std::string>& emptied_table_names);
   static Status PrefetchTables(const TreeDiff& diff, std::span<const TableChange> tables);
   Status WriteTableChanges(TreeDiff& diff, std::vector<TableChange> tables,
