@@ -15,6 +15,9 @@ namespace {
 
 constexpr int kMaxCollectionAttemptCount = 4;
 constexpr int kMaxSettlementAttemptCount = 3;
+// A node can have 10,000 open names. Their recovery must not delay a reader's other entries.
+constexpr Duration kMaxRecoveryDuration = std::chrono::milliseconds(1500);
+constexpr size_t kRecoveryConcurrency = 2 * kFeedRequestConcurrency;
 constexpr uint32_t kMaxNeglectedRecordCount = 128;
 constexpr Duration kNeglectedRecordAge = std::chrono::minutes(1);
 constexpr Duration kNeglectCheckTimeout = std::chrono::seconds(1);
@@ -143,6 +146,7 @@ struct RecoveredName {
   uint64_t deadline = 0;
   std::optional<DatabaseChange> change;
   bool is_settled = false;
+  bool is_deferred = false;
 };
 
 void RecoverName(EngineContext& engine, RecoveredName& name) {
@@ -199,31 +203,38 @@ Status RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
   std::vector<RecoveredName> names;
   names.reserve(deadlines.size());
   for (const auto& [name, deadline] : deadlines) names.push_back({name, deadline});
+  const TimePoint end_time = engine.runtime.GetTime() + kMaxRecoveryDuration;
   RETURN_IF_ERROR(
-      RunInParallel(engine.runtime, names.size(), kFeedRequestConcurrency, [&](size_t index) {
-        RecoverName(engine, names[index]);
+      RunInParallel(engine.runtime, names.size(), kRecoveryConcurrency, [&](size_t index) {
+        names[index].is_deferred = index > 0 && engine.runtime.GetTime() >= end_time;
+        if (!names[index].is_deferred) RecoverName(engine, names[index]);
         return Status();
       }));
   const ClockReadings clocks = ReadClocks(engine.scheduler);
-  std::map<uint64_t, FeedRecord> records;  // By deadline.
+  const uint64_t retry_time = clocks.store_time + GetRecordLifetime(engine) / 2;
+  std::map<std::pair<uint64_t, uint64_t>, FeedRecord> records;  // By deadline and recovery time.
   for (RecoveredName& name : names) {
-    if (name.change) records[0].changes.push_back(*std::move(name.change));
-    if (!name.is_settled && clocks.GetEarliest() < name.deadline + GetFeedRetention(engine)) {
-      records[name.deadline].open_names.push_back(std::move(name.database_name));
+    if (name.change) records[{}].changes.push_back(*std::move(name.change));
+    if (name.is_deferred ||
+        (!name.is_settled && clocks.GetEarliest() < name.deadline + GetFeedRetention(engine))) {
+      records[{name.deadline, name.is_deferred ? clocks.store_time : retry_time}]
+          .open_names.push_back(std::move(name.database_name));
     }
   }
-  for (auto& [deadline, record] : records) {
-    record.deadline = deadline;
+  for (auto& [times, record] : records) {
+    record.deadline = times.first;
     const FeedRecordKey key{.writer_id = engine.runtime.GenerateRandom(),
-                            .recovery_time = clocks.store_time + GetRecordLifetime(engine) / 2};
+                            .recovery_time = times.second};
     RETURN_IF_ERROR(
         engine.scheduler.Execute(MakeFeedRecordRequest(key, record), MakeFeedFetchOptions()));
   }
   return {};
 }
 
-// Returns whether it has stored records that are not collected yet.
-Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored) {
+// Returns whether any record was due. With `should_recover`, it has then stored records that are
+// not collected yet.
+Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored,
+                                  bool should_recover) {
   ASSIGN_OR_RETURN(const auto records, ListFeedRecords(engine.scheduler));
   RETURN_IF_ERROR(AppendRecords(engine, stored, records));
   const uint64_t now = engine.GetUnixMilliseconds();
@@ -239,7 +250,7 @@ Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored)
   // In the other order, the next collector would recover the names that a final record has closed.
   RETURN_IF_ERROR(DeleteFeedObjects(engine.scheduler, unneeded_keys));
   RETURN_IF_ERROR(DeleteFeedObjects(engine.scheduler, final_keys));
-  if (due_keys.empty()) return false;
+  if (due_keys.empty() || !should_recover) return !due_keys.empty();
   RETURN_IF_ERROR(RecoverRecords(engine, stored, due_keys));
   RETURN_IF_ERROR(DeleteFeedObjects(engine.scheduler, due_keys));
   return true;
@@ -358,17 +369,20 @@ Result<FeedSegment> ReadFeedSegment(FetchScheduler& scheduler, uint64_t feed_id,
   return MakeError(StatusCode::kCorrupt, "the object {:?} has the bytes of another one", key);
 }
 
-Result<FeedHead> CollectChanges(EngineContext& engine, StoredFeedHead stored) {
+Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored) {
+  bool has_recovered = false;
   for (int attempt_count = 1;; ++attempt_count) {
-    const Result<bool> has_new_records = CollectListedRecords(engine, stored);
-    if (has_new_records.status().code() == StatusCode::kPreconditionFailed) {
+    const Result<bool> has_due_records = CollectListedRecords(engine, stored, !has_recovered);
+    if (has_due_records.status().code() == StatusCode::kPreconditionFailed) {
       ASSIGN_OR_RETURN(stored, ReadFeedHead(engine));
     } else {
-      RETURN_IF_ERROR(has_new_records);
-      if (!*has_new_records) return std::move(stored.head);
+      RETURN_IF_ERROR(has_due_records);
+      if (!*has_due_records || std::exchange(has_recovered, true)) {
+        return CollectedFeed{std::move(stored.head), *has_due_records};
+      }
     }
     if (attempt_count < kMaxCollectionAttemptCount) continue;
-    if (stored.is_stored) return std::move(stored.head);
+    if (stored.is_stored) return CollectedFeed{std::move(stored.head), has_recovered};
     return MakeError(StatusCode::kUnavailable, "cannot replace the object {:?}", kFeedHeadKey);
   }
 }
@@ -376,8 +390,8 @@ Result<FeedHead> CollectChanges(EngineContext& engine, StoredFeedHead stored) {
 Status MaintainChangeFeed(EngineContext& engine) {
   if (!engine.store_format.GetFeatures().has_change_feed) return {};
   ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
-  ASSIGN_OR_RETURN(const FeedHead head, CollectChanges(engine, std::move(stored)));
-  if (head.first_position == head.tail.start_position) return {};
+  ASSIGN_OR_RETURN(const CollectedFeed feed, CollectChanges(engine, std::move(stored)));
+  if (feed.head.first_position == feed.head.tail.start_position) return {};
   const Status status = ExpireFeedEntries(engine);
   return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
 }

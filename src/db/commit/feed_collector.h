@@ -25,6 +25,11 @@ struct StoredFeedHead {
   bool is_stored = false;  // False if `head` has yet to replace a missing or damaged object.
 };
 
+struct CollectedFeed {
+  FeedHead head;
+  bool has_due_names = false;  // The next call continues their recovery.
+};
+
 struct ListedFeedRecord {
   std::string text;  // The object's key.
   FeedRecordKey key;
@@ -41,7 +46,7 @@ Result<FeedSegment> ReadFeedSegment(FetchScheduler& scheduler, uint64_t feed_id,
 
 // Returns a stored head. Unless other collectors kept replacing it, it has the changes of every
 // record that was stored before `stored` was read.
-Result<FeedHead> CollectChanges(EngineContext& engine, StoredFeedHead stored);
+Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored);
 // Collects, and deletes the entries that are older than the restore window and than 7 days.
 Status MaintainChangeFeed(EngineContext& engine);
 // The same for a store without nodes or readers. Sends one request unless many records are overdue.

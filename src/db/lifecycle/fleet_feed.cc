@@ -117,8 +117,10 @@ Result<FleetChanges> ReadFleetChanges(Engine& engine, std::string_view cursor_te
   const bool is_behind =
       stored.is_stored && cursor_text != kLatestFeedCursor &&
       (cursor ? cursor->position : stored.head.first_position) < stored.head.tail.start_position;
-  ASSIGN_OR_RETURN(FeedHead head, is_behind ? Result<FeedHead>(std::move(stored.head))
-                                            : CollectChanges(context, std::move(stored)));
+  ASSIGN_OR_RETURN(CollectedFeed feed,
+                   is_behind ? Result<CollectedFeed>(CollectedFeed{std::move(stored.head)})
+                             : CollectChanges(context, std::move(stored)));
+  FeedHead& head = feed.head;
   const uint64_t end_position = head.tail.GetEndPosition();
   uint64_t position = cursor_text.empty() ? head.first_position : end_position;
   if (cursor) position = cursor->position;
@@ -146,7 +148,7 @@ Result<FleetChanges> ReadFleetChanges(Engine& engine, std::string_view cursor_te
   return FleetChanges{
       {changes.begin(), changes.end()},
       FormatFeedCursor({head.feed_id, page_end, HashPreviousEntry(*segment, page_end)}),
-      /*has_more=*/!is_in_tail || page_end < end_position};
+      /*has_more=*/!is_in_tail || page_end < end_position || feed.has_due_names};
 }
 
 Result<std::optional<std::set<std::string>>> ListDatabasesChangedSince(Engine& engine,

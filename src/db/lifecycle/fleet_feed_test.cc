@@ -217,6 +217,7 @@ TEST_F(FleetFeedTest, ConcurrentReadersGetTheSameEntriesInPages) {
   constexpr size_t kChangeCount = 3000;
   const WallTime start_time = runtime_.GetWallTime();
   std::vector<Future<std::vector<DatabaseChange>>> results;
+  results.reserve(3);
   for (int index = 0; index < 3; ++index) {
     results.push_back(StartTask([&, engine = StartProcess().engine.get(), start = cursor_] {
       std::vector<DatabaseChange> changes;
@@ -302,6 +303,21 @@ TEST_F(FleetFeedTest, ReaderOfAnUnusedStoreExcludesEarlierReleases) {
   for (const std::string& key : store_.ListKeys()) store_.DeleteObject(key);
   ASSERT_OK(ReadFleetChanges(*StartProcess().engine, ""));
   EXPECT_TRUE(store_.GetObject("format"));
+}
+
+TEST_F(FleetFeedTest, RecoveryOfManyNamesDelaysNoOtherEntry) {
+  FeedRecord record{.deadline = ToWholeMilliseconds(runtime_.GetWallTime().time_since_epoch())};
+  for (int index = 0; index < 20'000; ++index) record.open_names.push_back(std::to_string(index));
+  record.open_names.push_back(kTenant);  // It is recovered last.
+  ASSERT_OK(store_.ApplyRequest(
+      MakeFeedRecordRequest({.writer_id = 1, .recovery_time = record.deadline}, record)));
+  StoreChanges("other", 1);
+  const TimePoint start_time = runtime_.GetTime();
+  const FleetChanges page = GetValueOrThrow(ReadFleetChanges(*reader_.engine, cursor_));
+  EXPECT_LT(runtime_.GetTime() - start_time, 3s);
+  EXPECT_EQ(page.changes.size(), 1);
+  EXPECT_TRUE(page.has_more);
+  EXPECT_THAT(ReadEntries(), ElementsAre("other0 commit 1", DescribeState("unknown")));
 }
 
 TEST_F(FleetFeedTest, StoppedFeedIsRefusedUntilTheNextFinalization) {
