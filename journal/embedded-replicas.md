@@ -23,3 +23,12 @@ Ten bits of the number identify the database. Without them, a replica of a delet
 A replica's schema cookie is a hash of its schema, because a forced import can keep the cookie and change the schema.
 
 Partial replicas need a Roaring bitmap decoder and an experimental client option, so they are refused.
+
+## Bugs from a review
+
+- After a recovery from a backup, libSQL's replica silently combined lost pages with new ones, because the copy has its source's identity. The identity now includes a count of recoveries.
+  A copy counts as recovered before its takeover too, so that the takeover changes nothing for a new replica.
+- A generation that began while the database was deleted had no base, so an undelete ended every replica, and refused new ones until the next generation. Its base is now the undelete.
+- A node whose clock was behind another's took the next generation for that of another database. It now reads the manifest again.
+- Open: version 0.7.2 of Turso's client sends `COMMIT` whether or not the push's statements have succeeded, and it pushes the rows that a trigger has written. A node runs that batch as
+  Hrana specifies. The client's later source makes each step depend on the previous one.

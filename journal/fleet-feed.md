@@ -91,3 +91,25 @@ These tenants wake in one round, so a cold write waits for the slower of that ro
 
 The largest lag with faults was 37.3 s in the third run. The first two runs also counted repeated entries, and so reported 43 and 93 s.
 The 93 s belonged to a delete that had been reported before, and whose name was recovered again.
+
+## After a review
+
+**Concurrent wakes.** A process had one record in flight, so a write that woke its database could wait for that one, and then for its own. Such a
+wake now starts a record of its one name at once, up to eight at a time. That record has a higher sequence than the one in flight, and its deadline, so neither
+replaces the other. The model does not have these records; the simulator does. The table has means of three alternating runs in ms, for one node without preload and tenants of two pages.
+
+| | Before the feed | One record in flight | Concurrent records |
+|---|---|---|---|
+| 40 cold writes, one at a time | 170, 166, 177 | 201, 210, 209 | 208, 212, 198 |
+| 120 cold writes, 20 a second | 179, 174, 175 | 247, 236, 244 | 200, 201, 200 |
+| 400 cold reads within a second | 83, 81, 80 | 79, 80, 81 | 80, 81, 82 |
+
+Those 400 reads stored 4 to 6 records. The remaining 30 ms are the difference between a hedged read and a PUT. Sending that PUT twice would halve them, by calculation,
+but exceed the 5% of the bill if more than an eighth of the wakes were writes.
+
+**Many open names.** After the crash of a node with 10,000 open names, one reader's request recovered them all, and returned no entry for 17 s. The last name came 59 s after the crash.
+A request now recovers for 1.5 s, with twice the concurrency, and stores the other names in a record that is due at once. The slowest request took 3.4 s, and the last name came after 53 s. These are single runs.
+A node that had created those names in 7 s, on a store without latency, left so many records that one request still took 21 s.
+
+**A creation with an outdated format.** A program without a lease read the format only every 5 minutes, so it could create a database that a finalization had neither
+fenced nor reported. In a store that is not finalized, a creation now reads the format before and after its write. That costs it two round trips.

@@ -38,3 +38,13 @@ One node on two CPUs of a machine with a load of 48 on 32, the reference store, 
 
 The first version read each table's root and first leaf in rounds of their own. The last case searched most of the database, and takes 1.2 s now that recently changed pages come early.
 A warm commit costs about 1 ms on this schema, spread over reading the schema and the root of each table.
+
+## Bugs from a review
+
+- **A rebuilt table kept its rows** if its columns extended the old ones. A copy then gave them `CURRENT_TIMESTAMP` for a new column that was NULL, or
+  violated a new constraint. Now a changed table keeps its rows only if none of its pages has changed. That costs all its rows when a commit adds a column and also writes the table.
+- **A reader that did not read kept its CPU slot.** A tenant gets only two slots more than the node has CPUs, so a few such readers stopped its other requests. A response now releases the slot while it sends.
+- **Open: versions repeat after a recovery from a backup.** A version number alone cannot tell the two histories apart. A jump of the numbers at the recovery would, but
+  a manifest's rules and a backup's proofs assume consecutive ones. The fleet's cursor does expire then.
+
+The B-tree fuzz target compares each input with a valid file, in both directions. It ran 110,000 inputs under the sanitizers without a failure.

@@ -93,9 +93,12 @@ def apply_next_page() -> bool:
         if error.code != 410:  # The cursor has expired.
             raise
         page = None
+    is_rebuilt = page is None
     page = page or read_all_names()
     with index:
         for name in {change["database"] for change in page["changes"]}:
+            if is_rebuilt:  # A store that was recovered from a backup repeats versions.
+                remove_tenant(name)
             update_tenant(name)
         index.execute("REPLACE INTO cursor VALUES (1, ?)", [page["cursor"]])
     return bool(page["has_more"])

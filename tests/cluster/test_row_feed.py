@@ -68,7 +68,7 @@ def test_added_column_and_vacuum_change_no_row(node: Node, name: str) -> None:
 
 
 @pytest.mark.parametrize("columns, values", [
-    ("value, added DEFAULT CURRENT_TIMESTAMP", "value, NULL"), ("value, added NOT NULL", "value, 1"),
+    ("value, added DEFAULT CURRENT_TIME", "value, NULL"), ("value, added NOT NULL", "value, 1"),
     ("value, added AS (id * 2) STORED", "value"), ("value INTEGER", "value"),
     ("value UNIQUE", "value")])
 def test_rebuilt_table_starts_empty(node: Node, name: str, columns: str, values: str) -> None:

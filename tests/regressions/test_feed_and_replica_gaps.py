@@ -1,0 +1,58 @@
+"""Changes that a reader of the row feed misses, and pushes of replicas that store other rows."""
+
+import json
+
+import pytest
+
+from support.deployment import Deployment
+from support.javascript import needs_npm_packages
+from support.rig import BACKUP_URL
+
+PUSH_SOURCE = """
+import { connect } from "@tursodatabase/sync";
+
+const [url, path, concurrentSql] = process.argv.slice(2);
+const database = await connect({ path, url });
+await database.exec("BEGIN; INSERT INTO users VALUES (1, 'a'), (2, 'b'); COMMIT");
+await fetch(`${url}v2/pipeline`, { method: "POST", body: JSON.stringify({ requests: [
+  { type: "sequence", sql: concurrentSql }, { type: "close" }] }) });
+await database.push().catch(() => {});
+await database.pull();
+process.exit(0);
+"""
+USERS_SCHEMA = "CREATE TABLE users(id INTEGER PRIMARY KEY, email UNIQUE)"
+
+
+def test_row_feed_continues_after_recovery_from_backup(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE notes(body)")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_sql("acme", "INSERT INTO notes VALUES ('lost')")
+    last_line = deployment.run_command("changes", "acme", "--since", "0").stdout.splitlines()[-1]
+    deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
+    for body in range(3):
+        deployment.run_sql("acme", f"INSERT INTO notes VALUES ({body})")
+    completed = deployment.try_command("changes", "acme", "--since",
+                                       str(json.loads(last_line)["version"]))
+    assert completed.returncode != 0 or '"reset"' in completed.stdout
+
+
+def push_users(deployment: Deployment, schema: str, concurrent_sql: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", schema)
+    deployment.run_javascript(PUSH_SOURCE, f"{node.url}/db/acme/",
+                              deployment.work_directory / "replica.db", concurrent_sql)
+
+
+@needs_npm_packages
+@pytest.mark.parametrize("email", ["b", "c"])
+def test_turso_push_commits_part_of_transaction(deployment: Deployment, email: str) -> None:
+    push_users(deployment, USERS_SCHEMA, f"INSERT INTO users VALUES (3, '{email}')")
+    assert deployment.nodes[0].run_sql("acme", "SELECT count(*) FROM users WHERE id < 3") != [(1,)]
+
+
+@needs_npm_packages
+def test_turso_push_repeats_trigger(deployment: Deployment) -> None:
+    push_users(deployment, f"""{USERS_SCHEMA}; CREATE TABLE log(id INTEGER PRIMARY KEY, email);
+        CREATE TRIGGER log_user AFTER INSERT ON users
+          BEGIN INSERT INTO log(email) VALUES (new.email); END""", "SELECT 1")
+    assert deployment.nodes[0].run_sql("acme", "SELECT email FROM log") == [("a",), ("b",)]
