@@ -43,6 +43,23 @@ While the link is full, only optional transfers now lower that estimate, so a li
 
 On an idle link, a scan of 57 MB took 475 and 547 ms with the window, and 523 and 577 without.
 
+## Slow connections
+
+The first version compared each transfer with the estimated rate of a connection. Only transfers that run almost alone lower that estimate, so a store with slow
+connections looked like a congested link, and the window stayed at its minimum. The comparison now uses the process's fastest transfers, if those are slower.
+Cells are MB/s of a new process that reads 600 MiB in GETs of 1 MiB, on a link of 1,250 MB/s in virtual time.
+
+| MB/s of a connection | 90 | 30 | 20 | 10 | 5 | 2 |
+|---|---|---|---|---|---|---|
+| Without a window | 983 | 861 | 767 | 572 | 387 | 196 |
+| Compared with the estimate | 873 | 401 | 177 | 34 | 21 | 11 |
+| **Compared with the fastest transfers** | 873 | 753 | 665 | 495 | 330 | 103 |
+
+With GETs of 4 MiB and connections of 10 MB/s, the rows have 240, 30 and 87 MB/s. The cost is that a process whose every transfer was congested so far
+opens its window too far: another node's read of 200 KiB then took 253 ms instead of under 200.
+
+Whole objects without a known size, such as manifests, do not wait for the window. One object of a backup can fill it for seconds.
+
 ## Copies in a simultaneous herd
 
 Single runs cannot tell policies apart whose p99 differs by 5 ms. So a simulation replayed the request sizes of 537 logged wakes in 400 to 1,500 herds, with a shared link,

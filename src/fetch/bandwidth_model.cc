@@ -14,6 +14,10 @@ constexpr uint64_t kMinSampleBytes = 128 * kKiB;
 // Rates within this factor of an estimate are ordinary variation.
 constexpr double kRateTolerance = 2;
 constexpr int kRateWindowCount = 32;
+// For each sample. A body that was read late shows any rate.
+constexpr double kMaxPeakRateGrowth = 1.25;
+// Bytes a second. Slower transfers count as congested, or more of them would reach stall timeouts.
+constexpr double kMinPeakRate = 2e6;
 // Transfers that together are this late show congestion.
 constexpr Duration kMaxExcessTime = std::chrono::milliseconds(30);
 // RecordProgress is stricter, because a cancellation costs less than congestion. The node's rate is
@@ -47,11 +51,14 @@ LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_co
   const double excess_seconds = GetExcessSeconds(transfer, byte_count, now) / concurrency;
 
   const double rate = byte_count / ToSeconds(now - transfer.start_time);
+  peak_rate_ = peak_rate_ ? std::clamp(rate, *peak_rate_, *peak_rate_ * kMaxPeakRateGrowth)
+                          : std::max(rate, kMinPeakRate);
+  const bool is_congested = is_link_full && rate * kRateTolerance < *peak_rate_;
   const bool exceeds_node_rate =
       concurrency * GetConnectionBytesPerSecond() > GetNodeBytesPerSecond();
   const bool is_slow = rate * kRateTolerance < GetConnectionBytesPerSecond();
   const bool is_limited_by_node = concurrency > kRateTolerance && (exceeds_node_rate || is_slow);
-  if ((is_limited_by_node && (reports_progress || !is_link_full)) ||
+  if ((is_limited_by_node && (reports_progress || !is_congested)) ||
       concurrency * rate > GetNodeBytesPerSecond()) {
     node_rate_.AddSample(concurrency * rate);
   }
@@ -86,7 +93,9 @@ LoadState BandwidthModel::RecordProgress(Transfer& transfer, uint64_t received_b
 
 double BandwidthModel::ComputeSlowdown(const Transfer& transfer, uint64_t byte_count,
                                        TimePoint now) const {
-  return ToSeconds(now - transfer.start_time) * GetConnectionBytesPerSecond() /
+  const double unshared_rate =
+      std::min(GetConnectionBytesPerSecond(), peak_rate_.value_or(INFINITY));
+  return ToSeconds(now - transfer.start_time) * unshared_rate /
          std::max(byte_count, kMinSampleBytes);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "fetch/cost_model.h"
 #include "fetch/load_monitor.h"
 
@@ -22,8 +24,8 @@ class BandwidthModel {
   // Returns the load that recent transfers show. `byte_count` is what is known to have arrived.
   // A transfer that `reports_progress` shows load only through RecordProgress, because its total
   // time includes the time for which its bytes waited in the socket. While `is_link_full`, only
-  // such a transfer lowers the node's rate. A herd or a scan would otherwise make the congested
-  // rate the expected one, and hide the next congestion.
+  // such a transfer, or one near the peak rate, lowers the node's rate. A herd or a scan would
+  // otherwise make the congested rate the expected one, and hide the next congestion.
   LoadState EndTransfer(const Transfer& transfer, uint64_t byte_count, bool reports_progress,
                         TimePoint now, bool is_link_full = false);
   // Returns the load that a transfer shows when only `received_bytes` have arrived.
@@ -51,6 +53,9 @@ class BandwidthModel {
 
   RateEstimate connection_rate_{CostInputs().connection_bytes_per_second};
   RateEstimate node_rate_{CostInputs().node_bytes_per_second};
+  // Bytes a second of the fastest transfers so far. Concurrent transfers on slow connections never
+  // lower `connection_rate_`, and only this tells them from those on a congested link.
+  std::optional<double> peak_rate_;
   size_t transfer_count_ = 0;
   TimePoint update_time_;
   double connection_seconds_ = 0;  // At `update_time_`.

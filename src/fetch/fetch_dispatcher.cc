@@ -348,7 +348,9 @@ bool FetchDispatcher::HasFreeSlot(const Fetch& fetch) {
   const PriorityClass& priority_class = GetClass(fetch);
   if (!priority_class.HasFreeSlot(load_monitor_.GetBudget())) return false;
   if (fetch.IsOptional()) return priority_class.active_bytes <= EstimateBandwidthDelayBytes();
-  return !fetch.IsScanRead() || priority_class.scan_window.HasRoom() ||
+  // A manifest, a key ring or another small object must not wait for the end of a long transfer.
+  const bool is_small_object = !fetch.request.range && fetch.byte_count <= kNominalRequestBytes;
+  return !fetch.IsScanRead() || is_small_object || priority_class.scan_window.HasRoom() ||
          !store_.GetTraits().is_remote;
 }
 

@@ -23,8 +23,8 @@ class ScanWindowTest : public testing::TestWithParam<Priority> {
   static constexpr uint64_t kScanBytes = 600 * kMiB;
 
   // Returns the scan's bytes a second.
-  double RunScan(double link_bytes_per_second) {
-    store_->SetBandwidth({.shared_bytes_per_second = link_bytes_per_second});
+  double RunScan(double link_bytes_per_second, double connection_bytes_per_second = 90e6) {
+    store_->SetBandwidth({connection_bytes_per_second, link_bytes_per_second});
     const TimePoint start_time = runtime_.GetTime();
     size_t pending_count = kScanBytes / kMiB;
     TimePoint end_time;
@@ -55,6 +55,8 @@ class ScanWindowTest : public testing::TestWithParam<Priority> {
 };
 
 TEST_P(ScanWindowTest, FillsASlowLinkWithoutDelayingOtherReads) {
+  // The first round of the scan's wake shows the rate of an unshared connection.
+  ASSERT_OK(scan_scheduler_.Execute({.range = ByteRange{0, 200 * kKiB}}, {}));
   EXPECT_GT(RunScan(100e6), 85e6);
   // The first byte takes up to 150 ms.
   EXPECT_LT(std::ranges::max(read_times_), 200ms);
@@ -72,8 +74,28 @@ TEST_P(ScanWindowTest, RecoversWhenTheLinkBecomesFast) {
   EXPECT_GT(RunScan(1250e6), 500e6);
 }
 
+TEST_P(ScanWindowTest, OpensForSlowConnectionsOnAFastLink) {
+  EXPECT_GT(RunScan(1250e6, /*connection_bytes_per_second=*/5e6), 60e6);
+}
+
+TEST_P(ScanWindowTest, DoesNotDelaySmallObjectsBehindALargeOne) {
+  const auto submit_read = [&](uint64_t expected_bytes) {
+    scan_scheduler_.Submit({.key = "object"},
+                           {.context = {GetParam()}, .expected_bytes = expected_bytes},
+                           [](const Result<StoreResponse>&) {});
+  };
+  submit_read(48 * kMiB);
+  submit_read(0);
+  EXPECT_EQ(scan_scheduler_.GetStats().in_flight_count, 2);
+  submit_read(kMiB);
+  EXPECT_EQ(scan_scheduler_.GetStats().in_flight_count, 2);
+}
+
 TEST_P(ScanWindowTest, DoesNotLimitUploads) {
-  FetchScheduler scheduler(runtime_, std::make_shared<MemoryStore>(runtime_));
+  const auto store = std::make_shared<MemoryStore>(runtime_);
+  store->SetDelay(100ms);
+  ASSERT_TRUE(store->GetTraits().is_remote);
+  FetchScheduler scheduler(runtime_, store);
   const Bytes body(std::string(kMiB, 'x'));
   for (int index = 0; index < 100; ++index) {
     scheduler.Submit({.method = StoreMethod::kPut, .key = "object", .body = body},
