@@ -87,3 +87,9 @@ count toward the peak rate. The runs above precede that change.
 |---|---|---|
 | Gradual start | 327, 314, 323 | 418, 336, 321 |
 | Full start | 485, 477, 425 | 361, 448, 415 |
+
+## Waves
+
+An idle node on `reference` opened 10.0 connections a second for a minute, which is the floor, and used 4.9% of a core with P-384. The rig used as much.
+The renewals come in waves of 28 a second, for 5 s in every 15 s. Nodes that start together stay in phase, so 45 of them and the rig need
+about 11 CPUs during a wave if they share a machine. On a machine of its own, a node needs about an eighth of a core then, so the schedule is unchanged.

@@ -86,3 +86,19 @@ Three runs with TLS on six CPUs of an idle machine missed the targets, with and 
 After the cut, their tenants' slowest first query took 513 to 1,445 ms without the change, and 1,121 to 1,786 ms with it, beside four other scenarios instead of three.
 After a pause it took 306 and 490 ms without, and 359 to 758 ms with it. The probable cause is CPU time: each node keeps 256 connections to the store and renews them in waves, at about 7 ms
 for the two ends of a handshake. Two of the runs failed because a node's first listing of `pending-deletions/` timed out. The scenarios now get 13 CPUs, on which they have not run yet.
+
+## Short stalls of the whole store
+
+The earlier report has a cost. Four nodes had 6 wakes a second, and eight times the store delayed the requests of 250 ms by another 230 ms.
+The nodes suspected each other 5 times, against never before, and loaded 89 databases for 81 wakes. The slowest wake took 388 ms, against 390 ms.
+With 150 ms there was one suspicion, and none on `realistic` or `correlated`. With 200 reads and 15 writes a second of a tenant whose owner paused for
+0.2, 0.35 and 2 s, no answer was stale, and no row was counted twice.
+
+Letting such a read leave without a suspicion ended the false ones, but not the second loads. It was dropped: in 13 bursts of wakes while 3 of 9 nodes lost the store,
+30 wakes took over 300 ms with it, and 16 without. Every wake above 450 ms began in the first 110 ms of the fault. Its first round probably succeeded, so that the stall began a round later, with fewer than six requests.
+
+## A node's start
+
+The lease read, the listing of members and the deletion log had the timeouts of a running node, 4 to 5 s, and a failure ended the process. A listing that always took 2.5 s
+never succeeded, because its first attempt counts as stalled after 2 s. At the start, the two listings now have the default timeout of 30 s, and each of the three steps is repeated for that long.
+The other requests already had that timeout, or only cause a warning.

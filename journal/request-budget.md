@@ -97,4 +97,17 @@ that for an outage, and was unlimited again within seconds. Now it holds that ra
 | After | 1,500 | 8 | At 7 s | 455; 573 | 106 |
 
 The workloads and other parts of the builds differ, so this shows only when the slow wakes occur. The p99 misses its target of 300 ms, because the nodes
-find the limit by exhausting it. A slow start of the preload would soften that, and was not built.
+find the limit by exhausting it.
+
+Two slow starts were built and dropped. Each began with one job, and added one every 3 s. These runs are without TLS, on a machine with a load average above 100.
+
+| Build | Wakes in each run | Above 300 ms |
+|---|---|---|
+| No preload | 130 | 0, 0, 0 |
+| Unchanged | 150 to 250 | 23, 1, 7, 17, 26, 22 |
+| Slow start | 200 | 1, 11, 27, 23 |
+| The same, and a job reads its sections one at a time | 130 | 3, 17, 24 |
+
+A slow start removes the slow wakes of the first 5 s, but most are between 8 and 17 s with or without it, and take up to 2.4 s.
+The probable cause is that the preload has emptied the store's bucket when the trace has a burst of wakes, so that the limit of queries falls too.
+Pausing the preload at the first throttled reply is untried.
