@@ -1,5 +1,6 @@
 """Server processes that a test starts and stops."""
 
+import os
 import re
 import select
 import signal
@@ -72,7 +73,10 @@ class ServerProcess:
         return self.log_path.read_text(errors="replace")
 
     def pause(self) -> None:
+        """Returns once all threads have stopped. Until then, they can still answer a request."""
         self.process.send_signal(signal.SIGSTOP)
+        if self.is_running():
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self) -> None:
         self.process.send_signal(signal.SIGCONT)
