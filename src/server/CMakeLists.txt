@@ -9,3 +9,8 @@ coldpage_add_module(server
 
 # Beast's WebSocket takes as long to compile as the rest of a batch.
 set_source_files_properties(http/websocket_server.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+
+# For tests/support/failing_allocator.h.
+if(TARGET server_test)
+  target_link_options(server_test PRIVATE LINKER:--wrap=_Znwm)
+endif()

@@ -64,8 +64,19 @@ class QueuedTransaction::Pending final : public PendingCommit {
   }
 
   Result<SavedVersion> WaitUntilSaved() override {
-    const Result<ManifestPointer> saved = queue_->WaitForOutcome(outcome_, enqueue_time_);
+    Result<SavedVersion> saved = WaitForVersion();
+    // Nothing after this can throw. After an exception, the caller waits again.
     if (commits_ != nullptr) commits_->RecordOutcome(number_in_request_, saved.status());
+    return saved;
+  }
+
+  void Abandon(const Status& cause) override {
+    RecordFailedCommit(*database_, cause.code(), has_uploads_);
+  }
+
+ private:
+  Result<SavedVersion> WaitForVersion() {
+    const Result<ManifestPointer> saved = queue_->WaitForOutcome(outcome_, enqueue_time_);
     if (!saved.ok()) {
       Abandon(saved.status());
       return saved.status();
@@ -76,11 +87,6 @@ class QueuedTransaction::Pending final : public PendingCommit {
     return SavedVersion{published.version(), ToWallTime(published.time())};
   }
 
-  void Abandon(const Status& cause) override {
-    RecordFailedCommit(*database_, cause.code(), has_uploads_);
-  }
-
- private:
   const std::shared_ptr<DatabaseHandle> database_;
   const std::shared_ptr<CommitQueue> queue_;
   CommitState* const commits_;

@@ -5,7 +5,9 @@
 
 #include "db/engine/request_tracking.h"
 #include "server/api/pipeline_parser.h"
+#include "tests/support/failing_allocator.h"
 #include "tests/support/vfs_fixture.h"
+#include "util/exceptions.h"
 
 namespace coldpage {
 namespace {
@@ -91,11 +93,16 @@ class PipelineExecutorTest : public VfsTest {
     RequestContext context;
     context.permissions.allows_commit = options.allows_commit;
     context.SetProgressMonitor(&monitor);
-    const Result<PipelineOutcome> result =
-        ExecutePipeline(pipeline, session, context,
-                        {.result_account = &account, .tracked_request = options.tracked_request});
+    PipelineOutcome outcome;
+    const Status status = CatchExceptions([&]() -> Status {
+      ASSIGN_OR_RETURN(outcome, ExecutePipeline(pipeline, session, context,
+                                                {.result_account = &account,
+                                                 .tracked_request = options.tracked_request}));
+      return {};
+    });
+    allocation_countdown = 0;
     last_commits_ = context.commits;
-    ASSIGN_OR_RETURN(const PipelineOutcome outcome, result);
+    RETURN_IF_ERROR(status);
     Summaries summaries;
     for (const StatementOutcome& statement : outcome.statements) {
       std::string& summary = summaries.emplace_back(statement.is_skipped ? "skipped" : "OK");
@@ -367,6 +374,31 @@ TEST_F(DeferredCommitTest, UnresolvedSharedWriteMakesItsStatementsUnknown) {
               ElementsAre("OK", unknown, unknown, unknown));
   store_->SetFaultHook(nullptr);
   store_->ReleaseHeldRequests();
+}
+
+// The wait for the first commit also starts the flush that this commit has made due.
+TEST_F(DeferredCommitTest, FailedAllocationHidesNoSavedCommit) {
+  constexpr int kAllocationCount = 160;  // Those of the second statement.
+  const Json sequence = MakeSequence(MakeInsert("a") + MakeInsert("b"));
+  for (int allocation_number = 1; allocation_number <= kAllocationCount; ++allocation_number) {
+    ReplaceNode({.pack_limits = {.flush_log_bytes = 1}});
+    ASSERT_THAT(GetSummaries({MakeExecute("DELETE FROM t")}), ElementsAre("OK"));
+    WaitForQueuedCommits();
+    const auto fail_allocation = [&] {
+      EXPECT_TRUE(store_->WaitForHeldRequests(1));
+      store_->SetFaultHook(nullptr);
+      store_->ReleaseHeldRequests();
+      allocation_countdown = allocation_number;
+    };
+    SetManifestWriteFault(StoreFault::HoldRequest());
+    const Result<Summaries> summaries = RunPipeline({sequence}, MakeHooks({{1, fail_allocation}}));
+    EXPECT_TRUE(last_commits_.MayHaveCommitted()) << allocation_number;
+    session_.reset();
+    std::ignore = node_->Shutdown();  // It reports an allocation that has closed the commit queue.
+    node_ = &CreateEngine();
+    const bool has_succeeded = summaries.ok() && summaries->front() == "OK";
+    EXPECT_THAT(ReadSavedRows(), testing::AnyOf(has_succeeded ? "a b" : "a", "a b"));
+  }
 }
 
 TEST_F(PipelineExecutorTest, RequestThatMayBeResentCannotCommit) {
