@@ -1,8 +1,12 @@
-// The parsers of what other processes send: leases, Hrana requests, tokens and S3 replies.
+// The parsers of what other processes send: leases, Hrana requests, tokens, S3 replies and frames.
+
+#include <boost/endian/conversion.hpp>
+#include <map>
 
 #include "db/lease/lease_store.h"
 #include "db/lifecycle/node_records.h"
 #include "fleet/column_references.h"
+#include "net/multiplexed_connection.h"
 #include "prefetch/analysis/statement_keys.h"
 #include "server/api/pipeline_parser.h"
 #include "server/auth/public_key.h"
@@ -12,6 +16,7 @@
 #include "sql/tokenizer.h"
 #include "store/s3_protocol.h"
 #include "tests/fuzz/fuzz_target.h"
+#include "util/future.h"
 
 namespace coldpage::fuzz {
 namespace {
@@ -210,14 +215,110 @@ bool FuzzKeyFile(std::string_view input) {
   return true;
 }
 
+// Returns `input` in pieces of at most `piece_bytes`, and then the end of the stream.
+class ScriptedSocket final : public Socket {
+ public:
+  ScriptedSocket(std::string_view input, size_t piece_bytes)
+      : input_(input), piece_bytes_(piece_bytes) {}
+
+  Result<size_t> Receive(std::span<char> buffer) override {
+    const size_t size = input_.copy(buffer.data(), std::min(buffer.size(), piece_bytes_));
+    input_.remove_prefix(size);
+    return size;
+  }
+  Status SendRemaining(std::string_view& bytes) override {
+    bytes = {};
+    return {};
+  }
+  void Shutdown(int /*direction*/) const override { is_closed.SetValue(true); }
+  bool StartWatch(EventLoopPool& loops, uint32_t /*events*/, Task task,
+                  TimePoint /*deadline*/) override {
+    loops.PostTask(std::move(task));
+    return true;
+  }
+
+  const Future<bool> is_closed{GetSystemRuntime()};
+
+ private:
+  std::string_view input_;
+  const size_t piece_bytes_;
+};
+
+// An input is the size of each received piece minus one, in one byte, and then the frames.
+Inputs CreateChannelFrames() {
+  using namespace std::string_literals;
+  const std::string frames =
+      "\1\0\0\0\2\0\0\0ab\3\0\0\0\1\0\0\0c\2\0\0\0\1\0\0\0d\1\0\0\0\0\0\0\0\3\0\0\0\1\0\0\0e"s;
+  return {'\0' + frames, '\x7f' + frames};
+}
+
+// Returns the bytes that each channel must receive, sorted.
+std::vector<std::string> ListExpectedChannelBytes(std::string_view frames) {
+  constexpr size_t kHeaderBytes = 8;
+  std::map<uint32_t, std::pair<std::string, bool>> channels;  // With whether it has ended.
+  while (frames.size() >= kHeaderBytes) {
+    const auto* const header = reinterpret_cast<const unsigned char*>(frames.data());
+    const uint32_t channel_id = boost::endian::load_little_u32(header);
+    const uint32_t size = boost::endian::load_little_u32(header + 4);
+    const std::string_view bytes = frames.substr(kHeaderBytes, size);
+    if (size > MultiplexedConnection::kMaxQueuedChannelBytes || (size != 0 && bytes.empty())) break;
+    frames.remove_prefix(kHeaderBytes + bytes.size());
+    if (channel_id > (channels.empty() ? 0 : channels.rbegin()->first)) channels[channel_id];
+    const auto channel = channels.find(channel_id);
+    if (channel == channels.end()) continue;
+    auto& [received_bytes, has_ended] = channel->second;
+    has_ended |= size == 0;
+    if (!has_ended) received_bytes += bytes;
+  }
+  std::vector<std::string> expected;
+  expected.reserve(channels.size());
+  for (const auto& [channel_id, channel] : channels) expected.push_back(channel.first);
+  std::ranges::sort(expected);
+  return expected;
+}
+
+// Checks that no byte reaches another channel than that of its frame.
+bool FuzzChannelFrames(std::string_view input) {
+  if (input.empty() || input.size() > MultiplexedConnection::kMaxUnreadRequestBytes) return false;
+  const std::vector<std::string> expected = ListExpectedChannelBytes(input.substr(1));
+  std::vector<std::string> received;
+  Mutex mutex;
+  const std::unique_ptr<Condition> channel_ended = GetSystemRuntime().CreateCondition();
+  const auto read_channel = [&](std::unique_ptr<Socket> channel) {
+    std::string bytes;
+    std::array<char, 64> buffer{};
+    while (const size_t size = *channel->Receive(buffer)) bytes.append(buffer.data(), size);
+    const MutexLock lock(mutex);
+    received.push_back(std::move(bytes));
+    channel_ended->NotifyAll();
+  };
+  EventLoopPool loops(1);
+  COLDPAGE_CHECK(loops.Start().ok());
+  const auto socket =
+      std::make_shared<ScriptedSocket>(input.substr(1), static_cast<uint8_t>(input[0]) + 1);
+  std::make_shared<MultiplexedConnection>(loops, socket, read_channel)->Start("");
+  socket->is_closed.WaitForValue();
+  {
+    MutexLock lock(mutex);
+    channel_ended->WaitUntil(lock, kNoDeadline, [&] { return received.size() >= expected.size(); });
+  }
+  loops.Stop();
+  std::ranges::sort(received);
+  COLDPAGE_CHECK(received == expected);
+  return !received.empty();
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListProtocolTargets() {
-  return {
-      {"lease", CreateLeases, FuzzLease},        {"node_record", CreateNodeRecords, FuzzNodeRecord},
-      {"hrana", CreateHranaBodies, FuzzHrana},   {"sql_text", CreateSqlTexts, FuzzSqlText},
-      {"token", CreateTokenTexts, FuzzToken},    {"key_file", CreateKeyFiles, FuzzKeyFile},
-      {"s3_reply", CreateS3Replies, FuzzS3Reply}};
+  return {{"lease", CreateLeases, FuzzLease},
+          {"node_record", CreateNodeRecords, FuzzNodeRecord},
+          {"hrana", CreateHranaBodies, FuzzHrana},
+          {"sql_text", CreateSqlTexts, FuzzSqlText},
+          {"token", CreateTokenTexts, FuzzToken},
+          {"key_file", CreateKeyFiles, FuzzKeyFile},
+          {"s3_reply", CreateS3Replies, FuzzS3Reply},
+          {"channel_frames", CreateChannelFrames, FuzzChannelFrames}};
 }
 
 }  // namespace coldpage::fuzz
