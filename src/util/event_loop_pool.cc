@@ -215,7 +215,10 @@ void EventLoopPool::RunWatchdog() {
       has_running_task = true;
     }
   }
-  if (NeedsLoop() && (has_overdue_task || loop_count_ < max_loop_count_)) StartLoop();
+  // The tasks behind a slow one are often slow too, and each would take two more intervals.
+  size_t start_count = loop_count_ < max_loop_count_ ? 1 : 0;
+  if (has_overdue_task) start_count = tasks_.size() + 1;
+  for (; start_count > 0 && NeedsLoop(); --start_count) StartLoop();
   is_watchdog_started_ = false;
   if (is_watchdog_needed_ || has_running_task || !deadlines_.empty()) StartWatchdog();
   is_watchdog_needed_ = false;

@@ -14,7 +14,7 @@
 namespace coldpage {
 namespace {
 
-// Its timers run only during StopPool, so a loop has no watchdog.
+// Its timers run only in RunTimer and StopPool, so a loop has no watchdog.
 class RuntimeWithoutWatchdog final : public Runtime {
  public:
   TimePoint GetTime() override { return system_.GetTime(); }
@@ -29,14 +29,18 @@ class RuntimeWithoutWatchdog final : public Runtime {
   }
   bool CancelTimer(TimerId) override { return false; }
 
+  void RunTimer() {
+    MutexLock lock(mutex_);
+    const Task task = std::exchange(timer_task_, nullptr);
+    lock.unlock();
+    if (task) task();
+  }
+
   void StopPool(EventLoopPool& pool) {
     std::atomic<bool> has_stopped = false;
     const std::jthread timer_thread([&] {
       while (!has_stopped) {
-        MutexLock lock(mutex_);
-        const Task task = std::exchange(timer_task_, nullptr);
-        lock.unlock();
-        if (task) task();
+        RunTimer();
         std::this_thread::yield();
       }
     });
@@ -101,6 +105,30 @@ TEST(EventLoopPoolTest, WatchdogHandsOffTheLoopsOfBlockedTasks) {
     started.wait();
     pool.Stop();
   }
+}
+
+TEST(EventLoopPoolTest, OneOverdueTaskStartsTheWholeBacklog) {
+  RuntimeWithoutWatchdog runtime;
+  EventLoopPool pool(1, runtime);
+  constexpr int kBlockedTaskCount = 8;
+  const Future<bool> has_started(GetSystemRuntime());
+  std::atomic<int> started_count = 0;
+  std::latch released(1);
+  for (int index = 0; index < kBlockedTaskCount; ++index) {
+    pool.PostTask([&] {
+      if (++started_count == 1) has_started.SetValue(true);
+      released.wait();
+    });
+  }
+  const Future<bool> has_last_task_run(GetSystemRuntime());
+  pool.PostTask([&] { has_last_task_run.SetValue(true); });
+  ASSERT_TRUE(pool.Start().ok());
+  has_started.WaitForValue();
+  runtime.RunTimer();
+  runtime.RunTimer();
+  EXPECT_TRUE(has_last_task_run.WaitUntil(runtime.GetTime() + std::chrono::seconds(10)));
+  released.count_down();
+  runtime.StopPool(pool);
 }
 
 TEST(EventLoopPoolTest, WatchEndsAtItsDeadlineAndRunsOnce) {

@@ -1,9 +1,14 @@
 #include "server/api/json_reader.h"
 
+#include "util/bytes.h"
+#include "util/event_loop_pool.h"
 #include "util/text.h"
 
 namespace coldpage::json_reader {
 namespace {
+
+// A larger body can take over 200 µs, and parsing precedes admission.
+constexpr size_t kMaxEventLoopBodyBytes = 32 * kKiB;
 
 // JavaScript produces an unpaired surrogate when it truncates a string inside a character. Replaces
 // the escape of each with that of U+FFFD, and returns whether there was one.
@@ -29,6 +34,7 @@ bool ReplaceUnpairedSurrogates(std::string& body) {
 }  // namespace
 
 Status ParseJsonObject(std::string& body, const std::function<void(json::object)>& parse) {
+  if (body.size() > kMaxEventLoopBodyBytes) HandOffEventLoop();
   thread_local json::parser reused_parser;
   json::parser large_parser;
   json::parser& parser = body.size() <= kMaxReusedParserBytes ? reused_parser : large_parser;

@@ -6,6 +6,8 @@
 #include "server/admission/limits.h"
 #include "server/api/json_reader.h"
 #include "tests/support/assertions.h"
+#include "util/event_loop_pool.h"
+#include "util/future.h"
 
 namespace coldpage {
 namespace {
@@ -118,6 +120,19 @@ TEST(JsonReaderTest, FailedAllocationIsRetryable) {
   std::string body = "{}";
   const auto throw_error = [](auto) { throw simdjson::simdjson_error(simdjson::MEMALLOC); };
   EXPECT_STATUS(json_reader::ParseJsonObject(body, throw_error), kOverloaded);
+}
+
+TEST(JsonReaderTest, OnlyLargeBodyHandsOffItsEventLoop) {
+  EventLoopPool loops(1);
+  ASSERT_OK(loops.Start());
+  for (const size_t padding_bytes : {kKiB, 64 * kKiB}) {
+    const Future<bool> is_on_event_loop(GetSystemRuntime());
+    loops.PostTask([=] {
+      EXPECT_OK(Parse(WrapRequests(std::string(padding_bytes, ' '))));
+      is_on_event_loop.SetValue(IsOnEventLoop());
+    });
+    EXPECT_EQ(is_on_event_loop.WaitForValue(), padding_bytes == kKiB);
+  }
 }
 
 }  // namespace
