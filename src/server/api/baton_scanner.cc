@@ -30,6 +30,13 @@ void BatonScanner::ScanBytes(std::string_view bytes) {
   for (size_t offset = 0; offset < bytes.size() && state_ != State::kFinished; ++offset) {
     if (state_ == State::kKey && matched_key_bytes_ == 0) offset = bytes.find('"', offset);
     if (offset == std::string_view::npos) return;
+    // Most quotation marks start no baton key, and most bodies have none.
+    if (state_ == State::kKey && matched_key_bytes_ == 0 && escape_.empty() &&
+        offset + 1 < bytes.size() && bytes[offset + 1] != kBatonKey[1] &&
+        bytes[offset + 1] != '\\') {
+      ++quote_count_;
+      continue;
+    }
     ScanCharacter(bytes[offset]);
   }
 }

@@ -1,5 +1,6 @@
 #include "server/hrana/hrana_endpoint.h"
 
+#include <array>
 #include <charconv>
 
 #include "cluster/peer_protocol.h"
@@ -124,10 +125,19 @@ bool MayConfigureStream(const Pipeline& pipeline) {
          });
 }
 
+// A saturated node needs the fingerprint of each read, which costs far more than a checksum.
+uint64_t ComputeCachedFingerprint(std::string_view sql) {
+  static constinit thread_local std::array<std::pair<uint64_t, uint64_t>, 64> fingerprints{};
+  const uint64_t checksum = ComputeChecksum(sql);
+  auto& entry = fingerprints[checksum % fingerprints.size()];
+  if (entry.first != checksum) entry = {checksum, ComputeStatementFingerprint(sql)};
+  return entry.second;
+}
+
 uint64_t ComputeReadHash(const Query& query) {
   uint64_t hash = ComputeChecksum(query.database_name);
   for (const BoundStatement& statement : query.pipeline.statements) {
-    hash = hash * 31 + ComputeStatementFingerprint(statement.sql);
+    hash = hash * 31 + ComputeCachedFingerprint(statement.sql);
   }
   return hash;
 }
