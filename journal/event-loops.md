@@ -63,6 +63,25 @@ The targets were 2 and 1, and are missed. Half of the owner's time is now in the
 client. In the other half, the copy of a page that SQLite's cache lacks is the largest part, and no function has over 3%. Twice
 PostgreSQL's rate would leave about a fifth of that half.
 
+A lookup at a saturated owner took about 80,000 instructions outside the kernel, 55 allocations, 60 locks and 40 readings of a clock. Its system calls
+are `recv`, `send`, `epoll_ctl` and a share of one `epoll_wait`. Skipping the quotation marks that start no baton key saves 3,200 instructions, and a cache of
+statement fingerprints 3,900. That is too little to show in these rates. The largest parts that remain are SQLite with its page read (11,000), the
+HTTP head (4,500), the JSON body (5,400), the response's body (2,700) and `Server-Timing` with the metrics (2,400).
+
+## Slow requests of another tenant
+
+A model that reviewed the loops found that work before admission still ran in the order of arrival. On one core, 30 clients of one tenant repeated a
+request, and another tenant's warm lookups had these medians, in ms, in one run each:
+
+| The repeated request | Threads | Loops | The watchdog starts the backlog | And a body over 32 KiB hands off |
+|---|---|---|---|---|
+| 1 MB of arguments | 13 | 195 | 48 | 16, 20 |
+| 60 kB of SQL | 7 | 15 | 15 | 4, 4 |
+| A function that takes 20 ms | 2 | 4 | 4 | 3, 4 |
+
+One difference remains. If 40 requests with that function arrive at once on a node whose requests were all cheap, the lookup behind them waits for
+27 to 91 ms, and waited for 8 to 11 ms with a thread for each connection. The watchdog takes up to 8 ms, and the threads then start one after another.
+
 ## Idle sessions
 
 A session took 131 kB, mostly the 20 pages that SQLite allocates at once. It now allocates pages singly, and a full pool releases the pages of its
@@ -87,3 +106,16 @@ Three alternating runs before and after, with TLS and tenants of up to 30 MB:
 Several other runs on the busy machine also gave the loops more CPU time, by up to 40%. In three runs of both builds at the same time,
 which share the noise, a wake took 24.2, 21.1 and 19.3 ms before, and 24.0, 21.6 and 20.5 ms after. Their p99 was 307, 200 and 174 ms
 before, and 331, 195 and 178 ms after.
+
+Instruction counts show no cause for that. These are millions for 30 wakes on one node under Callgrind, in two runs of the commits before and after the loops:
+
+| Part | Before | After |
+|---|---|---|
+| Threads, timers and the server's scheduling | 1.18, 1.18 | 1.25, 1.25 |
+| The rest of Coldpage's code | 128.8, 130.4 | 127.9, 129.8 |
+| SQLite | 31.3, 31.3 | 31.3, 31.3 |
+| libcrypto | 100.8, 101.3 | 114.4, 107.3 |
+| Total | 386.7, 389.4 | 404.8, 394.9 |
+
+The larger totals are almost entirely in libcrypto, which hashes the background uploads: the second pair uploaded 100 and 107 kB for each wake. In four pairs of
+simultaneous runs with `perf`, all samples divided by those in SQLite, zstd and libcrypto were 2.49 to 2.82 before, and 2.48 to 2.84 after.

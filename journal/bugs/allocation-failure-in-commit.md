@@ -15,6 +15,7 @@
 | SIGSEGV at the exit of a node, found by the model that fixed these | `MemoryCache` linked an entry into its queues before the allocation of its index slot, whose failure freed the entry | It allocates first | `MemoryCacheAllocationTest.FailedInsertLeavesNoEntry` |
 | `CORRUPT_OBJECT` for intact data | `Decompress` ignored that `ZSTD_DCtx_refPrefix` had failed, and ran without the prefix | It throws `std::bad_alloc` | `CompressionTest.FailedAllocationOfPrefixThrows` |
 | `INVALID_ARGUMENT` for a valid body | Every error of simdjson counted as malformed JSON | `OVERLOADED` | `JsonReaderTest.FailedAllocationIsRetryable` |
+| A node aborted in a check of `CommitState`, found by a model that reviewed that class | A deferred commit recorded its outcome before the allocation that starts a flush. After the exception, the request waited for it again | The outcome is recorded last | `DeferredCommitTest.FailedAllocationHidesNoSavedCommit` |
 
 Only the allocations of the committing thread were failed one by one, not those of background tasks. In the first such run, one
 allocation gave the next write an I/O error. That was not examined.
