@@ -41,9 +41,9 @@ bool BootPartStore::InstallCachedPart(const BootParts& parts, size_t part_index)
 }
 
 void BootPartStore::PrefetchParts(const ContentView& view, const FetchContext& context) {
-  const BootPartSet missing_parts = InstallCachedParts(view, TableBucketSet().set());
+  const BootParts* parts = view.GetBootParts();
   // LoadParts reports any error.
-  if (missing_parts.any()) std::ignore = RequestParts(view, missing_parts, context);
+  if (parts != nullptr) std::ignore = RequestParts(view, parts->ListMissingParts(), context);
 }
 
 void BootPartStore::CallWhenPartsArrive(const ContentView& view, Task callback) {
@@ -132,7 +132,7 @@ Result<BootPartStore::PartRequests> BootPartStore::RequestParts(const ContentVie
       requests.hints.push_back(std::move(hint));
       continue;
     }
-    // The hint can have arrived since the caller listed `missing_parts`.
+    // A hint is cached before its request ends, so the cache is tested after the requests.
     if (InstallCachedPart(*view.GetBootParts(), index)) continue;
     const MutexLock lock(mutex_);
     if (const auto found = in_flight_.find(GetPartPosition(references[index]));

@@ -3,6 +3,7 @@
 
 #include "db/lifecycle/deletion.h"
 #include "snapshot/boot_part_hints.h"
+#include "snapshot/cached_snapshot.h"
 #include "snapshot/copied_blocks.h"
 #include "snapshot/section_bundle.h"
 #include "tests/support/engine_fixture.h"
@@ -122,6 +123,50 @@ TEST_F(BootPartsTest, PredictedPartComesFromTheBundleIfItsOwnKeyIsSlower) {
 
   store_.PutObject(GetSectionKey(kTenant, kBundleSectionName), "damaged");
   EXPECT_EQ(CountRoundsUntilPartArrives(hint, "t7"), 1);
+}
+
+TEST_F(BootPartsTest, PartThatHasArrivedIsInstalledAndNotRequestedAgain) {
+  const TestProcess& process = StartProcess();
+  process.store->SetDelayFunction([](const StoreRequest& request) {
+    return request.key.find("/sections/") != std::string::npos ? 2 * kStoreDelay : kStoreDelay;
+  });
+  ColdStartHint hint{.boot_part_count = kFewBootPartCount};
+  for (size_t index = 0; index < kFewBootPartCount; ++index) {
+    hint.sections.push_back({GetBootPartName(kFewBootPartCount, index), 16 * kKiB});
+  }
+  const auto snapshot = BeginRead(process, hint);
+  runtime_.SleepFor(3 * kStoreDelay);
+  const BootParts& parts = *snapshot->GetView().GetBootParts();
+  ASSERT_TRUE(parts.ListMissingParts().any());
+  process.store->ResetCounters();
+  const std::shared_ptr<const DatabaseAccess> access(
+      snapshot, &dynamic_cast<CachedSnapshot&>(*snapshot).GetAccess());
+  std::make_shared<BootPartStore>(access, std::make_shared<SectionStore>(access))
+      ->PrefetchParts(snapshot->GetView(), {});
+  EXPECT_TRUE(parts.ListMissingParts().none());
+  runtime_.SleepFor(2 * kStoreDelay);
+  EXPECT_EQ(process.store->GetCounters().get_count, 0);
+}
+
+TEST_F(BootPartsTest, LookupFindsAPartThatIsInstalledAfterAnEarlierLookupOfItsPage) {
+  const auto snapshot = BeginRead(StartProcess(), MakeHint("t7"));
+  const ContentView& view = snapshot->GetView();
+  const auto count_unlocated_pages = [&] {
+    size_t count = 0;
+    for (PageNumber page_number = 1; page_number <= snapshot->GetPageCount(); ++page_number) {
+      count += IsMissingPartError(view.FindFrame(page_number).status());
+    }
+    return count;
+  };
+  ASSERT_OK(snapshot->LoadTableParts(GetBuckets("t7"), {}));
+  EXPECT_GT(count_unlocated_pages(), 0);
+  ASSERT_OK(snapshot->LoadBootParts({}));
+  EXPECT_EQ(count_unlocated_pages(), 0);
+  const size_t page_size = snapshot->GetPageSize();
+  for (PageNumber page_number = 2; page_number <= snapshot->GetPageCount(); ++page_number) {
+    ASSERT_EQ(GetValueOrThrow(snapshot->ReadPage(page_number, {})).view(),
+              std::string_view(file_).substr((page_number - 1) * page_size, page_size));
+  }
 }
 
 TEST_F(BootPartsTest, HydrationBesideAPartialCopyStartsWhenThePartsArrive) {
