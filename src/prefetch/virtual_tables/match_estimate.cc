@@ -296,18 +296,20 @@ const std::vector<double>* MatchEstimate::ComputeScores(const std::string& expre
   const auto document_count = static_cast<double>(lengths.size());
   const double mean_length = std::reduce(lengths.begin(), lengths.end(), 0.0) / document_count;
   scores.resize(rowids_.size());
+  const bool is_descending = !rowids_.empty() && rowids_.front() > rowids_.back();
   for (const Phrase& phrase : phrases_) {
     const auto match_count = static_cast<double>(phrase.document_count);
     const double inverse_frequency = std::max(
         std::log((document_count - match_count + 0.5) / (match_count + 0.5)), kMinInverseFrequency);
     state_.budget.AddQuerySteps(scores.size());
-    for (size_t index = 0; index < scores.size(); ++index) {
+    auto posting = phrase.postings.begin();
+    for (size_t position = 0; position < scores.size(); ++position) {
+      const size_t index = is_descending ? scores.size() - 1 - position : position;
       const uint32_t document_index = document_indexes_[index];
       double frequency = 0;
-      for (auto posting = std::ranges::lower_bound(phrase.postings, document_index, {},
-                                                   &Posting::document_index);
-           posting != phrase.postings.end() && posting->document_index == document_index;
+      for (; posting != phrase.postings.end() && posting->document_index <= document_index;
            ++posting) {
+        if (posting->document_index != document_index) continue;
         frequency += (*weights)[posting->column] * posting->token_count;
       }
       const double relative_length = static_cast<double>(lengths[document_index]) / mean_length;
