@@ -98,3 +98,21 @@ An import of either takes about a tenth longer. An import, a rebuild and a fork 
 A search for a word that an update had added to an old row took three rounds. The planner now adds all pages that have changed since the last compaction, if they cost less than an eighth of
 a round. Those hold the row and its size, whatever table has the content. After a compaction that does not rebuild the section, the search takes three rounds again.
 A list of the updated rowids in the directory would cover that, and was not built.
+
+## Searches for frequent words
+
+The scenario `wide` had a p99 of 610 to 739 ms for searches, and the limits of a term section were suspected. They are not reached: an index of 123 MB with 252,000 rows has its section, and no search
+took more than two rounds. The p99 of the trace's 95 searches is their maximum. That search has two very frequent words and 149,814 matches, on a tenant of 2 GB. It took 547 ms, with 273 ms of CPU time.
+SQLite needs 287 to 302 ms for it on a local file with a warm cache, and at most 4 ms for each of the other 94.
+
+FTS5 scores and sorts every match before it applies the `LIMIT`. These are the 200 MB tenant of `suite` with ten times the notes, on a busy machine:
+
+| Matches | CPU ms on a warm local file | CPU ms of the cold query | Its latency in ms |
+|---|---|---|---|
+| 9,975 | 13 | 39 | 248 |
+| 62,028 | 73 | 120 | 359 |
+| 147,969 | 271 | 345 | 823 |
+| 246,035 | 398 | 450 | 808 |
+
+Two rounds take about 225 ms, so a search with more than about 30,000 matches exceeds 300 ms whatever is fetched. A third of SQLite's time is its sort. Avoiding that needs a changed FTS5, or results from the
+planner's estimate, which is not exact after a write. Neither was built.
