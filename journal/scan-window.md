@@ -58,6 +58,8 @@ Cells are MB/s of a new process that reads 600 MiB in GETs of 1 MiB, on a link o
 With GETs of 4 MiB and connections of 10 MB/s, the rows have 240, 30 and 87 MB/s. The cost is that a process whose every transfer was congested so far
 opens its window too far: another node's read of 200 KiB then took 253 ms instead of under 200.
 
+On the rig with 10 MB/s a connection, a node's scan of 587 MB took 15.5 s before this change and 6.0 s with it, in one simultaneous pair. An export did not change.
+
 Whole objects without a known size, such as manifests, do not wait for the window. One object of a backup can fill it for seconds.
 
 ## Copies in a simultaneous herd
@@ -81,6 +83,15 @@ Merging the largest of them down to 234 requests takes 15.6 MB instead of 4.
 
 In runs of 537 wakes, the chosen policy had 216 and 274 ms at p50 and p99, against 202 and 272. So it saves requests, and its gain at p99 is only simulated.
 Preloaded, p99 was 219 ms against 202. That tail is joins of over 100 requests, and the gaps of the first three wakes of each node, which plan before the surge shows.
+
+That difference is within the variation of a p99, which is the fifth slowest of 472 wakes. Two simultaneous pairs of preloaded herds, without scans, compared all changes of this page with an earlier 0.4.0.
+
+| Build | p50 ms | p99 ms | Above 190 ms | Requests | PUTs | New connections | CPU ms |
+|---|---|---|---|---|---|---|---|
+| Earlier | 119, 116 | 203, 204 | 8, 6 | 18.5, 18.4 | 0.36, 0.35 | 0.18, 0.16 | 9.5, 9.0 |
+| Now | 116, 113 | 222, 184 | 7, 4 | 19.7, 18.7 | 0.63, 0.64 | 0.40, 0.41 | 10.3, 10.1 |
+
+All 11 wakes above 190 ms are joins of one round and 0.5 to 4 MB. In a third pair on busier CPUs, closing losers above 32 and 64 KiB gave 52 and 64 of 391 wakes above 190 ms.
 
 ## The cost of a wake
 
@@ -117,6 +128,9 @@ Five herds each, after 120 s without a request, before the changes above. A p99 
 So the limit of 5% of a core, or $265 a month on 200 nodes, holds the pool if the store allows 20 s or if the key exchange is X25519. With P-384, which this system's OpenSSL
 configuration prefers, and a timeout of 6 s, 256 connections would take about 14% of a core, or $700 a month. No policy in the simulation was under 340 ms with 129.
 
+A node already resumes TLS sessions, but TLS 1.3 repeats the key exchange for forward secrecy. OpenSSL 3.0 has no call that returns or reorders the configured groups. A node could
+only replace the list, which would override an administrator's policy, and drop the post-quantum groups of later versions.
+
 ## A throttled store
 
 Seven herds of 30 wakes without scans, on a store that allows 200 GETs a second. Cells are each herd's slowest wake, in ms.
@@ -127,7 +141,17 @@ Seven herds of 30 wakes without scans, on a store that allows 200 GETs a second.
 | With the chosen copies | 2,169 | 307 to 455, and once 1,105 |
 
 The copies of round 1 spend the store's 200 tokens before its first refusal arrives. The remaining requests then take about 0.9 s at that rate, even without backoff.
-Only a first round without copies avoids that, and it cannot meet 300 ms on a store that does not throttle. This is not solved.
+But the copies are not the only cause. These are first herds of 30 wakes, one run each, on a busy machine.
+
+| Variant | p50, slowest ms | Requests of the herd | Requests of the slowest wake |
+|---|---|---|---|
+| Unchanged, twice | 639, 2,302; 578, 2,158 | 552; 643 | 70; 83 |
+| One copy in round 1 | 628, 2,276 | 972 | 296 |
+| A backoff of at most 80 ms | 621, 2,822 | 723 | 142 |
+
+The slowest wakes are joins with many small requests. With one copy, more second rounds probably choose the small gaps of a full link before any refusal.
+Two of four nodes then lowered their rate in one run, to 10 and 56 requests a second. 0.3.0 sends about 7 requests for a wake, so its whole herd just fits the tokens.
+A remedy probably has to merge a round's remaining ranges again after a refusal. This is not built.
 
 ## The requests of preload
 
