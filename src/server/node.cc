@@ -133,7 +133,6 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
 
 Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   RETURN_IF_ERROR(CompleteNodeOptions(options));
-  GetSystemRuntime().ReserveThreads(kReservedThreadCount);
   Resources resources;
   if (!options.audit_log_path.empty()) RETURN_IF_ERROR(SetAuditLogFile(options.audit_log_path));
   ASSIGN_OR_RETURN(resources.public_keys, PublicKeyStore::Open(options.public_keys));
@@ -180,10 +179,10 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     if (self->PurgeIfDue()) self->runner_.GetUsageMeter().StoreDueCounts();
   });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
-  self->periodic_tasks_.emplace_back(kFeedRelayInterval, [self] {
+  self->pooled_tasks_.emplace_back(kFeedRelayInterval, [self] {
     RelayFleetChanges(*self->engine_, *self->membership_, self->transport_);
   });
-  self->periodic_tasks_.emplace_back(kFeedMaintenanceInterval, [self] {
+  self->pooled_tasks_.emplace_back(kFeedMaintenanceInterval, [self] {
     if (self->is_serving_) MaintainFleetFeed(*self->engine_, *self->membership_);
   });
   static_assert(FailureGossip::kRoundInterval == LoadMeter::kSampleInterval &&
@@ -196,8 +195,10 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     self->memory_monitor_.CheckMemory();
     self->ReclaimMemory();
   });
-  self->periodic_tasks_.emplace_back(JobScheduler::kPollInterval,
-                                     [self] { self->job_scheduler_.StartDueJobs(); });
+  self->pooled_tasks_.emplace_back(JobScheduler::kPollInterval,
+                                   [self] { self->job_scheduler_.StartDueJobs(); });
+  // Any earlier, the reserve could leave no thread for the tasks above.
+  GetSystemRuntime().ReserveThreads(kReservedThreadCount);
   return node;
 }
 
@@ -241,6 +242,7 @@ Node::~Node() {
   memory_budget_.SetReclaimFunction(nullptr);
   server_->Stop();
   websockets_.Stop();
+  pooled_tasks_.clear();
   periodic_tasks_.clear();
   rebalancer_.WaitForHandovers();
   transport_.CloseIdleConnections();

@@ -13,6 +13,7 @@
 #include "server/node_options.h"
 #include "server/streams/stream_renewer.h"
 #include "util/periodic_task.h"
+#include "util/pooled_periodic_task.h"
 
 namespace coldpage {
 
@@ -151,6 +152,7 @@ class Node {
   JobScheduler job_scheduler_{*engine_, *membership_, job_worker_,
                               [this] { return is_serving_.load(); }};
   std::list<PeriodicTask> periodic_tasks_;
+  std::list<PooledPeriodicTask> pooled_tasks_;
 };
 
 }  // namespace coldpage
