@@ -248,6 +248,10 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   if (engine_.runtime.GetTime() < backoff_end_time_) return last_failure_;
   Rewrite rewrite{queue, std::move(admission), std::move(rewrite_lock), source};
   Status status = PublishRewrite(rewrite);
+  // An idle owner can miss a takeover and the cleanup after it. This read closes its queue.
+  if (status.code() == StatusCode::kSnapshotExpired) {
+    std::ignore = reader_->GetTracker().Refresh(MakeRewriteContext(/*blocks_commit=*/false));
+  }
   if (!rewrite.lock) return status;
   last_failure_ = std::move(status);
   if (IsRepeatableFailure(last_failure_.code())) {

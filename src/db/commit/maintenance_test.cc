@@ -1,7 +1,10 @@
 // The request depth of rewrites, and their isolation from commits. Time is virtual, and only store
 // requests take any, so a duration divided by kStoreDelay is a number of sequential requests.
 
+#include "db/commit/database_handle.h"
 #include "db/engine/exclusive_write.h"
+#include "db/lifecycle/deletion.h"
+#include "pack/rewrite_policy.h"
 #include "tests/support/engine_fixture.h"
 #include "tests/support/test_files.h"
 
@@ -350,6 +353,25 @@ TEST_F(FlushCostTest, SparseWriterFlushesAThirdAsOften) {
     }
     EXPECT_EQ(node.engine->GetStats().flush_count - initial_count, expected_flush_count);
   }
+}
+
+TEST_F(FlushCostTest, FormerOwnerSkipsTheCompactionOfADeletedVersion) {
+  options_.limits.idle_timeout = options_.limits.boot_hint_delay = 1h;
+  ASSERT_OK(tool_->Increment(2 * kMiB / kTestPageSize));
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  TestProcess& node = StartNode("node");
+  ASSERT_OK(node.Increment(260 * kKiB / kTestPageSize));
+  for (int index = 0; index < 100 && !IsIdleCompactionDue(GetManifest().content()); ++index) {
+    runtime_.SleepFor(kStoreDelay);
+  }
+  ASSERT_TRUE(IsIdleCompactionDue(GetManifest().content()));
+  node.Disconnect();
+  ASSERT_OK(PurgeDatabase(*tool_->engine, kTenant, /*is_forced=*/true));
+  node.Reconnect();
+  const auto database = GetValueOrThrow(node.engine->OpenHandle(kTenant));
+  database->ReleaseSnapshots();
+  node.engine->GetContext().cache->Clear();
+  EXPECT_OK(database->FinishBackgroundWork());
 }
 
 TEST_F(FlushCostTest, FlushesWithoutGarbageShareOneCleanupAtTheirExpiry) {
