@@ -6,11 +6,10 @@
 
 **Cause:** Only a destructor removed it.
 
-**Fix:** `import` removes its directories on SIGHUP, SIGINT and SIGTERM. Each is locked, and a process removes the
-unlocked ones before it creates its first, which covers SIGKILL, nodes and the C API.
+**Fix:** The copy and its journal or WAL are unnamed files. SQLite finds a journal by name, so it reaches them through a VFS
+of its own, which also encrypts them under a master key.
 
-**Failed or rejected attempts:** An unnamed file is not enough, because SQLite finds a journal or WAL by name.
-
-**Cost:** One listing of TMPDIR for each process that needs such a copy.
+**Failed or rejected attempts:** The first fix kept a named directory, removed it on SIGHUP, SIGINT and SIGTERM, and left that of a killed
+process to the next import. It needed a lock and a signal thread, and the copy was plain.
 
 **Tests:** `test_terminated_import_leaves_copy` in tests/regressions.

@@ -9,7 +9,6 @@
 #include "db/base/memory_pool.h"
 #include "db/transfer/import_source.h"
 #include "db/transfer/recovery.h"
-#include "sqlite_file/scratch_directory.h"
 #include "vfs/fts5_export.h"
 
 namespace coldpage {
@@ -52,7 +51,6 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
                      "expected 'import FILE NAME' or 'import DIRECTORY', but {} is {} directory",
                      arguments.path, is_directory ? "a" : "not a");
   }
-  RemoveScratchDirectoriesOnTermination();
   MemoryPool file_copy_memory(GetSystemRuntime(), kFileCopyMemoryBytes);
   TransferOptions options = arguments.options;
   options.file_copy_memory = &file_copy_memory;

@@ -5,7 +5,6 @@
 
 #include "sqlite_file/sqlite_file.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -13,7 +12,6 @@
 
 #include "btree/database_header.h"
 #include "btree/sqlite_coding.h"
-#include "sqlite_file/scratch_directory.h"
 #include "sqlite_file/sqlite_file_reader.h"
 #include "sqlite_file/sqlite_locks.h"
 #include "sqlite_file/temporary_database.h"
@@ -67,37 +65,41 @@ Status MakeSqliteError(sqlite3* connection, std::string_view operation) {
                    sqlite3_errmsg(connection));
 }
 
-Result<SqliteHandle> OpenConnection(const std::string& path, int flags) {
+Result<SqliteHandle> OpenReadOnlyConnection(const std::string& path) {
   sqlite3* connection = nullptr;
-  const int code = sqlite3_open_v2(path.c_str(), &connection, flags, "unix");
+  const int code = sqlite3_open_v2(path.c_str(), &connection, SQLITE_OPEN_READONLY, "unix");
   SqliteHandle handle(connection);
   if (code != SQLITE_OK) return MakeSqliteError(connection, "open");
   sqlite3_busy_timeout(connection, kLockTimeout.count());
   return handle;
 }
 
-Status CopyWithJournals(const std::string& path, const std::string& copy_path) {
+Result<TemporaryDatabaseFiles> CopyWithJournals(const std::string& path) {
+  TemporaryDatabaseFiles copies;
+  std::string buffer(kMiB, '\0');
   // The WAL is copied last, so that it has every frame that a checkpoint wrote meanwhile.
   for (const char* suffix : {"", "-journal", "-wal"}) {
-    std::error_code error;
-    fs::copy_file(path + suffix, copy_path + suffix, error);
-    if (!error) fs::permissions(copy_path + suffix, fs::perms::owner_all, error);
-    if (error && error != std::errc::no_such_file_or_directory) {
-      return MakeError(StatusCode::kIoError, "copy to {}{} (TMPDIR selects the directory): {}",
-                       copy_path, suffix, error.message());
+    const Result<FileDescriptor> file = OpenRegularFile(path + suffix);
+    if (*suffix != '\0' && file.status().code() == StatusCode::kNotFound) continue;
+    RETURN_IF_ERROR(file);
+    ASSIGN_OR_RETURN(const auto copy, CreateTemporaryFile());
+    for (size_t byte_count = buffer.size(); byte_count == buffer.size();) {
+      ASSIGN_OR_RETURN(byte_count, ReadAt(*file, copy->GetSize(), buffer));
+      const Status status = copy->Write(copy->GetSize(), {buffer.data(), byte_count});
+      if (!status.ok()) return status.AddContext("copy to TMPDIR");
     }
+    copies[suffix] = copy;
   }
-  return {};
+  return copies;
 }
 
-Status RecoverCopy(const std::string& copy_path) {
-  ASSIGN_OR_RETURN(const SqliteHandle connection, OpenConnection(copy_path, SQLITE_OPEN_READWRITE));
+Status RecoverCopy(sqlite3* connection) {
   // Unlike PRAGMA wal_checkpoint, these calls do not parse the schema.
-  if (sqlite3_exec(connection.get(), "PRAGMA schema_version", nullptr, nullptr, nullptr) !=
-          SQLITE_OK ||
-      sqlite3_wal_checkpoint_v2(connection.get(), "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr,
-                                nullptr) != SQLITE_OK) {
-    return MakeSqliteError(connection.get(), "apply the journal or WAL");
+  if (sqlite3_exec(connection, "PRAGMA locking_mode=EXCLUSIVE; PRAGMA schema_version", nullptr,
+                   nullptr, nullptr) != SQLITE_OK ||
+      sqlite3_wal_checkpoint_v2(connection, "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr) !=
+          SQLITE_OK) {
+    return MakeSqliteError(connection, "apply the journal or WAL");
   }
   return {};
 }
@@ -105,11 +107,10 @@ Status RecoverCopy(const std::string& copy_path) {
 // SQLite reads pages past the end of a file as zeros. So each page of its copy that is past the end
 // of the file at `path` must come from the WAL. A hot journal adds none, because a commit shortens
 // a file only after it has removed the journal.
-Status CheckCopyIsComplete(const std::string& path, const std::string& copy_path) {
+Status CheckCopyIsComplete(const std::string& path, std::shared_ptr<TemporaryFile> copy_file) {
   struct stat status = {};
   if (stat(path.c_str(), &status) != 0) return MakeErrnoError("stat file");
-  ASSIGN_OR_RETURN(FileDescriptor copy_file, OpenRegularFile(copy_path));
-  ASSIGN_OR_RETURN(const auto copy, CreateFileSource(std::move(copy_file)));
+  ASSIGN_OR_RETURN(const auto copy, OpenTemporaryPages(std::move(copy_file)));
   const uint32_t page_size = copy->GetPageSize();
   const uint64_t file_page_count = status.st_size / page_size;
   if (copy->GetPageCount() <= file_page_count) return {};
@@ -151,20 +152,17 @@ Result<uint32_t> BeginReadTransaction(sqlite3* connection) {
 
 // Copies a database inside one read transaction, which does not block the writers of a WAL
 // database.
-Status BackUpDatabase(const std::string& path, const std::string& copy_path) {
-  ASSIGN_OR_RETURN(const SqliteHandle source, OpenConnection(path, SQLITE_OPEN_READONLY));
+Status BackUpDatabase(const std::string& path, const std::shared_ptr<TemporaryFile>& copy_file) {
+  ASSIGN_OR_RETURN(const SqliteHandle source, OpenReadOnlyConnection(path));
   ASSIGN_OR_RETURN(const uint32_t schema_cookie, BeginReadTransaction(source.get()));
-  ASSIGN_OR_RETURN(const SqliteHandle copy,
-                   OpenConnection(copy_path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
+  ASSIGN_OR_RETURN(const SqliteHandle copy, OpenTemporaryConnection(copy_file));
   sqlite3_exec(copy.get(), "PRAGMA synchronous=OFF", nullptr, nullptr, nullptr);
   sqlite3_backup* backup = sqlite3_backup_init(copy.get(), "main", source.get(), "main");
   const int code = backup == nullptr ? SQLITE_ERROR : sqlite3_backup_step(backup, -1);
   sqlite3_backup_finish(backup);
-  if (code != SQLITE_DONE) return MakeSqliteError(copy.get(), "copy the database");
-  RETURN_IF_ERROR(CheckCopyIsComplete(path, copy_path));
+  if (code != SQLITE_DONE) return MakeSqliteError(copy.get(), "copy the database to TMPDIR");
+  RETURN_IF_ERROR(CheckCopyIsComplete(path, copy_file));
   // SQLite copies neither the schema cookie nor the change counter.
-  const FileDescriptor copy_file(open(copy_path.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!copy_file.IsOpen()) return MakeErrnoError(fmt::format("open {}", copy_path));
   struct stat wal_status = {};
   if (stat((path + "-wal").c_str(), &wal_status) == 0 ? wal_status.st_size == 0 : errno == ENOENT) {
     // The file has the transaction's header. Another descriptor would release this process's locks.
@@ -173,12 +171,12 @@ Status BackUpDatabase(const std::string& path, const std::string& copy_path) {
     std::string header(kDatabaseHeaderSize, '\0');
     if (file->pMethods->xRead(file, header.data(), kDatabaseHeaderSize, 0) == SQLITE_OK) {
       ClearWalFlags(header);
-      return WriteAt(copy_file, 0, header);
+      return copy_file->Write(0, header);
     }
   }
   std::string field(sizeof(schema_cookie), '\0');
   StoreBigEndian32(field.data(), schema_cookie);
-  return WriteAt(copy_file, kSchemaCookieOffset, field);
+  return copy_file->Write(kSchemaCookieOffset, field);
 }
 
 // Returns a value that changes when the database file is written or its WAL restarts.
@@ -189,26 +187,25 @@ Result<std::string> GetFileFingerprint(const FileDescriptor& file, const std::st
                      status.st_mtim.tv_nsec, access((path + "-shm").c_str(), F_OK), wal_header);
 }
 
-Result<FileDescriptor> CreateRecoveredCopy(const FileDescriptor& file, const std::string& path) {
+Result<std::shared_ptr<TemporaryFile>> CreateRecoveredCopy(const FileDescriptor& file,
+                                                           const std::string& path) {
   ASSIGN_OR_RETURN(const std::string fingerprint, GetFileFingerprint(file, path));
   ASSIGN_OR_RETURN(const bool is_in_use, IsWalIndexInUse(path));
   // SQLite would create or rewrite the -wal and -shm files of a database that nobody has open.
   if (!is_in_use) {
-    ScratchDirectory directory;
-    ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
-    RETURN_IF_ERROR(CopyWithJournals(path, copy_path));
-    Status status = RecoverCopy(copy_path);
-    if (status.ok()) status = CheckCopyIsComplete(path, copy_path);
+    ASSIGN_OR_RETURN(TemporaryDatabaseFiles copies, CopyWithJournals(path));
+    std::shared_ptr<TemporaryFile> copy = copies.at("");
+    Status status = RunWithTemporaryFiles(std::move(copies), RecoverCopy);
+    if (status.ok()) status = CheckCopyIsComplete(path, copy);
     ASSIGN_OR_RETURN(const std::string new_fingerprint, GetFileFingerprint(file, path));
     if (new_fingerprint == fingerprint) {
       RETURN_IF_ERROR(status);
-      return OpenRegularFile(copy_path);
+      return copy;
     }
   }
-  ScratchDirectory directory;
-  ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
-  RETURN_IF_ERROR(BackUpDatabase(path, copy_path));
-  return OpenRegularFile(copy_path);
+  ASSIGN_OR_RETURN(std::shared_ptr<TemporaryFile> copy, CreateTemporaryFile());
+  RETURN_IF_ERROR(BackUpDatabase(path, copy));
+  return copy;
 }
 
 Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path,
@@ -224,8 +221,8 @@ Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path,
   ASSIGN_OR_RETURN(const JournalState state, ReadJournalState(file, path));
   if (state != JournalState::kNone) {
     copy.reset();
-    ASSIGN_OR_RETURN(FileDescriptor recovered_file, CreateRecoveredCopy(file, path));
-    return CreateFileSource(std::move(recovered_file));
+    ASSIGN_OR_RETURN(auto recovered_file, CreateRecoveredCopy(file, path));
+    return OpenTemporaryPages(std::move(recovered_file));
   }
   if (!copy) return CreateFileSource(std::move(file));
   RETURN_IF_ERROR(copy->CopyChangedChunks(file));
@@ -264,15 +261,14 @@ Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path,
   return source;
 }
 
-Status RunWithSqliteCopy(const std::string& path,
-                         const std::function<Status(const std::string& copy_path)>& run) {
+Result<std::shared_ptr<TemporaryFile>> CreateSqliteCopy(const std::string& path) {
   std::error_code error;
   const std::string resolved_path = fs::canonical(path, error);
   if (error) return MakeError(StatusCode::kIoError, "{}: {}", path, error.message());
-  ScratchDirectory directory;
-  ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
-  const Status status = BackUpDatabase(resolved_path, copy_path);
-  return status.ok() ? run(copy_path) : status.AddContext(path);
+  ASSIGN_OR_RETURN(std::shared_ptr<TemporaryFile> copy, CreateTemporaryFile());
+  const Status status = BackUpDatabase(resolved_path, copy);
+  if (!status.ok()) return status.AddContext(path);
+  return copy;
 }
 
 Result<std::unique_ptr<PageSource>> CreateModifiedCopy(

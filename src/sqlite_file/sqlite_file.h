@@ -10,6 +10,8 @@ struct sqlite3;
 
 namespace coldpage {
 
+class TemporaryFile;
+
 struct SqliteFileOptions {
   uint64_t max_memory_bytes = 0;  // For a copy of the file.
   uint64_t max_wal_bytes = 0;     // For a copy of its WAL, in addition.
@@ -33,9 +35,8 @@ Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path,
                                                    const SqliteFileOptions& options = {});
 
 // Lets SQLite copy the file at `path` to TMPDIR, which keeps the locks of this process's
-// connections, and calls `run` with the copy. Blocks.
-Status RunWithSqliteCopy(const std::string& path,
-                         const std::function<Status(const std::string& copy_path)>& run);
+// connections. Blocks.
+Result<std::shared_ptr<TemporaryFile>> CreateSqliteCopy(const std::string& path);
 
 // Copies `pages` to TMPDIR, calls `modify` inside a write transaction on the copy, and returns the
 // committed result. Blocks.

@@ -5,8 +5,10 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <numeric>
 #include <thread>
 
+#include "btree/sqlite_coding.h"
 #include "pack/export_file.h"
 #include "tests/support/assertions.h"
 #include "tests/support/packed_database.h"
@@ -195,6 +197,59 @@ std::string ReadAllFilePages(const std::string& path, const SqliteFileOptions& o
     pages += GetValueOrThrow(source->ReadPage(page_number)).view();
   }
   return pages;
+}
+
+TEST_F(SqliteFileTest, JournalIsHotOnlyWhileItsSuperJournalExists) {
+  RunSqlOnFile(input_path_, kFillSql);
+  const std::string committed_file = ReadTestFile(input_path_);
+  const SqliteHandle writer = OpenConnection(input_path_);
+  RunSql(writer, "PRAGMA cache_size=5; BEGIN; UPDATE item SET body = zeroblob(200) || id");
+  const std::string path = CopyInput("-journal");
+  const std::string super_path = directory_.GetPath("input.db-mj000000900");
+  // The length and the checksum of the name precede the magic bytes.
+  std::string fields(8, '\0');
+  StoreBigEndian32(fields.data(), super_path.size());
+  StoreBigEndian32(fields.data() + 4, std::accumulate(super_path.begin(), super_path.end(), 0));
+  const std::string journal = ReadTestFile(path + "-journal");
+  WriteTestFile(path + "-journal",
+                journal + std::string(4, '\0') + super_path + fields + journal.substr(0, 8));
+  EXPECT_TRUE(ReadAllFilePages(path, {}) != committed_file);
+  WriteTestFile(super_path, path + "-journal");
+  EXPECT_TRUE(ReadAllFilePages(path, {}) == committed_file);
+  EXPECT_TRUE(fs::exists(super_path));
+}
+
+bool HasUnlinkedFileWithText(std::string_view text) {
+  return std::ranges::any_of(fs::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+    std::error_code ignored;
+    const std::string target = fs::read_symlink(entry.path(), ignored);
+    return target.find("/coldpage-") != std::string::npos && target.ends_with("(deleted)") &&
+           ReadTestFile(entry.path()).find(text) != std::string::npos;
+  });
+}
+
+TEST_F(SqliteFileTest, MasterKeyEncryptsEachRecoveredCopy) {
+  RunSqlOnFile(input_path_, kFillSql);
+  fs::copy_file(input_path_, output_path_);
+  const SqliteHandle writer = OpenConnection(input_path_);
+  const auto check_copy = [&](const std::string& path) {
+    const std::string expected_pages = ReadAllFilePages(path, {});
+    for (const bool is_encrypted : {true, false}) {
+      setenv("COLDPAGE_MASTER_KEY", is_encrypted ? "any text" : "", 1);
+      const auto source = GetValueOrThrow(OpenSqliteFile(path));
+      const auto open_file_copy = GetValueOrThrow(CreateSqliteCopy(output_path_));
+      EXPECT_NE(HasUnlinkedFileWithText("CREATE TABLE item"), is_encrypted) << path;
+      EXPECT_TRUE(ReadAllFilePages(path, {}) == expected_pages);
+    }
+    unsetenv("COLDPAGE_MASTER_KEY");
+  };
+  RunSql(writer, "PRAGMA cache_size=5; BEGIN; UPDATE item SET body = randomblob(900)");
+  const std::string path = CopyInput("-journal");
+  check_copy(path);
+  fs::remove(path);
+  fs::remove(path + "-journal");
+  RunSql(writer, "COMMIT; PRAGMA journal_mode=WAL; DELETE FROM item WHERE id > 10");
+  check_copy(CopyInput("-wal"));
 }
 
 // Keeps a part of the copy in memory, and the rest in TMPDIR.

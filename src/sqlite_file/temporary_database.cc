@@ -11,14 +11,37 @@ namespace coldpage {
 namespace {
 
 constexpr const char* kTemporaryVfsName = "coldpage-temporary";
+constexpr std::string_view kTemporaryDatabasePath = "/coldpage-temporary";
 
 struct TemporarySqliteFile {
   sqlite3_file base;
   std::shared_ptr<TemporaryFile> file;
 };
 
-// Passes the database to OpenVfsFile. Nothing blocks between its assignment and that call.
-thread_local std::shared_ptr<TemporaryFile>* opening_database = nullptr;
+// Passes files to the VFS, whose functions receive no context. No task switch occurs while it is
+// set.
+thread_local TemporaryDatabaseFiles* existing_files = nullptr;
+
+class ExistingFileScope {
+ public:
+  explicit ExistingFileScope(TemporaryDatabaseFiles files) : files_(std::move(files)) {
+    existing_files = &files_;
+  }
+  ExistingFileScope(const ExistingFileScope&) = delete;
+  ExistingFileScope& operator=(const ExistingFileScope&) = delete;
+  ~ExistingFileScope() { existing_files = nullptr; }
+
+ private:
+  TemporaryDatabaseFiles files_;
+};
+
+// Returns null for a name without an entry. A deleted file has an empty one.
+std::shared_ptr<TemporaryFile>* FindExistingFile(const char* name) {
+  const std::string_view path = name != nullptr ? name : "";
+  if (existing_files == nullptr || !path.starts_with(kTemporaryDatabasePath)) return nullptr;
+  const auto found = existing_files->find(path.substr(kTemporaryDatabasePath.size()));
+  return found == existing_files->end() ? nullptr : &found->second;
+}
 
 TemporaryFile& GetVfsFile(sqlite3_file* file) {
   return *reinterpret_cast<TemporarySqliteFile*>(file)->file;
@@ -76,16 +99,33 @@ const sqlite3_io_methods kTemporaryFileMethods = {
     .xDeviceCharacteristics = [](sqlite3_file*) { return 0; },
 };
 
-int OpenVfsFile(sqlite3_vfs* /*vfs*/, const char* /*name*/, sqlite3_file* file, int flags,
+int OpenVfsFile(sqlite3_vfs* /*vfs*/, const char* name, sqlite3_file* file, int flags,
                 int* output_flags) {
   file->pMethods = nullptr;
   if (output_flags != nullptr) *output_flags = flags;
   return RunFileOperation(SQLITE_CANTOPEN, [&]() -> Status {
-    const auto* database = std::exchange(opening_database, nullptr);
-    ASSIGN_OR_RETURN(auto opened, database != nullptr ? *database : CreateTemporaryFile());
+    const auto* existing = FindExistingFile(name);
+    ASSIGN_OR_RETURN(auto opened,
+                     existing != nullptr && *existing ? *existing : CreateTemporaryFile());
     new (file) TemporarySqliteFile{{&kTemporaryFileMethods}, std::move(opened)};
     return {};
   });
+}
+
+int DeleteVfsFile(sqlite3_vfs* /*vfs*/, const char* name, int /*should_sync*/) {
+  if (auto* existing = FindExistingFile(name)) existing->reset();
+  return SQLITE_OK;
+}
+
+int CheckVfsAccess(sqlite3_vfs* /*vfs*/, const char* name, int flags, int* exists) {
+  // A journal that names a super-journal is hot only while that local file exists.
+  if (!std::string_view(name).starts_with(kTemporaryDatabasePath)) {
+    sqlite3_vfs* const local_vfs = sqlite3_vfs_find("unix");
+    return local_vfs->xAccess(local_vfs, name, flags, exists);
+  }
+  const auto* existing = FindExistingFile(name);
+  *exists = existing != nullptr && *existing && (*existing)->GetSize() > 0;
+  return SQLITE_OK;
 }
 
 int RegisterTemporaryVfs() {
@@ -93,9 +133,22 @@ int RegisterTemporaryVfs() {
   vfs.szOsFile = sizeof(TemporarySqliteFile);
   vfs.zName = kTemporaryVfsName;
   vfs.xOpen = OpenVfsFile;
-  vfs.xDelete = [](sqlite3_vfs*, const char*, int) { return SQLITE_OK; };
-  vfs.xAccess = [](sqlite3_vfs*, const char*, int, int* exists) { return *exists = 0; };
+  vfs.xDelete = DeleteVfsFile;
+  vfs.xAccess = CheckVfsAccess;
   return sqlite3_vfs_register(&vfs, 0);
+}
+
+Result<SqliteHandle> OpenExistingFiles() {
+  static const int kRegistrationCode = RegisterTemporaryVfs();
+  int code = kRegistrationCode;
+  sqlite3* connection = nullptr;
+  if (code == SQLITE_OK) {
+    code = sqlite3_open_v2(std::string(kTemporaryDatabasePath).c_str(), &connection,
+                           SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE, kTemporaryVfsName);
+  }
+  SqliteHandle handle(connection);
+  if (code == SQLITE_OK) return handle;
+  return MakeError(StatusCode::kIoError, "open a temporary database: {}", sqlite3_errstr(code));
 }
 
 }  // namespace
@@ -111,18 +164,15 @@ Result<std::unique_ptr<PageSource>> OpenTemporaryPages(std::shared_ptr<const Tem
 }
 
 Result<SqliteHandle> OpenTemporaryConnection(std::shared_ptr<TemporaryFile> file) {
-  static const int kRegistrationCode = RegisterTemporaryVfs();
-  int code = kRegistrationCode;
-  sqlite3* connection = nullptr;
-  if (code == SQLITE_OK) {
-    opening_database = &file;
-    code = sqlite3_open_v2("/coldpage-temporary", &connection,
-                           SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE, kTemporaryVfsName);
-    opening_database = nullptr;
-  }
-  SqliteHandle handle(connection);
-  if (code == SQLITE_OK) return handle;
-  return MakeError(StatusCode::kIoError, "open a temporary database: {}", sqlite3_errstr(code));
+  const ExistingFileScope scope({{"", std::move(file)}});
+  return OpenExistingFiles();
+}
+
+Status RunWithTemporaryFiles(TemporaryDatabaseFiles files,
+                             const std::function<Status(sqlite3*)>& run) {
+  const ExistingFileScope scope(std::move(files));
+  ASSIGN_OR_RETURN(const SqliteHandle connection, OpenExistingFiles());
+  return run(connection.get());
 }
 
 }  // namespace coldpage

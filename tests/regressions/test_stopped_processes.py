@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from support.deployment import Deployment
+from support.encryption import list_open_files
 from support.host_process import open_database, run_in_host_process, try_statements
 from support.node_limits import make_series
 from support.processes import repeat_for
@@ -72,12 +73,10 @@ def test_terminated_import_leaves_copy(deployment: Deployment, tmp_path: Path,
             "CREATE TABLE t AS SELECT zeroblob(7e7) AS x")
         process = deployment.start_command("import", path, "acme")
         for _ in repeat_for(60, 0.002):
-            if process.poll() is not None or any(directory.glob("*/*")):
+            if process.poll() is not None or list_open_files(process.pid, directory):
                 break
         process.send_signal(signal_number)
         assert process.wait() in (0, -signal_number)
-        if signal_number == signal.SIGKILL:
-            deployment.run_command("import", path, "other")
     assert list(directory.iterdir()) == []
 
 

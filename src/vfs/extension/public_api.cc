@@ -1,6 +1,7 @@
 #include <functional>
 
 #include "db/lifecycle/deletion.h"
+#include "db/transfer/temporary_transfer.h"
 #include "format/keys.h"
 #include "sqlite_file/sqlite_file.h"
 #include "sqlite_file/sqlite_locks.h"
@@ -140,12 +141,13 @@ COLDPAGE_API int coldpage_import_v2(const char* store_url, const char* file_path
   return CallWithEngine(store_url, [&](Engine& engine) -> Status {
     TransferOptions options = MakeTransferOptions(flags);
     options.full_text = {CopyTextArray(rebuild_full_text), CopyTextArray(keep_full_text)};
-    const auto import_file = [&](const std::string& path) {
-      return ImportDatabase(engine, path, ToString(database_name), options);
-    };
     const std::string path = ToString(file_path);
     ASSIGN_OR_RETURN(const bool is_open, IsFileOpenInProcess(path));
-    return is_open ? RunWithSqliteCopy(path, import_file) : import_file(path);
+    std::shared_ptr<TemporaryFile> copy;
+    if (is_open) {
+      ASSIGN_OR_RETURN(copy, CreateSqliteCopy(path));
+    }
+    return ImportDatabase(engine, copy, path, ToString(database_name), options);
   });
 }
 
