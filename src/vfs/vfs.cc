@@ -30,7 +30,7 @@ bool IsLocalPath(const Vfs& vfs, const char* name) {
 }
 
 bool BelongsToDefaultVfs(const Vfs& vfs, const char* name, int flags) {
-  if (name == nullptr) return !vfs.options->get_temporary_space;
+  if (name == nullptr) return !vfs.options->get_temporary_space && !HasMasterKey();
   // With an explicit vfs parameter, a path is an invalid database name and not a local file.
   const bool names_vfs =
       (flags & SQLITE_OPEN_MAIN_DB) != 0 && sqlite3_uri_parameter(name, "vfs") != nullptr;
@@ -38,7 +38,11 @@ bool BelongsToDefaultVfs(const Vfs& vfs, const char* name, int flags) {
 }
 
 Result<std::unique_ptr<File>> CreateFile(const VfsOptions& options, const char* name, int& flags) {
-  if (name == nullptr) return std::make_unique<PrivateFile>(options.get_temporary_space());
+  if (name == nullptr) {
+    return std::make_unique<PrivateFile>(options.get_temporary_space
+                                             ? options.get_temporary_space()
+                                             : std::make_shared<TemporarySpace>());
+  }
   if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
     File* const database_file = GetFile(sqlite3_database_file_object(name));
     if (database_file == nullptr) {

@@ -12,7 +12,8 @@ struct VfsOptions {
   // to report a read-only file.
   std::function<Result<std::unique_ptr<File>>(const char* file_name, int& flags)> open_database;
   // Returns the space for sorts and temporary tables. If it is set, the VFS opens no file by name.
-  // Otherwise those files, and databases whose name has a slash, belong to the default VFS.
+  // Otherwise databases whose name has a slash belong to the default VFS. So do those files, unless
+  // a master key requires their encryption.
   std::function<std::shared_ptr<TemporarySpace>()> get_temporary_space;
 };
 
