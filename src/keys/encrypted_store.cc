@@ -361,27 +361,51 @@ void EncryptedStore::StartWrite(const OperationPointer& operation, const std::st
     LoadRing(refresh, ring_name,
              [this, refresh](const KeyRing&) { FinishOperation(refresh, StoreResponse()); });
   }
-  WaitForRing(operation, ring_name, [=, this](const KeyRing& ring) {
-    if (ring.IsEncrypted()) return WriteCiphertext(operation, ring.keys.back(), request);
-    WritePlaintext(operation, ring_name, request);
-  });
+  WaitForRing(
+      operation, ring_name,
+      std::bind_front(&EncryptedStore::WriteObject, this, operation, ring_name, request, ""));
 }
 
-void EncryptedStore::WritePlaintext(const OperationPointer& operation, const std::string& ring_name,
-                                    const StoreRequest& request) {
-  SendRequest(operation, *store_, request, [=, this](Result<StoreResponse> response) {
+void EncryptedStore::WriteObject(const OperationPointer& operation, const std::string& ring_name,
+                                 const StoreRequest& request, const std::string& replaced_etag,
+                                 const KeyRing& ring) {
+  if (ring.IsEncrypted()) return WriteCiphertext(operation, ring.keys.back(), request);
+  const bool is_conditional = !request.if_match.empty() || !request.if_none_match.empty();
+  const bool adds_condition = !is_conditional && ParseObjectKey(ring_name, request.key);
+  StoreRequest plain = request;
+  if (adds_condition) {
+    plain.if_match = replaced_etag;
+    plain.if_none_match = replaced_etag.empty() ? "*" : "";
+  }
+  SendRequest(operation, *store_, std::move(plain), [=, this](Result<StoreResponse> response) {
+    if (adds_condition && response.status().code() == StatusCode::kPreconditionFailed) {
+      return RepeatWrite(operation, ring_name, request);
+    }
     if (!response.ok() || request.key == GetManifestKey(ring_name)) {
       return FinishOperation(operation, std::move(response));
     }
-    LoadRing(operation, ring_name, [=, this](const KeyRing& ring) {
-      if (!ring.IsEncrypted()) return FinishOperation(operation, response);
+    LoadRing(operation, ring_name, [=, this](const KeyRing& current_ring) {
+      if (!current_ring.IsEncrypted()) return FinishOperation(operation, response);
       StoreRequest repeated = request;
-      if (!request.if_match.empty() || !request.if_none_match.empty()) {
+      if (is_conditional) {
         repeated.if_match = response->etag;
         repeated.if_none_match.clear();
       }
-      WriteCiphertext(operation, ring.keys.back(), std::move(repeated));
+      WriteCiphertext(operation, current_ring.keys.back(), std::move(repeated));
     });
+  });
+}
+
+void EncryptedStore::RepeatWrite(const OperationPointer& operation, const std::string& ring_name,
+                                 const StoreRequest& request) {
+  // A range would fail for an object that was truncated to zero bytes.
+  SendRequest(operation, *store_, {.key = request.key}, [=, this](Result<StoreResponse> existing) {
+    if (!existing.ok() && existing.status().code() != StatusCode::kNotFound) {
+      return FinishOperation(operation, std::move(existing));
+    }
+    LoadRing(operation, ring_name,
+             std::bind_front(&EncryptedStore::WriteObject, this, operation, ring_name, request,
+                             existing.ok() ? existing->etag : ""));
   });
 }
 

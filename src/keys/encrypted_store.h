@@ -13,15 +13,14 @@ namespace coldpage {
 //
 // Invariants:
 //  1. A ring is read beside the first request that needs it, and again if a reply disagrees with
-//  it.
-//     So a process that has read a manifest writes with that manifest's key, or a later one.
+//     it. So a process that has read a manifest writes with that manifest's key, or a later one.
 //  2. A block that fails authentication reads as zeros, and so does plaintext that the ring does
-//  not
-//     allow. The checksum around every stored byte then fails, as after any other damage.
+//     not allow. The checksum around every stored byte then fails, as after any other damage.
 //  3. A manifest whose key is missing is kUnsupported, which no caller replaces or cleans up.
 //  4. A plain PUT succeeds only if its database had no ring afterwards, so the listing of a
-//  rotation
-//     has it. The manifest needs no such check, because the rotation changes its ETag.
+//     rotation has it. The manifest needs no such check, because the rotation changes its ETag.
+//  5. A plain PUT under objects/ is conditional, so an abandoned one that arrives late replaces no
+//     ciphertext.
 class EncryptedStore final : public ObjectStore {
  public:
   EncryptedStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
@@ -71,8 +70,12 @@ class EncryptedStore final : public ObjectStore {
                   Result<StoreResponse> response, const KeyRing& ring, bool is_ring_current);
   void StartWrite(const OperationPointer& operation, const std::string& ring_name,
                   const StoreRequest& request);
-  void WritePlaintext(const OperationPointer& operation, const std::string& ring_name,
-                      const StoreRequest& request);
+  // `replaced_etag` is that of the object at a time without a ring, or empty if there was none.
+  void WriteObject(const OperationPointer& operation, const std::string& ring_name,
+                   const StoreRequest& request, const std::string& replaced_etag,
+                   const KeyRing& ring);
+  void RepeatWrite(const OperationPointer& operation, const std::string& ring_name,
+                   const StoreRequest& request);
   void WriteCiphertext(const OperationPointer& operation, const DataKey& key, StoreRequest request);
   void StartListing(const OperationPointer& operation, const std::string& ring_name,
                     StoreRequest request);

@@ -23,6 +23,13 @@ class KeyRotationTest : public EngineFixture {
     }
     return key_ids;
   }
+
+  static void FailFirstUpload(TestProcess& process, const StoreFault& fault) {
+    process.store->SetFaultHook([fault, is_first = true](const StoreRequest& request) mutable {
+      const bool is_upload = request.body.size() > 100 * kKiB;
+      return is_upload && std::exchange(is_first, false) ? fault : StoreFault();
+    });
+  }
 };
 
 TEST_F(KeyRotationTest, EncryptionAtAnyMomentOfAnUploadLosesNoCommit) {
@@ -48,6 +55,47 @@ TEST_F(KeyRotationTest, EncryptionAtAnyMomentOfAnUploadLosesNoCommit) {
   }
 }
 
+TEST_F(KeyRotationTest, AbandonedPlainUploadReplacesNoCiphertext) {
+  TestProcess& node = StartNode("node");
+  FailFirstUpload(node, StoreFault::ApplyLate(1min));
+  ASSERT_OK(node.Increment(kRotatedPageCount));
+  ASSERT_OK(RotateDatabaseKey(*StartProcess().engine, kTenant));
+  runtime_.SleepFor(1min);
+  EXPECT_FALSE(ListUsedKeyIds(kTenant).contains(std::nullopt));
+  EXPECT_EQ(ReadCold(), 1);
+}
+
+TEST_F(KeyRotationTest, PlainUploadIsRepeatedAfterALostReply) {
+  TestProcess& node = StartNode("node");
+  FailFirstUpload(node, StoreFault::LoseReply());
+  ASSERT_OK(node.Increment(kRotatedPageCount));
+  EXPECT_EQ(ReadCold(), 1);
+}
+
+TEST_F(KeyRotationTest, RotationCanBeRepeatedAfterACrashAtAnyRequest) {
+  TestProcess& node = StartNode("node");
+  bool has_finished = false;
+  for (int request_limit = 1; !has_finished; request_limit += 3) {
+    const std::string name = fmt::format("plain{}", request_limit);
+    ASSERT_OK(CreateDatabase(*tool_->engine, name));
+    ASSERT_OK(node.Increment(kRotatedPageCount, name));
+    TestProcess& rotator = StartProcess();
+    rotator.store->SetFaultHook([remaining_count = request_limit](const StoreRequest&) mutable {
+      return --remaining_count >= 0 ? StoreFault()
+                                    : StoreFault::Fail(StatusCode::kPermissionDenied);
+    });
+    has_finished = RotateDatabaseKey(*rotator.engine, name).ok();
+    ASSERT_OK(node.Increment(kRotatedPageCount, name));
+    EXPECT_EQ(ReadCold(name), 2);
+    // Two concurrent rotations repeat it.
+    const auto other = StartTask([&] { return RotateDatabaseKey(*StartProcess().engine, name); });
+    ASSERT_OK(RotateDatabaseKey(*StartProcess().engine, name));
+    ASSERT_OK(other.WaitForValue());
+    EXPECT_FALSE(ListUsedKeyIds(name).contains(std::nullopt)) << request_limit;
+    EXPECT_EQ(ReadCold(name), 2);
+  }
+}
+
 TEST_F(KeyRotationTest, RotationLeavesOnlyTheNewKeyAndFailsNoOpenTransaction) {
   TestProcess& node = StartNode("node");
   TestProcess& rotator = StartProcess();
@@ -62,6 +110,19 @@ TEST_F(KeyRotationTest, RotationLeavesOnlyTheNewKeyAndFailsNoOpenTransaction) {
   ASSERT_EQ(key_ids.size(), 1);
   EXPECT_FALSE(previous_key_ids.contains(*key_ids.begin()));
   EXPECT_EQ(ReadCold(), 2);
+}
+
+TEST_F(KeyRotationTest, EncryptedForkWaitsForMemory) {
+  ASSERT_OK(tool_->Increment(2 * kMiB / kTestPageSize));
+  options_.bulk_memory_bytes = 16 * kMiB;
+  TestProcess& process = StartProcess();
+  auto memory = GetValueOrThrow(process.engine->GetContext().bulk_memory.ReserveBytes(12 * kMiB));
+  const auto fork = StartTask([&] { return ForkDatabase(*process.engine, kTenant, "fork", {}); });
+  runtime_.SleepFor(10s);
+  EXPECT_FALSE(fork.IsReady());
+  memory.reservation.reset();
+  ASSERT_OK(fork.WaitForValue());
+  EXPECT_EQ(ReadCold("fork"), 1);
 }
 
 TEST_F(KeyRotationTest, ColdReadTakesNoFurtherRoundAndNoBranchKey) {

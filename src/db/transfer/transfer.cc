@@ -114,6 +114,24 @@ Status CopyObject(EngineContext& engine, const std::string& source_name, const O
                    "object {} of the fork's source does not exist", key);
 }
 
+// The result's `concurrency` is that of the object copies.
+Result<MemoryPool::Grant> ReserveCopyMemory(EngineContext& engine, const Content& content) {
+  // The store cannot copy ciphertext, so a task holds its object as read, decrypted and encrypted.
+  constexpr size_t kBufferCount = 3;
+  constexpr size_t kEncryptedCopyConcurrency = 8;
+  if (engine.options.keys) {
+    ASSIGN_OR_RETURN(MemoryPool::Grant memory,
+                     engine.bulk_memory.Reserve(kBufferCount * GetObjectBytes(content),
+                                                kBufferCount * kEncryptedCopyConcurrency));
+    memory.concurrency = std::max<size_t>(memory.concurrency / kBufferCount, 1);
+    return memory;
+  }
+  // The store copies the objects. Only the boot hint can pass through memory.
+  ASSIGN_OR_RETURN(MemoryPool::Grant memory, engine.bulk_memory.Reserve(GetBootBytes(content), 1));
+  memory.concurrency = kCopyConcurrency;
+  return memory;
+}
+
 // Copies the objects, and with them the hints.
 Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& destination,
                    const Content& content, UploadBatch& uploads,
@@ -122,12 +140,10 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
   const uint64_t total_bytes = GetObjectBytes(content);
   Mutex progress_mutex;
   uint64_t finished_bytes = 0;
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory, ReserveCopyMemory(engine, content));
   return RunInParallel(
-      engine.runtime, content.objects_size() + 2, kCopyConcurrency, [&](size_t index) -> Status {
+      engine.runtime, content.objects_size() + 2, memory.concurrency, [&](size_t index) -> Status {
         if (index == 0) {
-          // The store copies the objects. Only the boot hint can pass through memory.
-          ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
-                           engine.bulk_memory.Reserve(GetBootBytes(content), 1));
           LogHintError(destination, source.GetReader().GetLoader().CopyHints(
                                         snapshot, destination.GetName(), content));
           return {};
