@@ -40,6 +40,11 @@ Status RunBackup(Engine& engine, const BackupArguments& arguments) {
     ASSIGN_OR_RETURN(names, backup.ListDatabaseNames(shard));
   }
   RETURN_IF_ERROR(backup.Prepare());
+  // The backup can hold databases that the source has lost.
+  if (keys && arguments.database_names.empty()) {
+    RETURN_IF_ERROR(
+        keys->RewrapRings([&](const auto& name) { return shard.ContainsDatabase(name); }));
+  }
   std::erase_if(names, [&](const auto& name) { return !shard.ContainsDatabase(name); });
   return RunBulkJob(names, arguments.bulk, {"backup", "unchanged", &backup.GetCopiedBytes()},
                     [&](const std::string& name) -> Result<ItemOutcome> {

@@ -34,6 +34,8 @@ Status RotateAllKeys(Engine& engine, const KeyArguments& arguments) {
                                return ItemOutcome::kDone;
                              });
   RETURN_IF_ERROR(RotateFleetKey(engine));
+  RETURN_IF_ERROR(engine.GetContext().options.keys->RewrapRings(
+      [&](const std::string& name) { return shard.ContainsDatabase(name); }));
   return status;
 }
 

@@ -131,6 +131,53 @@ def test_master_key_rotation(store: EncryptedStore, tmp_path: Path) -> None:
     assert "another master key" in old_cli.run_command("verify", "acme", exit_code=1).stderr
 
 
+def test_master_key_change_reaches_rings_without_a_database(store: EncryptedStore,
+                                                            tmp_path: Path) -> None:
+    old_cli, new_cli = store.make_programs(), store.make_programs(OTHER_MASTER_KEY)
+    for name in ("acme", "lost"):
+        import_notes(old_cli, tmp_path, name)
+    old_cli.run_command("backup", store.backup_url)
+    shutil.rmtree(store.find_file("store", "*-lost*", is_directory=True))
+    both_cli = store.make_programs(OTHER_MASTER_KEY, COLDPAGE_SECONDARY_MASTER_KEY=MASTER_KEY)
+    both_cli.run_command("key", "rotate", "--all")
+    both_cli.run_command("backup", store.backup_url)
+    new_cli.run_command("verify", "--store", store.backup_url, "lost")
+    new_cli.run_command("create", "lost")
+
+
+@pytest.mark.parametrize("correct_name, wrong_name", [("keys", ""), ("", "keys"), ("keys", "typo")])
+def test_wrong_key_store_gets_no_keys(store: EncryptedStore, tmp_path: Path, correct_name: str,
+                                      wrong_name: str) -> None:
+    cli, wrong_cli = (store.make_programs(COLDPAGE_KEY_STORE=name and f"file://{tmp_path}/{name}")
+                      for name in (correct_name, wrong_name))
+    cli.run_command("create", "acme")
+    assert "COLDPAGE_KEY_STORE" in wrong_cli.run_command("create", "other", exit_code=1).stderr
+    cli.run_command("create", "other")
+
+
+def test_key_store_serves_only_one_store(store: EncryptedStore, tmp_path: Path) -> None:
+    cli = store.make_programs(COLDPAGE_KEY_STORE=f"file://{tmp_path}/keys")
+    import_notes(cli, tmp_path)
+    for arguments in (["create", "acme"], ["key", "destroy", "acme", "--force"]):
+        assert "belongs to another store" in cli.run_command(
+            *arguments, "--store", f"file://{tmp_path}/staging", exit_code=1).stderr
+    cli.run_command("verify", "acme")
+
+
+def test_backup_replaces_a_lost_key_store(store: EncryptedStore, tmp_path: Path) -> None:
+    cli = store.make_programs(COLDPAGE_KEY_STORE=f"file://{tmp_path}/keys")
+    import_notes(cli, tmp_path)
+    cli.run_command("backup", store.backup_url)
+    shutil.rmtree(tmp_path / "keys")
+    assert "are missing from" in cli.run_command("verify", "acme", exit_code=1).stderr
+    directory = store.find_file("backup", "keys*", is_directory=True)
+    shutil.copytree(directory, tmp_path / "keys" / directory.name, dirs_exist_ok=True)
+    assert "key-store-id" in cli.run_command("verify", "acme", exit_code=1).stderr
+    store.find_file("keys", "id*").unlink()
+    store.find_file("store", "key-store-id*").unlink()
+    cli.run_command("verify", "acme")
+
+
 @pytest.mark.parametrize("problem, expected_message", [
     ("no_master_key", "set COLDPAGE_MASTER_KEY"), ("wrong_master_key", "is the wrong key"),
     ("lost_data_key", "is missing from")])

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "db/base/confirmed_read.h"
+#include "db/base/store_id.h"
+#include "format/keys.h"
 #include "keys/encrypted_store.h"
 #include "util/checksum.h"
 #include "util/checksummed_payload.h"
@@ -12,6 +14,11 @@
 namespace coldpage {
 namespace {
 
+constexpr std::string_view kRingKeyPrefix = "keys/";
+constexpr const char* kKeyStoreIdKey = "keys/id";
+// In the store: the id of its key store, and kBoundSuffix once the key store has that id.
+constexpr const char* kBindingKey = "key-store-id";
+constexpr std::string_view kBoundSuffix = " bound";
 constexpr std::string_view kBranchKeyPrefix = "keys/branch/";
 constexpr uint64_t kBranchKeyLayoutVersion = 1;
 constexpr int kMaxRingUpdateCount = 32;
@@ -131,13 +138,53 @@ Result<std::shared_ptr<KeyStore>> KeyStore::OpenBackup(std::shared_ptr<ObjectSto
   return keys;
 }
 
+// Otherwise a wrong COLDPAGE_KEY_STORE would get new keys that no other process finds, or let a
+// destruction reach the database of the same name in another store.
+Status KeyStore::BindKeyStore() {
+  Runtime& runtime = scheduler_.GetRuntime();
+  FetchScheduler store(runtime, raw_store_);
+  const auto make_error = [](std::string_view problem) {
+    return MakeError(StatusCode::kUnsupported,
+                     "{}; check COLDPAGE_KEY_STORE. To use this key store nevertheless, such as a "
+                     "copy of a backup's keys, delete its object {} and the store's object {}",
+                     problem, kKeyStoreIdKey, kBindingKey);
+  };
+  ASSIGN_OR_RETURN(
+      const std::string binding,
+      ReadOrCreateValue(store, kBindingKey, fmt::format("{:016x}", runtime.GenerateRandom())));
+  if (binding.ends_with(kBoundSuffix)) {
+    const auto is_bound = [&](std::string_view id) {
+      return fmt::format("{}{}", id, kBoundSuffix) == binding;
+    };
+    const Result<StoreResponse> id =
+        ReadConfirmedObject(scheduler_, kKeyStoreIdKey, MakeKeyFetchOptions(), is_bound);
+    if (id.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(id);
+    if (id.ok() && is_bound(id->body.view())) return {};
+    return make_error("the store's keys are missing from the key store");
+  }
+  ASSIGN_OR_RETURN(const std::string id, ReadOrCreateValue(scheduler_, kKeyStoreIdKey, binding));
+  if (id != binding) return make_error("the key store belongs to another store");
+  return store
+      .Execute({.method = StoreMethod::kPut,
+                .key = kBindingKey,
+                .body = Bytes(fmt::format("{}{}", id, kBoundSuffix))},
+               MakeKeyFetchOptions())
+      .status();
+}
+
 Status KeyStore::OpenBranchKeys() {
   for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
     const Result<BranchKey> branch_key = ReadBranchKey(scheduler_, *master_key);
     if (branch_key.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(branch_key);
     branch_keys_.push_back(branch_key.ok() ? std::optional(*branch_key) : std::nullopt);
   }
-  if (ListPresentKeys(branch_keys_).empty()) RETURN_IF_ERROR(CheckHasNoOtherMasterKey());
+  const bool has_branch_key = !ListPresentKeys(branch_keys_).empty();
+  if (!has_branch_key) RETURN_IF_ERROR(CheckHasNoOtherMasterKey());
+  if (!has_branch_key || key_store_ != raw_store_) {
+    // A process whose credentials allow only reads creates no key either.
+    const Status status = BindKeyStore();
+    if (status.code() != StatusCode::kPermissionDenied) RETURN_IF_ERROR(Status(status));
+  }
   // A secondary key can become the primary one of other processes while this one runs.
   for (size_t index = 0; index < master_keys_.size(); ++index) {
     if (branch_keys_[index]) continue;
@@ -235,6 +282,22 @@ Status KeyStore::CreateRing(const std::string& database_name, bool has_plain_obj
     has_fleet_ring_ = true;
   }
   return UpdateRing(database_name, std::bind_front(add_first_key, has_plain_objects)).status();
+}
+
+Status KeyStore::RewrapRings(const std::function<bool(const std::string&)>& is_selected) {
+  constexpr size_t kRewrapConcurrency = 64;
+  if (master_keys_.size() == 1) return {};
+  const auto rewrap_ring = [&](const ListedObject& object) {
+    const auto name = ParseDatabasePrefix(object.key.substr(kRingKeyPrefix.size()) + "/");
+    if (!name || !is_selected(*name)) return Status();
+    return UpdateRing(*name, [](KeyRing&) { return Status(); }).status();
+  };
+  return ListConfirmedPages(scheduler_, {.key = std::string(kRingKeyPrefix)}, MakeKeyFetchOptions(),
+                            nullptr, [&](const StoreResponse& page) {
+                              return RunInParallel(
+                                  scheduler_.GetRuntime(), page.objects.size(), kRewrapConcurrency,
+                                  [&](size_t index) { return rewrap_ring(page.objects[index]); });
+                            });
 }
 
 Status MakeMissingMasterKeyError() {

@@ -31,6 +31,9 @@ class KeyStore {
   Result<KeyRing> UpdateRing(const std::string& ring_name, const RingEdit& edit);
   // Gives a database its first key, unless it has one. Also the fleet-wide state, in that case.
   Status CreateRing(const std::string& database_name, bool has_plain_objects);
+  // During a change of the master key, wraps the rings of the selected databases with the primary
+  // one. This includes rings whose database is missing.
+  Status RewrapRings(const std::function<bool(const std::string&)>& is_selected);
 
  private:
   struct StoredRing {
@@ -42,6 +45,7 @@ class KeyStore {
            std::shared_ptr<ObjectStore> key_store,
            std::vector<std::shared_ptr<MasterKey>> master_keys);
 
+  Status BindKeyStore();
   Status OpenBranchKeys();
   Status CheckHasNoOtherMasterKey();
   Result<StoredRing> ReadStoredRing(const std::string& ring_name);
