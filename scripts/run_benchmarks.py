@@ -20,12 +20,16 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 OWN_BIN_DIRECTORY = REPOSITORY / "build" / "bin"
+MASTER_KEY = "0" * 64  # Constant, because a store outlives its run.
 
 # Arguments of tools/workload/generate.py. Any other workload must already be in the directory.
 WORKLOADS = {
     "herd": "--scenario herd --tenants 510",
     "wide-herd": "--application suite-uuid --scenario herd --tenants 510 --max-size-mb 200",
     "full-herd": "--scenario herd",
+    # Encrypted forks share no bytes in the rig, so these suit --encrypt.
+    "small": "--tenants 500 --max-size-mb 30",
+    "small-herd": "--scenario herd --tenants 510 --max-size-mb 30",
     "first": "--tenants 800",
     "wide": "--application suite-uuid --tenants 1000",
     "peak": "--tenants 1200 --wakes-per-minute 600",
@@ -91,6 +95,7 @@ SCENARIOS = {
                           "--nodes 12 --wakes 400 --warm-up 100 --settle-s 2 "
                           f"{HERD} --preloading {format_partition_limits(12)}"),
     "herd": Scenario("herd", "herd", HERD),
+    "small-herd": Scenario("herd", "small-herd", HERD),
     "herd-1s": Scenario("herd", "herd", f"{HERD} --spread-s 1"),
     "herd-5s": Scenario("herd", "herd", f"{HERD} --spread-s 5"),
     "herd-preloaded": Scenario("herd", "herd", f"{HERD} --preloaded"),
@@ -102,6 +107,7 @@ SCENARIOS = {
     # The share of 4 nodes in 30,000 wakes a minute and 5 GB/s on 200 nodes, for two minutes.
     "peak": Scenario("replay", "peak", f"{STEADY} {HERD} --shared-mb-per-s 100"),
     "steady": Scenario("replay", "first", STEADY),
+    "small": Scenario("replay", "small", STEADY),
     "steady-preloaded": Scenario("replay", "first", f"{STEADY} --preloaded"),
     "correlated": Scenario("replay", "first", f"{STEADY} --profile correlated"),
     "realistic": Scenario("replay", "first", f"{STEADY} --profile realistic"),
@@ -219,8 +225,10 @@ def run_lane(options: argparse.Namespace, names: list[str], cpus: list[int]) -> 
             command += ["--idle-s", str(options.idle_s)]
         if options.bin_dir:
             command += ["--bin-dir", options.bin_dir]
+        environment = {**os.environ, "COLDPAGE_MASTER_KEY": MASTER_KEY if options.encrypt else ""}
         with open(output_directory / "output.txt", "w") as output:
-            exit_code = subprocess.run(command, stdout=output, stderr=output).returncode
+            exit_code = subprocess.run(command, stdout=output, stderr=output,
+                                       env=environment).returncode
         # A failure can leave a commit with an unknown outcome, and an outage refuses requests.
         succeeded &= exit_code == 0 or (scenario.subcommand == "node-loss" and report_path.exists()
                                         and '"verdict":"wrong"' not in report_path.read_text())
@@ -250,12 +258,15 @@ def main() -> int:
     parser.add_argument("lanes", type=parse_lane, nargs="+", metavar="SCENARIO[,SCENARIO...]",
                         help="each argument runs concurrently, on CPUs of its own")
     parser.add_argument("--bin-dir", type=Path, help="measure the coldpage of another build")
+    parser.add_argument("--encrypt", action="store_true",
+                        help="use a master key; each tenant then takes its full size in the store")
     parser.add_argument("--label", help="names the build's stores; default: own, or other")
     parser.add_argument("--seed", type=int, default=23, help="of workloads that do not exist yet")
     parser.add_argument("--idle-s", type=float, default=15, help="before each herd")
     parser.add_argument("--generate-only", action="store_true")
     options = parser.parse_args()
     options.label = options.label or ("other" if options.bin_dir else "own")
+    options.label += "-encrypted" if options.encrypt else ""
 
     for names in options.lanes:
         for name in names:
