@@ -46,6 +46,21 @@ The first version missed the target of 10% more CPU time by a factor of four: a 
 reads little of that. The hydrator now keeps the ciphertext, and decrypts the blocks under each range that it returns. The mean of the alternating runs
 is then 8% above the plain one, but their spread exceeds that difference. Herds and large tenants were not measured.
 
+Two later pairs of simultaneous runs, of 500 wakes each on 4 nodes, gave 22.9 and 22.7 ms plain, and 28.6 and 29.1 ms encrypted: **26% more, which misses the target.**
+The p99 was 175 to 176 ms in all four.
+
+## Finds of an independent test
+
+| Find | Fix |
+|---|---|
+| A plain PUT that had failed arrived after a rotation, and replaced a referenced object's ciphertext | Plain PUTs under `objects/` are conditional |
+| A wrong `COLDPAGE_KEY_STORE` got a new branch key, and new databases that no other process could open. A shared one let `key destroy` reach another store | Both stores record one random id |
+| A change of the master key missed each ring without a database in the source, so a backup's only copy stayed under the old key | `key rotate --all` and `backup` list the rings while there are two master keys |
+| The extension's sorts, temporary tables and VACUUM, and an import's recovered copy, were plain | They are `TemporaryFile`s, which also removed the named scratch directory |
+| A fork of 616 MB took 1.2 GB of memory that nothing had reserved | It reserves its buffers, and copies at most 8 objects at once |
+
+Changed blocks and truncations in each object of a database gave 35 errors and no wrong row in 495 queries.
+
 ## Not built
 
 The object keys under `sections/` show the names of tables. Round 1 requests them before it has the database's key, so hiding them would need a key of the

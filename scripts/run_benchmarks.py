@@ -145,7 +145,8 @@ def format_ms(value: float | None) -> str:
 
 
 def get_latency_ms(sample: dict[str, Any]) -> float:
-    return sample["latency_ms"] if sample["verdict"] in ("correct", "unchecked") else math.inf
+    is_answered = sample["verdict"] in ("correct", "unchecked")
+    return float(sample["latency_ms"]) if is_answered else math.inf
 
 
 def format_latencies(latencies: list[float]) -> str:

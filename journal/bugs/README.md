@@ -55,6 +55,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## Deletion or cleanup raced with another process
 
+- [former-owner-compacts-deleted-version.md](former-owner-compacts-deleted-version.md): A former owner compacted a deleted version
 - [cleanup-backlog.md](cleanup-backlog.md): Repeated cleanups delayed those of other databases
 - [command-uploads-after-purge.md](command-uploads-after-purge.md): An interrupted command stored purged rows again
 - [delete-of-unfinished-import.md](delete-of-unfinished-import.md): An update undid the delete of its unfinished import
