@@ -12,7 +12,7 @@ from typing import Callable, ContextManager, Iterator, TypeVar
 from fault_test.faults import (LASTING_STORE_RULES, NODE_FAULTS, STORE_FAULTS, kill_all_nodes,
                                pause_process, terminate_node)
 from fault_test.node_client import LoadBalancer, NodeClient, call_admin_api
-from fault_test.owners import list_manifest_urls, read_owners
+from fault_test.owners import OwnerReader
 from fault_test.record import STORE_RECOVERY_SUFFIX, Fault, Operation, Recorder
 from fault_test.schema import Tenants
 from fault_test.testbed import Node, Testbed
@@ -62,7 +62,7 @@ class Injector:
         # Hot tenants come first, so they are among the probed ones.
         self.placements = {tenant: call_admin_api(url, "GET", f"{tenant}/placement")["node_id"]
                            for tenant in [*tenants.get_hot(), *tenants.get_all()]}
-        self.manifest_urls = list_manifest_urls(testbed.rig.url)
+        self.owner_reader = OwnerReader(testbed.rig.url)
         self.owners: dict[str, str] = {}
 
     def make_fault(self, kind: str, node: Node, is_isolated: bool) -> Fault:
@@ -75,7 +75,7 @@ class Injector:
     def wait_and_read_owners(self, wait_seconds: float) -> None:
         end_time = time.monotonic() + wait_seconds
         time.sleep(wait_seconds - OWNER_READ_SECONDS)
-        self.owners = read_owners(self.manifest_urls)
+        self.owners = self.owner_reader.read_owners()
         time.sleep(max(0, end_time - time.monotonic()))
 
     def select_probed_tenants(self, fault: Fault) -> set[str]:
