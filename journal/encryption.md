@@ -44,10 +44,11 @@ Each run had 150 cold wakes of tenants of 5 to 30 MB, on 2 nodes over TLS. All p
 
 The first version missed the target of 10% more CPU time by a factor of four: a quiet wake downloads 7.6 MB, most of it the hydration copy, and SQLite
 reads little of that. The hydrator now keeps the ciphertext, and decrypts the blocks under each range that it returns. The mean of the alternating runs
-is then 8% above the plain one, but their spread exceeds that difference. Herds and large tenants were not measured.
+is then 8% above the plain one, but their spread exceeds that difference. Large tenants were not measured.
 
 Two later pairs of simultaneous runs, of 500 wakes each on 4 nodes, gave 22.9 and 22.7 ms plain, and 28.6 and 29.1 ms encrypted: **26% more, which misses the target.**
-The p99 was 175 to 176 ms in all four.
+The p99 was 175 to 176 ms in all four. One simultaneous pair of herds of such tenants gave a p50 of 209 and 217 ms, a p99 of 268 and 269 ms,
+14.6 and 17.3 requests, and 12.9 and 15.1 ms of CPU time for each wake, or 17% more.
 
 ## Finds of an independent test
 
