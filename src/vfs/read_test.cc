@@ -131,6 +131,33 @@ TEST_F(ReadTest, FailedValidationIsAnError) {
   store_->SetFaultHook(nullptr);
 }
 
+TEST_F(ReadTest, StatisticsAreLoadedWithoutAManifestRead) {
+  ImportSql(kCreateSql + MakeInsertSql(10) + "ANALYZE");
+  const SqliteHandle connection = Open(CreateEngine());
+  store_->ResetCounters();
+  const StatementHandle statement = PrepareSql(connection.get(), "SELECT count(*) FROM t");
+  EXPECT_EQ(CountManifestRequests(StoreMethod::kGet), 0);
+  RunSql(Open(CreateEngine()).get(), MakeInsertSql(5) + "CREATE INDEX t_body ON t(body); ANALYZE");
+  ASSERT_EQ(sqlite3_step(statement.get()), SQLITE_ROW);
+  EXPECT_EQ(sqlite3_column_int(statement.get(), 0), 15);
+}
+
+TEST_F(ReadTest, SchemaLoadIsNotTheFirstTransactionOfHydration) {
+  ImportSql(std::string(kIncompressibleSql) + "ANALYZE");
+  for (const bool reads_opening_version : {true, false}) {
+    // A round is worth less than a tenth of the database, so a wake hydrates nothing.
+    Engine& engine =
+        CreateEngine({.fetch = {.fixed_cost_inputs = CostInputs{.connection_bytes_per_second = 1e6,
+                                                                .node_bytes_per_second = 1.2e6}}});
+    const SqliteHandle connection = Open(engine);
+    // This pragma discards the opening version when it is prepared.
+    if (!reads_opening_version) PrepareSql(connection.get(), "PRAGMA index_list(t)");
+    store_->ResetCounters();
+    EXPECT_EQ(RunSql(connection.get(), "SELECT length(body) FROM t WHERE id = 1234"), "1000");
+    EXPECT_LT(store_->GetCounters().get_bytes, 64 * kKiB) << reads_opening_version;
+  }
+}
+
 TEST_F(ReadTest, FirstStatementFetchesLeavesWhileItValidates) {
   ImportSql(std::string(kIncompressibleSql) + "CREATE VIEW v AS SELECT * FROM t");
   store_->ResetCounters();

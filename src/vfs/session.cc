@@ -85,7 +85,7 @@ Status Session::EndRequest() {
   writer_session_ = {};
   commit_refusal_ = {};
   defers_next_commit_ = false;
-  if (request_version_ && request_version_->snapshot) request_version_->snapshot->Hydrate(true);
+  HydrateAtTransactionEnd(request_version_);
   request_version_.reset();
   context_.trace.reset();
   ResetPrefetcher();
@@ -370,9 +370,13 @@ void Session::ConfirmBases() {
   unconfirmed_writers_.clear();
 }
 
+void Session::HydrateAtTransactionEnd(const std::optional<DatabaseVersion>& version) const {
+  if (version && version->snapshot) version->snapshot->Hydrate(!reads_only_schema_);
+}
+
 void Session::EndTransaction() {
   EndWrite();
-  if (!request_ && version_ && version_->snapshot) version_->snapshot->Hydrate(true);
+  if (!request_) HydrateAtTransactionEnd(version_);
   version_.reset();
   if (!request_) ResetPrefetcher();
 }

@@ -47,6 +47,8 @@ class Session {
   Status BeginRequest(const RequestOptions& options);
   // Begins a read-only request on a version that ReadCurrentVersion returned earlier.
   void BeginRequestAt(DatabaseVersion version);
+  // Hydration does not count a transaction that reads only the header or the schema.
+  void SetReadsOnlySchema(bool reads_only_schema) { reads_only_schema_ = reads_only_schema; }
   void SetStatementIndex(size_t statement_index) { statement_index_ = statement_index; }
   void RefuseCommits(Status reason) { commit_refusal_ = std::move(reason); }
   void SetDefersNextCommit(bool is_deferred) { defers_next_commit_ = is_deferred; }
@@ -115,6 +117,7 @@ class Session {
   Result<Bytes> ReadPage(PageNumber page_number);
   std::span<const BoundStatement> GetRemainingStatements();
   void ResetPrefetcher();
+  void HydrateAtTransactionEnd(const std::optional<DatabaseVersion>& version) const;
 
   Engine& engine_;
   const std::shared_ptr<Database> database_;
@@ -123,6 +126,7 @@ class Session {
   const std::unique_ptr<Prefetcher> prefetcher_;
   bool is_prefetcher_used_ = false;
   bool has_woken_database_ = false;  // With the section bundle, until a statement is recorded.
+  bool reads_only_schema_ = false;
   bool may_create_database_;
   WriterSession writer_session_;
   SchemaCache schema_cache_;

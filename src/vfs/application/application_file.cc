@@ -1,5 +1,6 @@
 #include "vfs/application/application_file.h"
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "btree/tree.h"
@@ -287,8 +288,15 @@ bool ApplicationFile::CanReadOpeningVersion() const {
   if (!opening_version_) return false;
   return is_loading_header_ ||
          (transaction_start_time_ - opening_time_ < kMaxOpeningVersionAge &&
-          !machine_lock_.HasCommitSince(opening_time_) &&
-          ListBusyStatements(GetHost().GetHandle()).empty() && GetHost().IsLoadingSchema());
+          !machine_lock_.HasCommitSince(opening_time_) && IsPreparingWithoutSchema());
+}
+
+bool ApplicationFile::IsPreparingWithoutSchema() const {
+  // SQLite reads the statistics in transactions of their own, whose statements have no text.
+  return std::ranges::all_of(
+             ListBusyStatements(GetHost().GetHandle()),
+             [](sqlite3_stmt* statement) { return sqlite3_sql(statement) == nullptr; }) &&
+         GetHost().IsLoadingSchema();
 }
 
 // SQLite can answer these pragmas without a new transaction or a check of its schema.
@@ -386,6 +394,9 @@ int ApplicationFile::Lock(int level) {
     reads_opening_version_ = CanReadOpeningVersion();
     if (!reads_opening_version_) opening_version_.reset();
     has_opening_schema_ = opening_version_ && !is_loading_header_;
+    is_before_first_statement_ =
+        is_before_first_statement_ && (reads_opening_version_ || IsPreparingWithoutSchema());
+    GetSession().SetReadsOnlySchema(is_before_first_statement_);
     reads_opening_version_ |= needs_fallback_schema_ && CanLoadFallbackSchema();
     const auto& version = opening_version_ ? opening_version_ : fallback_version_;
     if (reads_opening_version_ && version) GetSession().BeginRequestAt(*version);

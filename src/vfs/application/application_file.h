@@ -50,6 +50,8 @@ class ApplicationFile final : public DatabaseFile {
  private:
   static Result<std::unique_ptr<ApplicationFile>> Create(const Source& source);
   bool CanReadOpeningVersion() const;
+  // Returns whether SQLite loads the schema while no statement of the application runs.
+  bool IsPreparingWithoutSchema() const;
   Status ValidateKeptTransaction(uint64_t read_offset);
   // These return a result code.
   int ReadImageForSerialization();
@@ -99,6 +101,7 @@ class ApplicationFile final : public DatabaseFile {
   TimePoint opening_time_;             // When sqlite3_open returned.
   bool has_kept_transaction_ = false;  // See HostConnection::CompleteRollback.
   bool is_loading_header_ = false;
+  bool is_before_first_statement_ = true;    // Only the header and the schema have been read.
   bool reads_opening_version_ = false;       // Or `fallback_version_`, in the current transaction.
   std::string serialized_image_;             // The whole file, during sqlite3_serialize.
   bool is_application_page_count_ = false;   // Of the last PRAGMA page_count that was prepared.
