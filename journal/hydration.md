@@ -151,6 +151,10 @@ Six dependent statements took 193, 340 and 929 at the median on 30 MB, 200 MB an
 A wake of a 2 GB database fetched one round's worth, about 30 MB or 4% of its frames, and six dependent statements still took six rounds. At 10 GB, first queries had a p99 of 565 ms,
 and 426 without hydration. So the rule of the [hydration copy](hydration-copy.md) now applies to the wake too: below a tenth, nothing is fetched until a second transaction misses.
 
+In the extension, the loads of the header and the schema counted as the first transaction. After `ANALYZE`, SQLite also loads `sqlite_stat1` in a transaction of its own, which read the manifest again and so took a
+round. All three now read the version of the open, and hydration does not count them. In a new process, a lookup on a wide schema of 2 GB then downloads 10 MB of objects instead of 54 to 59, and reads the manifest twice instead
+of three times. A virtual table still reads its settings in a transaction that counts.
+
 ## Scattered reads of hydrated frames
 
 Every page of the CRM application at 300 MB counts one user's emails. That reads 1,800 to 3,000 scattered pages, in 1 ms if they are decoded, and too sparsely for the scan detector.
