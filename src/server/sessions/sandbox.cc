@@ -7,6 +7,7 @@
 #include "server/admission/limits.h"
 #include "server/sessions/baton.h"
 #include "sql/tokenizer.h"
+#include "util/exceptions.h"
 #include "vfs/checks/pragma_filter.h"
 
 namespace coldpage {
@@ -163,6 +164,15 @@ int Sandbox::Deny(std::string reason) {
 
 int Sandbox::Authorize(int action, const char* first, const char* second, const char* schema_name,
                        const char* trigger_name) {
+  // An exception would unwind SQLite's parser, which then leaks and keeps its mutex.
+  int result_code = SQLITE_DENY;
+  LogExceptions(
+      [&] { result_code = AuthorizeAction(action, first, second, schema_name, trigger_name); });
+  return result_code;
+}
+
+int Sandbox::AuthorizeAction(int action, const char* first, const char* second,
+                             const char* schema_name, const char* trigger_name) {
   actions_.RecordAction(action, first, second, trigger_name);
   if (DiscardsDeferredViolations(connection_, action, first, second)) return SQLITE_IGNORE;
   switch (action) {

@@ -50,6 +50,8 @@ class Sandbox {
                 const char* trigger_name);
 
  private:
+  int AuthorizeAction(int action, const char* first, const char* second, const char* schema_name,
+                      const char* trigger_name);
   int AuthorizePragma(const char* name, const char* argument);
   int AuthorizeJournalMode(const char* argument);
   int Deny(std::string reason);
