@@ -202,7 +202,7 @@ std::optional<Member> OwnerLocator::FindNextHop(const std::string& node_id,
   return entry->second.next_hop;
 }
 
-void OwnerLocator::ForgetNextHop(const std::string& node_id) {
+void OwnerLocator::InvalidateNextHop(const std::string& node_id) {
   const MutexLock lock(mutex_);
   routes_.erase(node_id);
 }

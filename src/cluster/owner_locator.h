@@ -32,7 +32,7 @@ class OwnerLocator {
 
   // Returns the member through which the last probe reached `incarnation`, which can be that node.
   std::optional<Member> FindNextHop(const std::string& node_id, uint64_t incarnation) const;
-  void ForgetNextHop(const std::string& node_id);
+  void InvalidateNextHop(const std::string& node_id);
 
   // Probes a member for another node, and returns the HTTP status code of the report. Blocks.
   int ProbeForPeer(Engine& engine, std::string_view node_id);

@@ -201,7 +201,7 @@ Status Rebalancer::PrepareDatabase(const Handover& handover, const NodeLoad& sen
   lock.unlock();
   ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(handover.database_name));
   ASSIGN_OR_RETURN(const DatabaseVersion version, database->BeginRead({.expects_commit = true}));
-  version.snapshot->Hydrate(/*is_transaction_end=*/false);
+  version.snapshot->StartHydration(/*is_transaction_end=*/false);
   return {};
 }
 

@@ -142,7 +142,7 @@ Result<HttpResponse> Router::RouteRequest(RoutedRequest& request, const LocalHan
   }
   if (history.is_forwarded && !AcceptsRequests()) {
     HttpResponse response{.status_code = kNotServingStatusCode};
-    if (engine_.IsCutOffFromStore()) response.fields.Add(kStalledField, "true");
+    if (engine_.IsStoreUnreachable()) response.fields.Add(kStalledField, "true");
     return response;
   }
   return is_for_owner ? RunAsOwner(request, run_locally) : RunOrForward(request, run_locally);
@@ -301,7 +301,7 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
   } else {
     // The outcome will be unknown anyway, so the client need not wait for the commit timeout.
     copy.stops_at_stall = [this, stall_time = Duration()]() mutable {
-      if (!engine_.IsCutOffFromStore()) stall_time += kHeartbeatInterval;
+      if (!engine_.IsStoreUnreachable()) stall_time += kHeartbeatInterval;
       return stall_time >= kLongInactivityTimeout;
     };
     copy.waits_for_continue = true;
@@ -339,7 +339,7 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
   if (reply.load) membership_.SetLoad(hop.peer.node_id, *reply.load);
   if (reply.outcome == PeerOutcome::kReplied) {
     if (reply.response.status_code == kNotOwnerStatusCode) {
-      ForgetOwner(engine_, request.database_name, hop.owner.manifest_version);
+      InvalidateOwner(engine_, request.database_name, hop.owner.manifest_version);
       reply = {PeerOutcome::kNotRun, {StatusCode::kFenced, "it is not the owner"}};
     } else if (reply.response.status_code == kRelayFailedStatusCode && !hop.owner.node_id.empty()) {
       reply = {PeerOutcome::kNoReply, {StatusCode::kUnavailable, "it cannot reach the owner"}};
@@ -354,7 +354,7 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
   } else if (reply.outcome != PeerOutcome::kAbandoned &&
              reply.error.code() != StatusCode::kUnsupported) {
     AddFailedNode(request, hop.peer.node_id);
-    locator_.ForgetNextHop(hop.peer.node_id);
+    locator_.InvalidateNextHop(hop.peer.node_id);
     // After an outage of the store, all nodes would otherwise suspect each other.
     if ((!reply.is_stalled || IsStoreStable()) &&
         membership_.SetSuspected(hop.peer.node_id, true)) {
@@ -362,7 +362,7 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
       if (!reply.is_stalled) locator_.JoinDirectProbe(engine_.GetContext(), hop.peer);
     }
   }
-  locator_.ForgetNextHop(hop.owner.node_id);
+  locator_.InvalidateNextHop(hop.owner.node_id);
   if (reply.outcome != PeerOutcome::kNotRun && request.can_commit && request.resendable_identity) {
     request.resendable_identity->is_resent = true;
   }
@@ -372,7 +372,7 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
 bool Router::IsStoreStable() const { return engine_.GetContext().lease->IsStoreStable(); }
 
 bool Router::IsInSharedOutage() const {
-  if (!engine_.IsCutOffFromStore() || engine_.GetContext().is_draining || IsIsolated(engine_)) {
+  if (!engine_.IsStoreUnreachable() || engine_.GetContext().is_draining || IsIsolated(engine_)) {
     return false;
   }
   // Throttling tells an outage from a few slow replies sooner than silence does.
@@ -406,7 +406,7 @@ bool Router::IsStoreFaultShared() const {
 }
 
 bool Router::IsStalled() const {
-  return engine_.IsCutOffFromStore() ||
+  return engine_.IsStoreUnreachable() ||
          engine_.GetScheduler().GetUnresponsiveDuration() >= kMinStallDuration;
 }
 
@@ -414,7 +414,7 @@ HttpResponse Router::MakeProbeResponse() const {
   HttpResponse response{.status_code = AcceptsRequests() ? 200 : kNotServingStatusCode,
                         .body = "{}"};
   if (engine_.GetContext().lease->IsFailing()) response.body = kFailingLeaseProbeBody;
-  if (engine_.IsCutOffFromStore()) response.fields.Add(kStalledField, "true");
+  if (engine_.IsStoreUnreachable()) response.fields.Add(kStalledField, "true");
   const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
   response.fields.Add(kUptimeField, std::to_string(uptime / std::chrono::milliseconds(1)));
   AddBuildFields(membership_.GetLocalBuild(), response.fields);
@@ -455,7 +455,7 @@ void Router::UpdateIsolation() {
   const StoreFaultMonitor::LocalState state{
       .is_serving = is_serving_(),
       .is_lease_failing = lease.IsFailing(),
-      .is_cut_off = lease.IsCutOff(),
+      .is_store_unreachable = lease.IsStoreUnreachable(),
       .is_store_unresponsive = engine_.GetScheduler().GetUnresponsiveDuration() > Duration::zero()};
   std::vector<PeerReply> replies;
   if (store_fault_monitor_.NeedsProbes(state)) {

@@ -104,7 +104,7 @@ class Router {
   bool IsStoreFaultShared() const;
 
  private:
-  bool AcceptsRequests() const { return is_serving_() && !engine_.IsCutOffFromStore(); }
+  bool AcceptsRequests() const { return is_serving_() && !engine_.IsStoreUnreachable(); }
   bool IsStoreStable() const;  // See NodeLease.
   // Returns whether the store accepts no request of this node, it does not drain, and no peer is
   // known to have the store.

@@ -28,7 +28,7 @@ bool StoreFaultMonitor::IsLeaseAtRisk(const LocalState& state) const {
 }
 
 bool StoreFaultMonitor::NeedsProbes(const LocalState& state) const {
-  return state.is_cut_off || IsLeaseAtRisk(state);
+  return state.is_store_unreachable || IsLeaseAtRisk(state);
 }
 
 void StoreFaultMonitor::Update(const LocalState& state, std::span<const PeerReply> probe_replies,
@@ -39,7 +39,7 @@ void StoreFaultMonitor::Update(const LocalState& state, std::span<const PeerRepl
                                      std::ranges::any_of(probe_replies, has_fault));
   };
   const bool has_lost_store_alone =
-      state.is_cut_off && !is_shared(IsAcceptingReply, &PeerReply::is_stalled);
+      state.is_store_unreachable && !is_shared(IsAcceptingReply, &PeerReply::is_stalled);
   isolation_time_ =
       has_lost_store_alone ? std::min(isolation_time_, now + kIsolationDelay) : kNoDeadline;
   is_isolated_ = now >= isolation_time_;
@@ -51,7 +51,8 @@ void StoreFaultMonitor::Update(const LocalState& state, std::span<const PeerRepl
   is_fault_shared_ =
       has_served_since_pause_ && IsLeaseAtRisk(state) && is_shared(HasWorkingLease, HasUptime);
 
-  const bool is_in_outage = state.is_cut_off && state.is_store_unresponsive && !was_paused;
+  const bool is_in_outage =
+      state.is_store_unreachable && state.is_store_unresponsive && !was_paused;
   outage_duration_ = is_in_outage ? outage_duration_ + interval : Duration();
   is_outage_long_ = outage_duration_ >= kLongOutageDuration;
 }

@@ -19,7 +19,7 @@ class StoreFaultMonitor {
   struct LocalState {
     bool is_serving = true;
     bool is_lease_failing = false;       // See NodeLease::IsFailing.
-    bool is_cut_off = false;             // See Engine::IsCutOffFromStore.
+    bool is_store_unreachable = false;   // See Engine::IsStoreUnreachable.
     bool is_store_unresponsive = false;  // See FetchScheduler::GetUnresponsiveDuration.
   };
 

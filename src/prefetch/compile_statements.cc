@@ -16,7 +16,7 @@ bool IsSectionNeeded(const SectionInfo& section, ColumnRole role) {
   if (role == ColumnRole::kEmbeddedSeek) return false;
   if (role >= ColumnRole::kCondition) return true;
   return FetchPolicy(CostModel())
-      .IsWorthwhile({{.fetch = {1, section.size}}, {kUnlikelyProbability}});
+      .HasNetBenefit({{.fetch = {1, section.size}}, {kUnlikelyProbability}});
 }
 
 std::vector<SectionUse> FindSections(const ColumnUses& uses, PlannerConnection& connection,

@@ -141,8 +141,8 @@ class PlanningPrefetcher final : public Prefetcher {
     });
     return sections;
   }
-  bool AreSectionsWorthARound(std::span<const SectionInfo> sections,
-                              const Speculation& speculation) const;
+  bool ShouldFetchSections(std::span<const SectionInfo> sections,
+                           const Speculation& speculation) const;
   // Waits for the join index sections if they are in flight, or if they are worth a round.
   Pass PlanRound(std::span<const BoundStatement> statements, bool has_missed_page,
                  const FetchContext& context);
@@ -235,8 +235,8 @@ PlanOptions PlanningPrefetcher::GetPlanOptions() const {
 }
 
 // Sections that are not yet requested cost a round of their own, as one dependent hop does.
-bool PlanningPrefetcher::AreSectionsWorthARound(std::span<const SectionInfo> sections,
-                                                const Speculation& speculation) const {
+bool PlanningPrefetcher::ShouldFetchSections(std::span<const SectionInfo> sections,
+                                             const Speculation& speculation) const {
   if (speculation.further_round_count == 0) return false;
   uint64_t byte_count = 0;
   for (const SectionInfo& section : sections) {
@@ -301,7 +301,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   // The other parts of a section are needed only if the plan reads past the predicted one.
   for (const std::span<const SectionInfo> sections :
        {std::span(compiled.predicted_sections), std::span(compiled.sections)}) {
-    if (!AreSectionsWorthARound(sections, pass.speculation)) continue;
+    if (!ShouldFetchSections(sections, pass.speculation)) continue;
     const Future<Status> late_arrival = snapshot_->FetchSections(sections, section_context);
     if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kLarge, false, context);
     if (!WaitForArrival(late_arrival)) break;

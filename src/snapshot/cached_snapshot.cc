@@ -125,8 +125,8 @@ Status CachedSnapshot::LoadMoreParts(const FetchContext& context) {
   return buckets.any() ? LoadTableParts(buckets, context) : LoadBootParts(context);
 }
 
-void CachedSnapshot::Hydrate(bool is_transaction_end) {
-  stores_.frames->Hydrate({view_, stores_.sections, stores_.boot_parts}, is_transaction_end);
+void CachedSnapshot::StartHydration(bool is_transaction_end) {
+  stores_.frames->StartHydration({view_, stores_.sections, stores_.boot_parts}, is_transaction_end);
 }
 
 void CachedSnapshot::DecodePages(std::span<const PageNumber> page_numbers) {

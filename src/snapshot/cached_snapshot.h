@@ -43,7 +43,7 @@ class CachedSnapshot final : public Snapshot {
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override;
   FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override;
   uint64_t GetMaxPrefetchBytes() const override { return stores_.frames->GetMaxPrefetchBytes(); }
-  void Hydrate(bool is_transaction_end) override;
+  void StartHydration(bool is_transaction_end) override;
   uint64_t GetScatteredDecodeCount() const override {
     return stores_.frames->GetScatteredDecodeCount();
   }

@@ -44,7 +44,7 @@ void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
   cache_.InsertFrame(location, std::move(stored_bytes), retention);
 }
 
-void FrameStore::Hydrate(const HydrationSource& source, bool is_transaction_end) {
+void FrameStore::StartHydration(const HydrationSource& source, bool is_transaction_end) {
   if (is_transaction_end) hydrator_->RecordTransactionEnd();
   hydrator_->HydrateIfDue(source, scan_range_count_ > 0);
 }

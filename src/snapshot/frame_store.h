@@ -41,8 +41,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Future<Status> FetchFrames(const Content& content, std::span<const OrderedFrame> frames,
                              const FetchContext& context, bool is_last_round);
 
-  // See Snapshot::Hydrate.
-  void Hydrate(const HydrationSource& source, bool is_transaction_end);
+  // See Snapshot::StartHydration.
+  void StartHydration(const HydrationSource& source, bool is_transaction_end);
   Hydrator& GetHydrator() { return *hydrator_; }
   // See Snapshot::GetScatteredDecodeCount and Snapshot::DecodePages.
   uint64_t GetScatteredDecodeCount() const { return scattered_decode_count_; }

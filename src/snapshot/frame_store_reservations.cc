@@ -39,12 +39,12 @@ bool FrameStore::ReserveFrameMemory(std::span<const RangePointer> ranges) {
       byte_count += frame.location.length + kCacheEntryOverheadBytes;
     }
   }
-  const bool is_urgent = round->retention == RetentionClass::kData;
+  const bool is_high_priority = round->retention == RetentionClass::kData;
   ReservationQueue& queue =
       round->is_spill ? access_->cache->GetSpillSpace() : access_->cache->GetFrameMemory();
   const MutexLock lock(mutex_);
   round->frame_memory =
-      queue.Reserve(access_->database_name, byte_count, is_urgent,
+      queue.Reserve(access_->database_name, byte_count, is_high_priority,
                     [store = weak_from_this(), weak_round = std::weak_ptr(round)] {
                       const std::shared_ptr<FrameStore> self = store.lock();
                       if (const auto granted = weak_round.lock(); self && granted)

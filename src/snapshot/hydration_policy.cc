@@ -72,9 +72,9 @@ HydrationPolicy::Plan HydrationPolicy::ChooseRequests(
   const Duration round_time = model.EstimateRoundTime();
   Plan plan{.bytes_per_round = GetBytesPerRound(model)};
   const auto max_request_bytes =
-      std::min<uint64_t>(limits.request_bytes, (limits.is_urgent ? kTransferRoundFraction : 1) *
-                                                   ToSeconds(round_time) *
-                                                   model.GetInputs().connection_bytes_per_second);
+      std::min<uint64_t>(limits.request_bytes,
+                         (limits.is_high_priority ? kTransferRoundFraction : 1) *
+                             ToSeconds(round_time) * model.GetInputs().connection_bytes_per_second);
   const double max_bytes = GetCompletionBudget(model);
   uint64_t capacity_bytes = limits.database_bytes;
   double missing_bytes = 0;

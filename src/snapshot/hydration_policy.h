@@ -28,7 +28,7 @@ class HydrationPolicy {
   struct Limits {
     uint64_t database_bytes = 0;  // Only this many of the most valuable bytes are candidates.
     uint64_t request_bytes = 0;
-    bool is_urgent = true;  // Otherwise requests are fewer, and take longer.
+    bool is_high_priority = true;  // Otherwise requests are fewer, and take longer.
   };
 
   struct Plan {

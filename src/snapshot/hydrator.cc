@@ -41,7 +41,7 @@ void Hydrator::Stop() {
   access_.cache->ReleaseHydrationBytes(blocks_.UnpinReplies(kNoDeadline));
 }
 
-void Hydrator::RequestCopy(size_t stripe_count, Task on_request) {
+void Hydrator::RequestAttempt(size_t stripe_count, Task on_request) {
   if (!is_enabled_ || !access_.scheduler.AllowsOptionalWork()) return;
   runtime_.StartTimer(kCopyRequestDelay, [self = shared_from_this(), stripe_count,
                                           on_request = std::move(on_request)] {
@@ -184,7 +184,7 @@ bool Hydrator::RequestBlocks(const HydrationSource& source) {
       policy_.ChooseRequests(content, model,
                              {.database_bytes = max_bytes,
                               .request_bytes = access_.cache->GetOptions().memory_bytes / 8,
-                              .is_urgent = !is_too_large_},
+                              .is_high_priority = !is_too_large_},
                              is_missing);
   for (const ObjectRange& range : plan.requests) {
     const ObjectName name = *FindObjectName(content, range.object_id);

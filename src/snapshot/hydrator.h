@@ -29,9 +29,9 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
 
   // Requests the hydration copy, which needs no byte of the database. `on_request` is optional, and
   // runs on a timer thread if the requests are sent.
-  void RequestCopy(size_t stripe_count, Task on_request);
-  // Returns the CopyStripe::objects_checksum that RequestCopy found, and forgets it. It is zero for
-  // a missing or damaged copy.
+  void RequestAttempt(size_t stripe_count, Task on_request);
+  // Returns the CopyStripe::objects_checksum that RequestAttempt found, and forgets it. It is zero
+  // for a missing or damaged copy.
   std::optional<uint64_t> TakeCopyChecksum();
 
   // Reports that a statement waits for a frame of the object.

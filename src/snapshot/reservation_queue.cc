@@ -27,14 +27,14 @@ void ReservationQueue::Reservation::ReleaseBytes(uint64_t byte_count) {
 
 std::unique_ptr<ReservationQueue::Reservation> ReservationQueue::Reserve(const std::string& tenant,
                                                                          uint64_t byte_count,
-                                                                         bool is_urgent,
+                                                                         bool is_high_priority,
                                                                          Task on_granted) {
   auto reservation = std::make_unique<Reservation>(*this, byte_count);
   const MutexLock lock(mutex_);
   if (next_waiter_ == nullptr && FitsSharedBytes(byte_count)) {
     reservation->used_bytes_ = &shared_bytes_;
     shared_bytes_ += byte_count;
-  } else if (is_urgent && urgent_bytes_ + byte_count <= max_urgent_bytes_) {
+  } else if (is_high_priority && urgent_bytes_ + byte_count <= max_urgent_bytes_) {
     reservation->used_bytes_ = &urgent_bytes_;
     urgent_bytes_ += byte_count;
   } else {
@@ -47,11 +47,11 @@ std::unique_ptr<ReservationQueue::Reservation> ReservationQueue::Reserve(const s
   return reservation;
 }
 
-uint64_t ReservationQueue::GetAvailableBytes(bool is_urgent) const {
+uint64_t ReservationQueue::GetAvailableBytes(bool is_high_priority) const {
   const MutexLock lock(mutex_);
   const bool is_full = next_waiter_ != nullptr || shared_bytes_ > max_shared_bytes_;
   return std::max(is_full ? 0 : max_shared_bytes_ - shared_bytes_,
-                  is_urgent ? max_urgent_bytes_ - urgent_bytes_ : 0);
+                  is_high_priority ? max_urgent_bytes_ - urgent_bytes_ : 0);
 }
 
 bool ReservationQueue::HasWaiters() const {

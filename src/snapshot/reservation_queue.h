@@ -49,9 +49,9 @@ class ReservationQueue {
   // If the reservation is queued, `on_granted` runs as a timer once it is granted, possibly after
   // the reservation has been destroyed.
   std::unique_ptr<Reservation> Reserve(const std::string& tenant, uint64_t byte_count,
-                                       bool is_urgent, Task on_granted);
+                                       bool is_high_priority, Task on_granted);
   // Returns the size of the largest reservation that would be granted at once.
-  uint64_t GetAvailableBytes(bool is_urgent) const;
+  uint64_t GetAvailableBytes(bool is_high_priority) const;
   bool HasWaiters() const;
   // Returns whether tenants other than `tenant` have a backlog.
   bool HasOtherWaiters(const std::string& tenant) const;

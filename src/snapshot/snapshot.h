@@ -47,7 +47,7 @@ class Snapshot {
   virtual uint64_t GetMaxPrefetchBytes() const = 0;
   // Starts to fetch the rest of the database if that is worth its cost. Call it after a statement's
   // own requests are sent, and at the end of each transaction. Does not wait for the store.
-  virtual void Hydrate(bool /*is_transaction_end*/) {}
+  virtual void StartHydration(bool /*is_transaction_end*/) {}
   // Returns how many hydrated frames were first read outside a scan while a CPU was idle.
   virtual uint64_t GetScatteredDecodeCount() const { return 0; }
   // Decompresses the hydrated ones of the pages on idle CPUs, in that order. Does not block.

@@ -52,7 +52,7 @@ class CachingSnapshotLoader final : public SnapshotLoader,
         }
       };
     }
-    stores_.frames->GetHydrator().RequestCopy(hint.copy_stripe_count, std::move(read_parts));
+    stores_.frames->GetHydrator().RequestAttempt(hint.copy_stripe_count, std::move(read_parts));
   }
 
   void ExtendColdLoad(const ColdStartHint& hint, const FetchContext& context) override {

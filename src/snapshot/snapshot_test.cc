@@ -200,7 +200,7 @@ bool WaitUntil(const std::function<bool()>& is_true) {
 TEST_F(SnapshotTest, WorkersDecodeScatteredHydratedPages) {
   if (GetSystemRuntime().GetIdleCpuCount() == 0) GTEST_SKIP() << "a worker needs a second CPU";
   const auto snapshot = Wake();
-  snapshot->Hydrate(false);
+  snapshot->StartHydration(false);
   const uint64_t frame_bytes = GetObjectFrameBytes(snapshot->GetContent().objects(0));
   ASSERT_TRUE(WaitUntil([&] { return cache_->GetStats().hydrated_bytes == frame_bytes; }));
   store_.ResetCounters();
@@ -225,7 +225,7 @@ TEST_F(SnapshotTest, WorkersDecodeHydratedFramesAheadOfAScanUpToADamagedOne) {
   std::string object(store_.GetObject(key).value_or(Bytes()).view());
   object[damaged.offset + 50] ^= 1;
   store_.PutObject(key, object);
-  snapshot->Hydrate(false);
+  snapshot->StartHydration(false);
   const uint64_t frame_bytes = GetObjectFrameBytes(snapshot->GetContent().objects(0));
   ASSERT_TRUE(WaitUntil([&] { return cache_->GetStats().hydrated_bytes == frame_bytes; }));
   object[damaged.offset + 50] ^= 1;

@@ -89,7 +89,7 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
 }
 
 // FTS4 compares its index with external content, although an application can index only some rows.
-std::set<std::string> ListHarmlessCheckMessages(PageSource& pages) {
+std::set<std::string> ListIgnoredCheckMessages(PageSource& pages) {
   const Result<DatabaseHeader> header = ReadDatabaseHeader(pages);
   if (!header.ok()) return {};
   const Result<std::vector<SchemaEntry>> schema = ReadSchema(pages, *header);
@@ -109,7 +109,7 @@ std::set<std::string> ListHarmlessCheckMessages(PageSource& pages) {
 
 // Returns the first message of PRAGMA quick_check that shows damage.
 Result<std::optional<std::string>> RunQuickCheck(PageSource& pages) {
-  const std::set<std::string> harmless_messages = ListHarmlessCheckMessages(pages);
+  const std::set<std::string> harmless_messages = ListIgnoredCheckMessages(pages);
   ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(pages));
   sqlite3_stmt* statement = nullptr;
   int code = sqlite3_prepare_v2(connection.get(), "PRAGMA quick_check", -1, &statement, nullptr);

@@ -10,7 +10,7 @@ namespace {
 
 // Settings files, and the programs that read them, can leave a comment, quotes, a carriage return
 // or spaces in a value. Those are valid in a key or path, so they would select an empty store.
-Result<std::string> RefuseStrayText(const std::string& url) {
+Result<std::string> ValidateStoreUrl(const std::string& url) {
   const auto make_error = [](std::string_view problem) {
     // The URL is not repeated, because a user may have put a secret key into it.
     return MakeError(StatusCode::kInvalidArgument,
@@ -48,8 +48,8 @@ StoreOptions GetUnpooledStoreOptions() {
 }
 
 Result<std::string> ResolveStoreUrl(const std::string& url) {
-  if (!url.empty()) return RefuseStrayText(url);
-  if (const char* variable = std::getenv("COLDPAGE_STORE")) return RefuseStrayText(variable);
+  if (!url.empty()) return ValidateStoreUrl(url);
+  if (const char* variable = std::getenv("COLDPAGE_STORE")) return ValidateStoreUrl(variable);
   // The XDG specification ignores relative paths.
   if (const std::string path = GetProcessVariable("XDG_DATA_HOME"); path.starts_with('/')) {
     return fmt::format("file://{}/coldpage/store", path);

@@ -252,7 +252,7 @@ class SqliteConnection final : public Connection {
   const ConnectionOptions options_;
   SqliteHandle handle_;
   DatabaseFile& file_;  // Owned by `handle_`.
-  Session& session_;
+  TransactionManager& session_;
   std::optional<SchemaVersion> last_version_;  // Of the last call of RefreshSchema.
   SchemaVersion first_version_;
   bool needs_refresh_ = false;

@@ -50,7 +50,7 @@ struct RequestOptions {
   Duration upgrade_lock_timeout{0};
   // Optional. Called often while BeginRequest checks or rebuilds indexes. An error stops that work.
   std::function<Status()> check_index_progress;
-  WriterSession writer;
+  WriterContext writer;
 };
 
 }  // namespace coldpage

@@ -8,7 +8,7 @@
 #include "vfs/files/write_buffer.h"
 #include "vfs/host_connection.h"
 #include "vfs/index_guard.h"
-#include "vfs/session.h"
+#include "vfs/transaction_manager.h"
 
 namespace coldpage {
 
@@ -49,14 +49,14 @@ class DatabaseFile : public File {
   // The journal must not outlive this file.
   std::unique_ptr<File> CreateJournal();
 
-  Session& GetSession() { return session_; }
+  TransactionManager& GetSession() { return session_; }
   IndexGuard& GetIndexGuard() { return index_guard_; }
   const std::shared_ptr<TemporarySpace>& GetTemporarySpace() const { return temporary_space_; }
   // Whether the next transaction that a statement starts takes the writer lock before it reads.
   void SetTakesWriterLock(bool takes_writer_lock) { takes_writer_lock_ = takes_writer_lock; }
   // Refuses writes, also those that a read-only statement makes internally.
   void SetReadOnly(bool is_read_only) { is_read_only_ = is_read_only; }
-  // As Session::EndRequest. After an error, SQLite's caches are invalidated.
+  // As TransactionManager::EndRequest. After an error, SQLite's caches are invalidated.
   Status EndRequest();
   // Returns an upper bound of the growth of SQLite's page cache since ResetTransferredBytes.
   uint64_t GetTransferredBytes() const { return transferred_bytes_; }
@@ -81,7 +81,7 @@ class DatabaseFile : public File {
   // Returns false if the transaction can have read a commit that is not yet saved.
   virtual bool HasPublishedBase() const { return false; }
 
-  // As in Session.
+  // As in TransactionManager.
   virtual Status BeginWrite(Duration lock_timeout) { return session_.BeginWrite(lock_timeout); }
   virtual Status UpgradeToWrite() {
     return session_.UpgradeToWrite(session_.GetUpgradeLockTimeout());
@@ -120,7 +120,7 @@ class DatabaseFile : public File {
   const Duration writer_lock_timeout_;
   const std::shared_ptr<TemporarySpace> temporary_space_;
   HostConnection host_;
-  Session session_;
+  TransactionManager session_;
   CacheInvalidator invalidator_;
   IndexGuard index_guard_;
   PragmaFilter pragma_filter_;

@@ -18,7 +18,7 @@ namespace {
 // The version of a session's transaction, with the read-ahead of its prefetcher. Not thread-safe.
 class SessionPageSource final : public PageSource {
  public:
-  SessionPageSource(Session& session, IndexGuard::ProgressCheck check_progress)
+  SessionPageSource(TransactionManager& session, IndexGuard::ProgressCheck check_progress)
       : session_(session),
         check_progress_(std::move(check_progress)),
         pages_(CreatePageSource(session.GetVersion().snapshot, {})) {}
@@ -36,7 +36,7 @@ class SessionPageSource final : public PageSource {
   }
 
  private:
-  Session& session_;
+  TransactionManager& session_;
   const IndexGuard::ProgressCheck check_progress_;
   const std::unique_ptr<PageSource> pages_;
 };
@@ -77,7 +77,7 @@ SqlToken GetRunningKeyword(sqlite3* connection) {
 
 // Returns whether the running statement is a REINDEX or DROP that uses no index entry. With foreign
 // keys, the DROP of a parent table first deletes its rows, which can also change its child tables.
-Result<bool> IgnoresIndexEntries(Session& session, sqlite3* connection) {
+Result<bool> IgnoresIndexEntries(TransactionManager& session, sqlite3* connection) {
   sqlite3_stmt* statement = FindRunningStatement(connection);
   if (statement == nullptr) return false;
   SqlTokenizer statement_tokenizer(sqlite3_sql(statement));
@@ -112,7 +112,8 @@ bool HasLockedOtherDatabase(sqlite3* connection, bool trusts_temporary_tables) {
   return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
 }
 
-Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session& session,
+Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection,
+                                                    TransactionManager& session,
                                                     std::span<const IndexMismatch> indexes,
                                                     IndexGuard::ProgressCheck check_progress) {
   constexpr int kProgressInstructionCount = 10'000;
@@ -130,7 +131,7 @@ Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session
 
 }  // namespace
 
-Status IndexGuard::SelectVersion(Session& session) {
+Status IndexGuard::SelectVersion(TransactionManager& session) {
   const DatabaseVersion& version = session.GetVersion();
   if (state_id_ == version.state_id && lineage_id_ == version.lineage_id) return {};
   state_id_.reset();
@@ -153,7 +154,7 @@ Status IndexGuard::SelectVersion(Session& session) {
 }
 
 // A host can replace a function at any time between two statements.
-Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
+Status IndexGuard::UpdateOwnVersion(TransactionManager& session, sqlite3* connection) {
   if (indexes_.empty() || GetHost(connection) == nullptr) return {};
   const std::unique_ptr<PageSource> pages = CreatePageSource(session.GetVersion().snapshot, {});
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection));
@@ -187,12 +188,14 @@ bool IndexGuard::IsVerified() const {
          (mismatches_ && mismatches_->empty());
 }
 
-Result<const IndexGuard::IndexesByRootPage*> IndexGuard::FindUnverifiedIndexes(Session& session) {
+Result<const IndexGuard::IndexesByRootPage*> IndexGuard::FindUnverifiedIndexes(
+    TransactionManager& session) {
   RETURN_IF_ERROR(SelectVersion(session));
   return IsVerified() ? nullptr : &std::as_const(indexes_);
 }
 
-Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, sqlite3* connection,
+Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(TransactionManager& session,
+                                                              sqlite3* connection,
                                                               const ProgressCheck& check_progress) {
   RETURN_IF_ERROR(SelectVersion(session));
   if (IsVerified()) return std::vector<IndexMismatch>();
@@ -204,7 +207,7 @@ Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, 
   return *mismatches_;
 }
 
-Result<std::vector<IndexMismatch>> IndexGuard::ListRepairs(Session& session,
+Result<std::vector<IndexMismatch>> IndexGuard::ListRepairs(TransactionManager& session,
                                                            const ProgressCheck& check_progress) {
   ASSIGN_OR_RETURN(auto repairs, ListMismatches(session, nullptr, check_progress));
   std::erase_if(repairs, std::mem_fn(&IndexMismatch::needs_application));
@@ -233,7 +236,7 @@ Status IndexGuard::MakeMismatchError(const IndexMismatch& index) const {
                    "{}, and its rebuild failed: {}", cause, repair_error_.message());
 }
 
-Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t offset) {
+Status IndexGuard::CheckRead(TransactionManager& session, sqlite3* connection, uint64_t offset) {
   RETURN_IF_ERROR(SelectVersion(session));
   if (indexes_.empty()) return {};
   const auto page_number = static_cast<PageNumber>(offset / session.GetPageSize() + 1);
@@ -262,7 +265,7 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
 }
 
 Result<std::vector<ComputedIndex>> IndexGuard::ListUnprovenIndexes(
-    Session& session, sqlite3* connection, PageChanges& changes,
+    TransactionManager& session, sqlite3* connection, PageChanges& changes,
     std::span<const ComputedIndex> indexes) {
   if (indexes_.empty()) return std::vector(indexes.begin(), indexes.end());
   const std::unique_ptr<PageSource> base = CreatePageSource(session.GetVersion().snapshot, {});
@@ -273,7 +276,7 @@ Result<std::vector<ComputedIndex>> IndexGuard::ListUnprovenIndexes(
       {.host = has_replaced_function ? connection : nullptr, .hashes_stored_inputs = has_repairs_});
 }
 
-Status IndexGuard::CheckStoredColumnIndexes(Session& session, sqlite3* connection,
+Status IndexGuard::CheckStoredColumnIndexes(TransactionManager& session, sqlite3* connection,
                                             PageChanges& changes,
                                             std::vector<ComputedIndex> indexes) {
   std::erase_if(indexes, std::not_fn(&ComputedIndex::uses_stored_column));
@@ -292,7 +295,7 @@ Status IndexGuard::CheckStoredColumnIndexes(Session& session, sqlite3* connectio
 
 // INSERT ... SELECT * copies the index entries of another database without computing them. A VFS
 // cannot tell whether a locked database was read, and BEGIN IMMEDIATE locks all of them.
-Result<bool> IndexGuard::MayHaveCopiedEntries(Session& session, sqlite3* connection,
+Result<bool> IndexGuard::MayHaveCopiedEntries(TransactionManager& session, sqlite3* connection,
                                               PageChanges& changes,
                                               std::vector<ComputedIndex> indexes) {
   // If the source's partial index is empty, the copy adds rows without opening the destination's.
@@ -316,8 +319,8 @@ uint32_t IndexGuard::ChooseIndexVersion(bool has_schema_changed) const {
   return is_unaffected ? index_version_ : GetUnknownVersion();
 }
 
-Status IndexGuard::UpdateHeader(Session& session, const CommitSchemas& schemas, sqlite3* connection,
-                                WriteBuffer& changes) {
+Status IndexGuard::UpdateHeader(TransactionManager& session, const CommitSchemas& schemas,
+                                sqlite3* connection, WriteBuffer& changes) {
   if (changes.GetPageCount() == 0) return {};
   RETURN_IF_ERROR(SelectVersion(session));
   std::string header(kDatabaseHeaderSize, '\0');
@@ -359,13 +362,15 @@ Status IndexGuard::UpdateHeader(Session& session, const CommitSchemas& schemas, 
   return changes.Write(kIndexVersionFieldOffset, field);
 }
 
-Status IndexGuard::CreateOverlay(Session& session, const std::shared_ptr<TemporarySpace>& space,
+Status IndexGuard::CreateOverlay(TransactionManager& session,
+                                 const std::shared_ptr<TemporarySpace>& space,
                                  const ProgressCheck& check_progress) {
   if (overlay_ && overlay_state_id_ == session.GetVersion().state_id) return {};
   ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, check_progress));
   if (repairs.empty()) return {};
-  auto overlay = std::make_shared<WriteBuffer>(session.GetPageSize(), session.GetFileSize(),
-                                               std::bind_front(&Session::Read, &session), space);
+  auto overlay =
+      std::make_shared<WriteBuffer>(session.GetPageSize(), session.GetFileSize(),
+                                    std::bind_front(&TransactionManager::Read, &session), space);
   RETURN_IF_ERROR(WriteIndexOverlay(*overlay, space, [&](sqlite3* connection) -> Status {
     ASSIGN_OR_RETURN(const IndexRebuildResult result,
                      RebuildWithProgressCheck(connection, session, repairs, check_progress));
@@ -389,7 +394,7 @@ Status IndexGuard::CheckWrite() {
           "the transaction has read an index that was rebuilt only for reads; run it again"};
 }
 
-Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection,
+Status IndexGuard::RepairIndexes(TransactionManager& session, sqlite3* connection,
                                  const ProgressCheck& check_progress) {
   constexpr size_t kUserVersionOffset = 60;
   ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection, check_progress));

@@ -9,7 +9,7 @@
 #include "sqlite_compat/index_version.h"
 #include "util/sqlite_api.h"
 #include "vfs/files/write_buffer.h"
-#include "vfs/session.h"
+#include "vfs/transaction_manager.h"
 
 namespace coldpage {
 
@@ -37,22 +37,23 @@ class IndexGuard {
   void DiscardCachedState();
 
   // Called before `connection` reads the page at `offset`.
-  Status CheckRead(Session& session, sqlite3* connection, uint64_t offset);
+  Status CheckRead(TransactionManager& session, sqlite3* connection, uint64_t offset);
   // Stores the index version in `changes`, or refuses the commit. Requires WriteBuffer::Finish.
-  Status UpdateHeader(Session& session, const CommitSchemas& schemas, sqlite3* connection,
-                      WriteBuffer& changes);
+  Status UpdateHeader(TransactionManager& session, const CommitSchemas& schemas,
+                      sqlite3* connection, WriteBuffer& changes);
   // Returns whether SQLite must discard its page cache, which has an unchecked root page or those
   // of the overlay. It needs no transaction.
   bool TakeUncheckedPageFlag() { return std::exchange(has_unchecked_page_, false); }
 
   // Reads only the header and the schema. The result is null if no index is unverified, and is
   // valid until the next call.
-  Result<const IndexesByRootPage*> FindUnverifiedIndexes(Session& session);
+  Result<const IndexesByRootPage*> FindUnverifiedIndexes(TransactionManager& session);
   // Scans the unverified indexes and their tables, once for each version of the database.
-  Result<std::vector<IndexMismatch>> ListMismatches(Session& session, sqlite3* connection,
+  Result<std::vector<IndexMismatch>> ListMismatches(TransactionManager& session,
+                                                    sqlite3* connection,
                                                     const ProgressCheck& check_progress = {});
   // Returns the mismatches that RepairIndexes would remove.
-  Result<std::vector<IndexMismatch>> ListRepairs(Session& session,
+  Result<std::vector<IndexMismatch>> ListRepairs(TransactionManager& session,
                                                  const ProgressCheck& check_progress = {});
   // Returns whether the header of the last transaction names a SQLite version.
   bool HasIndexVersion() const { return (index_version_ & ~kReplacedFunctionMask) != 0; }
@@ -65,9 +66,10 @@ class IndexGuard {
 
   // Rebuilds the mismatched indexes in the write transaction of `connection`, and commits it. With
   // no mismatch, it commits only the index version. After an error, close `connection`.
-  Status RepairIndexes(Session& session, sqlite3* connection, const ProgressCheck& check_progress);
+  Status RepairIndexes(TransactionManager& session, sqlite3* connection,
+                       const ProgressCheck& check_progress);
   // Rebuilds them in an overlay, unless this version has one. `session` must outlive it.
-  Status CreateOverlay(Session& session, const std::shared_ptr<TemporarySpace>& space,
+  Status CreateOverlay(TransactionManager& session, const std::shared_ptr<TemporarySpace>& space,
                        const ProgressCheck& check_progress);
   // Called when SQLite begins a transaction. Returns whether it must discard its page cache.
   bool SelectOverlay(const DatabaseVersion& version);
@@ -82,28 +84,28 @@ class IndexGuard {
   bool HasRepairError() const { return !repair_error_.ok(); }
 
  private:
-  Status SelectVersion(Session& session);
+  Status SelectVersion(TransactionManager& session);
   std::vector<ComputedIndex> ListIndexes() const;
   // Returns an index version that names no SQLite, but still records a replaced function.
   uint32_t GetUnknownVersion() const {
     return (index_version_ | own_version_) & kReplacedFunctionMask;
   }
-  Status UpdateOwnVersion(Session& session, sqlite3* connection);
+  Status UpdateOwnVersion(TransactionManager& session, sqlite3* connection);
   // Nodes and the CLI have the same functions on every connection.
   sqlite3* GetHost(sqlite3* connection) const { return has_repairs_ ? nullptr : connection; }
   Status MakeMismatchError(const IndexMismatch& index) const;
   // Returns the index version for a commit that has copied no index entries.
   uint32_t ChooseIndexVersion(bool has_schema_changed) const;
   // These take the computed indexes of `changes`.
-  Result<std::vector<ComputedIndex>> ListUnprovenIndexes(Session& session, sqlite3* connection,
-                                                         PageChanges& changes,
+  Result<std::vector<ComputedIndex>> ListUnprovenIndexes(TransactionManager& session,
+                                                         sqlite3* connection, PageChanges& changes,
                                                          std::span<const ComputedIndex> indexes);
   // Fails if `changes` makes an index differ from the STORED columns that it reads.
-  Status CheckStoredColumnIndexes(Session& session, sqlite3* connection, PageChanges& changes,
-                                  std::vector<ComputedIndex> indexes);
+  Status CheckStoredColumnIndexes(TransactionManager& session, sqlite3* connection,
+                                  PageChanges& changes, std::vector<ComputedIndex> indexes);
   // Returns whether `changes` can have index entries that this connection does not compute.
-  Result<bool> MayHaveCopiedEntries(Session& session, sqlite3* connection, PageChanges& changes,
-                                    std::vector<ComputedIndex> indexes);
+  Result<bool> MayHaveCopiedEntries(TransactionManager& session, sqlite3* connection,
+                                    PageChanges& changes, std::vector<ComputedIndex> indexes);
 
   std::optional<uint64_t> state_id_;
   uint64_t lineage_id_ = 0;

@@ -1,7 +1,7 @@
 // An owner releases a database while it has running requests.
 
 #include "tests/support/engine_fixture.h"
-#include "vfs/session.h"
+#include "vfs/transaction_manager.h"
 
 namespace coldpage {
 namespace {
@@ -18,7 +18,7 @@ class ReleaseTest : public EngineFixture {
     initial_epoch_ = GetManifest().epoch();
   }
 
-  static Status IncrementCounter(Session& session) {
+  static Status IncrementCounter(TransactionManager& session) {
     RETURN_IF_ERROR(session.BeginWrite(20s));
     Snapshot& base = *session.GetVersion().snapshot;
     ASSIGN_OR_RETURN(const uint64_t counter, ReadCounter(base));
@@ -29,8 +29,8 @@ class ReleaseTest : public EngineFixture {
   // Runs one restartable request of `commit_count` transactions, which stops at its first error.
   Future<RequestResult> StartRequest(const TestProcess& node, int commit_count) {
     return StartTask([&node, commit_count] {
-      Session session(*node.engine, node.Open(), {.prefetch = {.mode = PrefetchMode::kOff}},
-                      nullptr);
+      TransactionManager session(*node.engine, node.Open(),
+                                 {.prefetch = {.mode = PrefetchMode::kOff}}, nullptr);
       Status status = session.BeginRequest({.is_restartable = true});
       for (int index = 0; index < commit_count && status.ok(); ++index) {
         status = IncrementCounter(session);

@@ -16,7 +16,8 @@ void SetTextResult(sqlite3_context* context, const std::string& text) {
 }
 
 // Sets an error and returns null unless the optional argument names a Coldpage database.
-Session* FindSession(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+TransactionManager* FindSession(sqlite3_context* context, int argument_count,
+                                sqlite3_value** arguments) {
   const char* schema_name = argument_count == 0
                                 ? "main"
                                 : reinterpret_cast<const char*>(sqlite3_value_text(arguments[0]));
@@ -36,29 +37,30 @@ Session* FindSession(sqlite3_context* context, int argument_count, sqlite3_value
 }
 
 // As FindSession. A commit gets its version when it is saved, so this waits for deferred ones.
-Session* FindVersionedSession(sqlite3_context* context, int argument_count,
-                              sqlite3_value** arguments) {
-  Session* session = FindSession(context, argument_count, arguments);
+TransactionManager* FindVersionedSession(sqlite3_context* context, int argument_count,
+                                         sqlite3_value** arguments) {
+  TransactionManager* session = FindSession(context, argument_count, arguments);
   // After an error, EndRequest fails, and the result is discarded.
   if (session != nullptr) std::ignore = session->WaitForDeferredCommits();
   return session;
 }
 
 void ReturnVersion(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
-  if (const Session* session = FindVersionedSession(context, argument_count, arguments)) {
+  if (const TransactionManager* session =
+          FindVersionedSession(context, argument_count, arguments)) {
     sqlite3_result_int64(context, static_cast<sqlite3_int64>(session->GetVersionNumber()));
   }
 }
 
 void ReturnVersionTime(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
-  const Session* session = FindVersionedSession(context, argument_count, arguments);
+  const TransactionManager* session = FindVersionedSession(context, argument_count, arguments);
   if (session != nullptr && session->GetVersionNumber() != 0) {
     SetTextResult(context, FormatWallTime(session->GetVersionTime()));
   }
 }
 
 void ReturnStats(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
-  Session* session = FindSession(context, argument_count, arguments);
+  TransactionManager* session = FindSession(context, argument_count, arguments);
   if (session == nullptr) return;
   const FetchStats fetch = session->GetEngine().GetScheduler().GetStats();
   const EngineStats engine = session->GetEngine().GetStats();

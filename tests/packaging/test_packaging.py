@@ -18,7 +18,7 @@ from support.programs import Programs, create_sqlite_file
 PACKAGING_DIRECTORY = Path(__file__).resolve().parents[2] / "packaging"
 
 
-def run_quietly(*arguments: str | Path) -> str:
+def capture_output(*arguments: str | Path) -> str:
     completed = subprocess.run(arguments, capture_output=True, text=True)
     assert completed.returncode == 0, completed.stdout + completed.stderr
     return completed.stdout
@@ -29,7 +29,7 @@ def prefix(build_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatc
     """The result of `make install`, in a directory whose name has a space."""
     monkeypatch.chdir(tmp_path)
     directory = tmp_path / "installed tree"
-    run_quietly("cmake", "--install", build_directory, "--prefix", directory, "--strip")
+    capture_output("cmake", "--install", build_directory, "--prefix", directory, "--strip")
     return directory
 
 
@@ -64,9 +64,9 @@ def test_installed_tree_does_main_job(prefix: Path, store_environment: dict[str,
 
 
 def test_examples_build_with_find_package(prefix: Path, store_url: str, tmp_path: Path) -> None:
-    run_quietly("cmake", "-S", prefix / "share/doc/coldpage/examples/embedding", "-B", "examples",
+    capture_output("cmake", "-S", prefix / "share/doc/coldpage/examples/embedding", "-B", "examples",
                 "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
-    run_quietly("cmake", "--build", "examples")
+    capture_output("cmake", "--build", "examples")
     programs = Programs(prefix, {"COLDPAGE_STORE": store_url})
     outputs = [programs.run_process([tmp_path / "examples" / name, "tenant"]).stdout
                for name in ("notes_c", "notes_cpp")]
@@ -75,11 +75,11 @@ def test_examples_build_with_find_package(prefix: Path, store_url: str, tmp_path
 
 def test_debian_package_does_main_job(build_directory: Path, store_environment: dict[str, str],
                                       tmp_path: Path) -> None:
-    run_quietly("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", tmp_path)
+    capture_output("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", tmp_path)
     package_path, = tmp_path.glob("coldpage_*.deb")
-    dependencies = run_quietly("dpkg-deb", "--field", package_path, "Depends")
+    dependencies = capture_output("dpkg-deb", "--field", package_path, "Depends")
     assert "libsqlite3-0" not in dependencies and "libcurl4" in dependencies
-    run_quietly("dpkg-deb", "--extract", package_path, tmp_path / "root")
+    capture_output("dpkg-deb", "--extract", package_path, tmp_path / "root")
     check_main_job(tmp_path / "root" / "usr", store_environment, tmp_path)
 
 

@@ -9,15 +9,15 @@ const FetchLoad kRangeLoad{.fetch = {4, 4 * kMiB}};
 
 TEST(FetchPolicyTest, ComparesCostWithProbableRounds) {
   const FetchPolicy policy{CostModel()};
-  EXPECT_TRUE(policy.IsWorthwhile({kRangeLoad, {.probability = 1}}));
-  EXPECT_FALSE(policy.IsWorthwhile({kRangeLoad, {.probability = 0.01}}));
-  EXPECT_TRUE(policy.IsWorthwhile({kRangeLoad, {.probability = 0.01, .saved_round_count = 100}}));
+  EXPECT_TRUE(policy.HasNetBenefit({kRangeLoad, {.probability = 1}}));
+  EXPECT_FALSE(policy.HasNetBenefit({kRangeLoad, {.probability = 0.01}}));
+  EXPECT_TRUE(policy.HasNetBenefit({kRangeLoad, {.probability = 0.01, .saved_round_count = 100}}));
 }
 
 TEST(FetchPolicyTest, RefusesAResidentRangeThatTakesLongerToListThanARound) {
   const FetchPolicy policy{CostModel()};
-  EXPECT_TRUE(policy.IsWorthwhile({.load = {.step_count = 1e5}}));
-  EXPECT_FALSE(policy.IsWorthwhile({.load = {.step_count = 1e7}}));
+  EXPECT_TRUE(policy.HasNetBenefit({.load = {.step_count = 1e5}}));
+  EXPECT_FALSE(policy.HasNetBenefit({.load = {.step_count = 1e7}}));
 }
 
 TEST(FetchPolicyTest, CandidatesShareOneBudget) {

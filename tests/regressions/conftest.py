@@ -10,7 +10,7 @@ DIRECTORY = Path(__file__).resolve().parent
 
 def read_expected_failures() -> dict[str, bool]:
     """Returns, by test name, whether the failure is deterministic."""
-    source = "".join(path.read_text() for path in DIRECTORY.glob("test_*.py"))
+    source = "".join(path.read_text() for path in DIRECTORY.glob("*/test_*.py"))
     is_strict_by_name = {}
     for line in (DIRECTORY / "expected_failures.txt").read_text().splitlines():
         if line and not line.startswith("#"):
@@ -25,6 +25,6 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     is_strict_by_name = read_expected_failures()
     for item in items:
         for name in {item.name, item.name.partition("[")[0]} & is_strict_by_name.keys():
-            if item.path.parent == DIRECTORY:
+            if item.path.is_relative_to(DIRECTORY):
                 item.add_marker(pytest.mark.xfail(reason="open bug", raises=AssertionError,
                                                   strict=is_strict_by_name[name]))

@@ -16,7 +16,7 @@ class Backups::DestinationConnection final : public ObjectStore {
       : backups_(backups), process_(process), is_forced_(is_forced) {}
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
-    World& world = backups_.environment_;
+    SimulationState& world = backups_.environment_;
     Random& random = world.random;
     const StoreRequestId id = ++last_request_id_;
     callbacks_->emplace(id, std::move(callback));

@@ -15,7 +15,7 @@ namespace coldpage::simulator {
 
 class Backups {
  public:
-  Backups(World& world, Cluster& cluster) : environment_(world), cluster_(cluster) {}
+  Backups(SimulationState& world, Cluster& cluster) : environment_(world), cluster_(cluster) {}
 
   // Starts operations in the background while the schedule has faults.
   void StartOperations();
@@ -41,7 +41,7 @@ class Backups {
   void CheckManifestWrite(Copy& copy, Manifest next, bool is_forced) const;
   void CheckObjects(const Manifest& manifest);
 
-  World& environment_;
+  SimulationState& environment_;
   Cluster& cluster_;
   Random& random_ = environment_.random;
   MemoryStore bucket_{environment_.runtime};

@@ -7,7 +7,7 @@ namespace coldpage::simulator {
 // Operations of one process on one database. Each blocks, and checks its result against the model.
 class Client {
  public:
-  Client(World& world, Cluster& cluster, Process& process, DatabaseModel& model)
+  Client(SimulationState& world, Cluster& cluster, Process& process, DatabaseModel& model)
       : environment_(world), cluster_(cluster), process_(process), model_(model) {}
 
   using Operation = Status (Client::*)();
@@ -74,7 +74,7 @@ class Client {
   void StartLeaseReads();
   void CheckLeaseHasEnded(uint64_t incarnation);
 
-  World& environment_;
+  SimulationState& environment_;
   Cluster& cluster_;
   Process& process_;
   DatabaseModel& model_;

@@ -26,7 +26,7 @@ Status Client::CheckBeginStatus(Status status, ChangeCount min_count) const {
 }
 
 Status Client::CheckVersion(const DatabaseVersion& version, ChangeCount min_count) {
-  version.snapshot->Hydrate(environment_.random.DrawChance(0.5));
+  version.snapshot->StartHydration(environment_.random.DrawChance(0.5));
   DelayByChance();
   ASSIGN_OR_RETURN(const StateId state, environment_.states.ReadAllPages(*version.snapshot));
   if (process_.IsCrashed()) return {};

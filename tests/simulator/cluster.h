@@ -14,7 +14,8 @@ class Cluster {
   // Can change the options with which the host's process starts.
   using ServerFactory = std::function<Process::Server(size_t host_index, EngineOptions& options)>;
 
-  explicit Cluster(World& world) : environment_(world), hosts_(world.config.process_kinds.size()) {}
+  explicit Cluster(SimulationState& world)
+      : environment_(world), hosts_(world.config.process_kinds.size()) {}
 
   size_t GetHostCount() const { return hosts_.size(); }
   // Returns the process that was started last on the host.
@@ -41,7 +42,7 @@ class Cluster {
   Status RequestRelease(Process& sender, size_t host_index, const std::string& database_name,
                         ReleaseCondition condition, Duration timeout);
 
-  World& environment_;
+  SimulationState& environment_;
   std::function<void(Process&)> inject_fault_;
   ServerFactory create_server_;
   std::optional<TemporaryDirectory> cache_root_;

@@ -14,7 +14,7 @@ PartitionKind DrawPartitionKind(Random& random) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(World& world, Cluster& cluster)
+FaultInjector::FaultInjector(SimulationState& world, Cluster& cluster)
     : environment_(world), cluster_(cluster) {
   cluster.SetProcessFaultHook([this](Process& process) { InjectFault(process); });
 }

@@ -7,7 +7,7 @@ namespace coldpage::simulator {
 // The faults of whole processes. No function blocks.
 class FaultInjector {
  public:
-  FaultInjector(World& world, Cluster& cluster);
+  FaultInjector(SimulationState& world, Cluster& cluster);
 
   // Enables the faults of the store and scheduler, and schedules those of processes.
   void StartFaults();
@@ -24,7 +24,7 @@ class FaultInjector {
   void ScheduleRestart(size_t host_index, Duration delay);
   void DamageHint(bool is_copy);
 
-  World& environment_;
+  SimulationState& environment_;
   Cluster& cluster_;
 };
 

@@ -10,7 +10,8 @@ namespace {
 
 constexpr int kMaxCleanupRunCount = 3;
 
-void CommitWithRetries(World& world, Cluster& cluster, Process& process, DatabaseModel& model) {
+void CommitWithRetries(SimulationState& world, Cluster& cluster, Process& process,
+                       DatabaseModel& model) {
   const TimePoint deadline = world.runtime.GetTime() + kProgressTimeout;
   for (;;) {
     const Status status = RunInProcess(world, process, [&] {
@@ -34,7 +35,7 @@ void CommitWithRetries(World& world, Cluster& cluster, Process& process, Databas
   }
 }
 
-Status CheckCleanup(World& world, Client& client, const DatabaseModel& model) {
+Status CheckCleanup(SimulationState& world, Client& client, const DatabaseModel& model) {
   for (int run_count = 1;; ++run_count) {
     RETURN_IF_ERROR(client.CollectGarbage());
     const std::vector<std::string> keys = world.checker.ListUnreferencedKeys(model.GetName());
@@ -52,7 +53,7 @@ bool HasPreloadFile(Process& process, const std::string& database_name) {
 }
 
 // Deletes the database if a node has preloaded it. Every node must then erase its file.
-void CheckPreloadErasure(World& world, Cluster& cluster, DatabaseModel& model) {
+void CheckPreloadErasure(SimulationState& world, Cluster& cluster, DatabaseModel& model) {
   const auto is_preloaded = [&] {
     for (size_t index = 0; index < cluster.GetHostCount(); ++index) {
       if (HasPreloadFile(cluster.GetHostProcess(index), model.GetName())) return true;
@@ -79,7 +80,7 @@ void CheckPreloadErasure(World& world, Cluster& cluster, DatabaseModel& model) {
 }
 
 // The processes have ended, half of them by a crash.
-void CheckChangeFeed(World& world, Process& tool) {
+void CheckChangeFeed(SimulationState& world, Process& tool) {
   if (!world.checker.GetFeedChecker().HasUnreportedChange()) return;
   world.recorder.CountEvent("path: final collection of the change feed");
   world.runtime.SleepFor(55s);
@@ -96,7 +97,7 @@ void CheckChangeFeed(World& world, Process& tool) {
 
 }  // namespace
 
-Status RunInProcess(World& world, Process& process, const std::function<Status()>& task) {
+Status RunInProcess(SimulationState& world, Process& process, const std::function<Status()>& task) {
   const Future<Status> result(world.runtime);
   const TimePoint deadline = world.runtime.GetTime() + kProgressTimeout;
   while (!process.StartOperation([&] { result.SetValue(task()); }) &&
@@ -109,7 +110,7 @@ Status RunInProcess(World& world, Process& process, const std::function<Status()
   return result.WaitForValue();
 }
 
-void ReplaceFailedProcesses(World& world, Cluster& cluster) {
+void ReplaceFailedProcesses(SimulationState& world, Cluster& cluster) {
   for (Process& process : cluster.GetProcesses()) {
     const bool is_duplicate = !cluster.FindHost(process.GetId()) && !process.IsStopping();
     if (is_duplicate || !world.config.has_bounded_drift) process.Crash();
@@ -119,7 +120,7 @@ void ReplaceFailedProcesses(World& world, Cluster& cluster) {
   }
 }
 
-void CheckProgress(World& world, Cluster& cluster) {
+void CheckProgress(SimulationState& world, Cluster& cluster) {
   ReplaceFailedProcesses(world, cluster);
   const size_t first_index = world.random.DrawIndex(cluster.GetHostCount());
   for (DatabaseModel& model : world.databases) {
@@ -132,7 +133,7 @@ void CheckProgress(World& world, Cluster& cluster) {
   }
 }
 
-void StopProcesses(World& world, Cluster& cluster) {
+void StopProcesses(SimulationState& world, Cluster& cluster) {
   for (Process& process : cluster.GetProcesses()) {
     if (world.random.DrawChance(0.5)) process.Crash();
     process.Stop();
@@ -141,7 +142,7 @@ void StopProcesses(World& world, Cluster& cluster) {
   world.runtime.SleepFor(world.last_write_time - world.scheduler.GetTime() + 1s);
 }
 
-void CheckStoredDatabases(World& world, Cluster& cluster) {
+void CheckStoredDatabases(SimulationState& world, Cluster& cluster) {
   const bool is_thorough = world.random.DrawChance(0.2);
   Process& tool = cluster.StartTool(
       {.retention = {.restore_window = 0s, .reader_grace_period = 0s}, .is_short_lived = true});

@@ -8,8 +8,8 @@ constexpr Duration kPurgeInterval = 2s;
 
 }  // namespace
 
-Process::Process(World& world, ProcessId id, EngineOptions options, const ProcessClock& clock,
-                 Server server)
+Process::Process(SimulationState& world, ProcessId id, EngineOptions options,
+                 const ProcessClock& clock, Server server)
     : environment_(world),
       id_(id),
       runtime_(world.scheduler, world.random, clock),

@@ -8,7 +8,7 @@ namespace coldpage::simulator {
 // The state that the extension keeps for one SQLite connection.
 struct Connection {
   std::shared_ptr<Database> database;
-  WriterSession session;
+  WriterContext session;
 };
 
 // One run of a program with an Engine, from its start to its exit or crash.
@@ -19,7 +19,7 @@ class Process {
 
   // Sets the runtime and store of `options`, and starts the engine in the background. `server` can
   // be null.
-  Process(World& world, ProcessId id, EngineOptions options, const ProcessClock& clock,
+  Process(SimulationState& world, ProcessId id, EngineOptions options, const ProcessClock& clock,
           Server server);
 
   ProcessId GetId() const { return id_; }
@@ -52,7 +52,7 @@ class Process {
   void PurgeUntilStopped();
   void CountEngineEvents() const;
 
-  World& environment_;
+  SimulationState& environment_;
   const ProcessId id_;
   ProcessRuntime runtime_;
   const std::shared_ptr<StoreConnection> store_;

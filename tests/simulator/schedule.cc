@@ -33,7 +33,7 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   const Recorder& recorder_;
 };
 
-void RunPageSchedule(World& world) {
+void RunPageSchedule(SimulationState& world) {
   Cluster cluster(world);
   FaultInjector faults(world, cluster);
   Backups backups(world, cluster);
@@ -62,7 +62,7 @@ uint64_t RunSchedule(uint64_t seed, WorkloadKind workload, bool is_tracing,
   Recorder recorder(seed, is_tracing, counters);
   GetLogger().sinks() = {std::make_shared<TraceSink>(recorder)};
   GetLogger().set_level(is_tracing ? spdlog::level::debug : spdlog::level::err);
-  World world(seed, workload, recorder, import_path);
+  SimulationState world(seed, workload, recorder, import_path);
   const ScheduleConfig& config = world.config;
   recorder.LogEvent("seed {}: lease {} ms, store latency {} ms, {} drift", seed,
                     ToMilliseconds(config.lease_duration), ToMilliseconds(config.store_latency),

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tests/simulator/world.h"
+#include "tests/simulator/simulation_state.h"
 
 namespace coldpage::simulator {
 
@@ -25,7 +25,7 @@ struct StorePartition {
 // has been sent applies even if its sender is paused, crashes or cancels it.
 class StoreConnection final : public ObjectStore {
  public:
-  StoreConnection(World& world, ProcessId process, Runtime& runtime)
+  StoreConnection(SimulationState& world, ProcessId process, Runtime& runtime)
       : environment_(world), process_(process), runtime_(runtime) {}
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override;
@@ -62,7 +62,7 @@ class StoreConnection final : public ObjectStore {
   void ScheduleApply(const std::shared_ptr<Call>& call, Duration delay, bool is_late);
   void SendReply(Call& call, const Delivery& delivery);
 
-  World& environment_;
+  SimulationState& environment_;
   const ProcessId process_;
   Runtime& runtime_;
   Task inject_process_fault_;

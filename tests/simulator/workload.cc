@@ -42,7 +42,7 @@ constexpr OperationType kOptionalTypes[] = {
 
 class Workload {
  public:
-  Workload(World& world, Cluster& cluster) : environment_(world), cluster_(cluster) {
+  Workload(SimulationState& world, Cluster& cluster) : environment_(world), cluster_(cluster) {
     for (const OperationType& type : kOptionalTypes) {
       const bool is_possible = type.name != kFork.name || world.databases.size() > 1;
       if (is_possible && random_.DrawChance(0.6)) types_.insert(types_.end(), type.weight, &type);
@@ -106,7 +106,7 @@ class Workload {
     });
   }
 
-  World& environment_;
+  SimulationState& environment_;
   Cluster& cluster_;
   Random& random_ = environment_.random;
   const double writer_affinity_ = random_.DrawOneOf({0.0, 0.5, 0.8});
@@ -116,6 +116,6 @@ class Workload {
 
 }  // namespace
 
-void RunWorkload(World& world, Cluster& cluster) { Workload(world, cluster).Run(); }
+void RunWorkload(SimulationState& world, Cluster& cluster) { Workload(world, cluster).Run(); }
 
 }  // namespace coldpage::simulator

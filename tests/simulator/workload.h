@@ -6,6 +6,6 @@ namespace coldpage::simulator {
 
 // Starts random operations at random times, whether or not earlier ones have ended. Blocks for the
 // configured duration.
-void RunWorkload(World& world, Cluster& cluster);
+void RunWorkload(SimulationState& world, Cluster& cluster);
 
 }  // namespace coldpage::simulator

@@ -101,7 +101,7 @@ struct TestProcess {
 
   struct TestConnection {
     std::shared_ptr<Database> database;
-    WriterSession session;
+    WriterContext session;
   };
 
   std::shared_ptr<MemoryStore> store;

@@ -52,7 +52,7 @@ struct ReadOptions {
 };
 
 // A connection, whose transaction can span several requests. It must outlive its transactions.
-struct WriterSession {
+struct WriterContext {
   TrackedRequest* request = nullptr;  // Optional. The request whose record its commits carry.
   CommitState* commits = nullptr;     // Optional, unless there is a `request`.
 };
@@ -145,13 +145,13 @@ class Database {
   // Waits up to `lock_timeout` for the writer lock (else kBusy), and prepares a takeover if this
   // process is not the owner. `options` applies if the manifest has to be read.
   virtual Result<std::unique_ptr<WriteTransaction>> BeginWrite(const ReadOptions& options,
-                                                               WriterSession& session,
+                                                               WriterContext& session,
                                                                Duration lock_timeout) = 0;
   // As BeginWrite, for a transaction that already reads `current`. Returns kStaleSnapshot if a
   // commit followed `current`.
   virtual Result<std::unique_ptr<WriteTransaction>> UpgradeToWrite(const DatabaseVersion& current,
                                                                    const FetchContext& context,
-                                                                   WriterSession& session,
+                                                                   WriterContext& session,
                                                                    Duration lock_timeout) = 0;
   // For a request that commits, and so cannot continue on another node. Call it under the writer
   // lock. A release waits for such requests until a timeout.

@@ -182,7 +182,7 @@ TEST_F(BootPartsTest, HydrationBesideAPartialCopyStartsWhenThePartsArrive) {
   process.store->SetDelayFunction([](const StoreRequest& request) {
     return request.key.ends_with("/frames") ? kStoreDelay + 30ms : kStoreDelay;
   });
-  BeginRead(process, hint)->Hydrate(false);  // The bundle was requested after the manifest.
+  BeginRead(process, hint)->StartHydration(false);  // The bundle was requested after the manifest.
   EXPECT_EQ(process.CountRequests(StoreMethod::kGet, "/objects/"), 0);
   runtime_.SleepFor(10ms);
   EXPECT_GT(process.CountRequests(StoreMethod::kGet, "/objects/"), 0);

@@ -101,7 +101,7 @@ Status ProcessCleanupMarkers(
     return {};
   };
   FetchOptions list_options = GetMarkerFetchOptions();
-  if (selection.is_brief) list_options.timeout = kBriefRequestTimeout;
+  if (selection.uses_short_timeout) list_options.timeout = kBriefRequestTimeout;
   const Status status = engine.scheduler.ListAll(
       {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, list_options,
       [&](const StoreResponse& page) -> Status {
@@ -134,7 +134,7 @@ Status ProcessCleanupMarkers(
               }
               return Status();
             }));
-        return has_future_marker || selection.is_brief
+        return has_future_marker || selection.uses_short_timeout
                    ? Status(StatusCode::kCancelled, "no more due markers")
                    : Status();
       });

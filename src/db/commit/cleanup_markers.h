@@ -28,7 +28,7 @@ struct MarkerSelection {
   // Called for each due marker in turn, with the time since it became due.
   std::function<bool(const std::string& database_name, Duration overdue_time)> is_selected;
   // Whether the caller has to finish soon: it lists one page, with a short timeout.
-  bool is_brief = false;
+  bool uses_short_timeout = false;
 };
 
 // Calls `clean_database` once for a database's selected markers in a listing, and removes them if

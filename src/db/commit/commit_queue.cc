@@ -253,7 +253,7 @@ Status CommitQueue::WaitForTakeover(std::shared_ptr<QueryTrace> trace) {
   return WaitForOutcome(outcome ? *outcome : Enqueue({.trace = std::move(trace)})).status();
 }
 
-Status CommitQueue::Drain() {
+Status CommitQueue::DrainQueue() {
   MutexLock lock(mutex_);
   StartPublisherLocked();
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
@@ -387,7 +387,7 @@ std::vector<RetainedVersion> CommitQueue::AssignTimes(const std::vector<PageChan
                                                       Manifest& next) const {
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
   CorrectTimes(next, base_save_time, clocks);
-  const uint64_t settled_time = GetSettledTime(next);
+  const uint64_t settled_time = GetClosedTimestamp(next);
   uint64_t min_time = settled_time;
   if (!page_changes.empty()) {
     // Each millisecond in which a change was queued needs a time. The span can overlap two more.

@@ -100,7 +100,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   // Waits for the manifest write in flight, or else publishes one. Either saves the takeover.
   Status WaitForTakeover(std::shared_ptr<QueryTrace> trace);
   // Publishes what is queued, and blocks until no write is unresolved, whatever the outcomes.
-  Status Drain();
+  Status DrainQueue();
   // Fails the queued changes and all later ones.
   void Close(const Status& reason);
 

@@ -38,7 +38,7 @@ TEST_F(CommitTest, TakeoverAfterARecentWriteIsPublishedAloneUnlessTheRequestCanB
   for (const bool is_repeatable : {true, false}) {
     StartOwner();
     TestProcess& node = StartNode(is_repeatable ? "a" : "b");
-    WriterSession session;
+    WriterContext session;
     const auto transaction = GetValueOrThrow(node.Open()->BeginWrite(
         {.expects_commit = true, .is_restartable = is_repeatable}, session, 5s));
     ASSERT_OK(CommitIncrement(*transaction));
@@ -155,7 +155,7 @@ TEST_F(CommitTest, ReplacedOwnerBeginsOnTheNewestVersion) {
 
 TEST_F(CommitTest, UpgradeNeedsTheNewestPages) {
   TestProcess& owner = StartOwner();
-  WriterSession session;
+  WriterContext session;
   const DatabaseVersion version = GetValueOrThrow(owner.Open()->BeginRead({}));
   ASSERT_OK(CompactDatabase(*owner.engine, kTenant));
   EXPECT_OK(owner.Open()->UpgradeToWrite(version, {}, session, 0s));

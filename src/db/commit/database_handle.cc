@@ -114,7 +114,7 @@ Result<DatabaseVersion> DatabaseHandle::BeginReadAt(const std::string& selector,
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadOptions& options,
-                                                                     WriterSession& session,
+                                                                     WriterContext& session,
                                                                      Duration lock_timeout) {
   engine_.probe.Start();
   OpenForChanges();
@@ -135,7 +135,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
-    const DatabaseVersion& current, const FetchContext& context, WriterSession& session,
+    const DatabaseVersion& current, const FetchContext& context, WriterContext& session,
     Duration lock_timeout) {
   OpenForChanges();
   // While a stale transaction held the writer lock, the upgrade of a current one would fail.
@@ -151,7 +151,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
-    std::optional<uint64_t> expected_state_id, const ReadOptions& options, WriterSession& session,
+    std::optional<uint64_t> expected_state_id, const ReadOptions& options, WriterContext& session,
     Duration lock_timeout) {
   RecordUse();
   const FetchContext& context = options.context;
@@ -164,7 +164,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
   const auto load_pages = [&] {
     const std::shared_ptr<Snapshot> snapshot = reader_->GetLoadedSnapshot();
     if (!options.load_pages || !snapshot) return;
-    snapshot->Hydrate(false);
+    snapshot->StartHydration(false);
     options.load_pages(snapshot);
   };
   const AccessRequest request{.lock_timeout = lock_timeout,
@@ -176,7 +176,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
                               .load_pages = load_pages};
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
   for (;;) {
-    ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire(request));
+    ASSIGN_OR_RETURN(WriteAccess access, ownership_.AcquireWriteAccess(request));
     ASSIGN_OR_RETURN(QueueHead head, access.queue->LoadHead(context));
     if (expected_state_id.value_or(head.version.state_id) != head.version.state_id) {
       return MakeStaleError(name_);
@@ -195,7 +195,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     if (!IsLogFull(head.version.snapshot->GetView().GetLogSize(), engine_.options.pack_limits)) {
       // Keys that depend on the previous commit cannot be planned, so writers would miss one by
       // one.
-      head.version.snapshot->Hydrate(false);
+      head.version.snapshot->StartHydration(false);
       return std::make_unique<QueuedTransaction>(shared_from_this(), std::move(access),
                                                  std::move(head), context, session);
     }
@@ -230,7 +230,7 @@ void DatabaseHandle::WaitForBackgroundTasks() { tasks_->WaitForTasks(); }
 
 Status DatabaseHandle::DrainQueue() {
   const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
-  return queue ? queue->Drain() : Status();
+  return queue ? queue->DrainQueue() : Status();
 }
 
 Status DatabaseHandle::FinishBackgroundWork() {
@@ -354,7 +354,7 @@ Status DatabaseHandle::TakeOverReleased(uint64_t released_epoch) {
 }
 
 Status DatabaseHandle::TakeOver(const AccessRequest& request) {
-  ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire(request));
+  ASSIGN_OR_RETURN(WriteAccess access, ownership_.AcquireWriteAccess(request));
   if (access.queue->IsOwner() || access.queue->HasUnresolvedWrite()) return {};
   std::shared_ptr<void> takeover_guard;
   if (const auto& lease = engine_.options.lease; lease && lease->begin_read_takeover) {
@@ -386,11 +386,11 @@ Status DatabaseHandle::FinishTakeover(const ManifestPointer& saved) {
   return {};
 }
 
-void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
+void DatabaseHandle::RunIdleWork(bool is_eviction_due) {
   StartRewriteIfDue(true);
   if (!maintenance_.RetryCleanupMarker()) has_idle_work_ = true;
-  has_deferred_work_ = !is_nearly_evicted;
-  if (has_stored_hints_.exchange(true) && !is_nearly_evicted) return;
+  has_deferred_work_ = !is_eviction_due;
+  if (has_stored_hints_.exchange(true) && !is_eviction_due) return;
   // A snapshot that is known to be outdated would replace a better hint.
   const ManifestPointer latest = reader_->GetTracker().GetLatest();
   // A released one is loaded again only for a new commit, since that can take a request.
@@ -400,7 +400,7 @@ void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
       reader_->LoadSnapshot(latest, {.priority = Priority::kBackground}).ok()) {
     maintenance_.StoreHints();
   }
-  if (is_nearly_evicted && engine_.IsNode() && engine_.options.cache.hydrates &&
+  if (is_eviction_due && engine_.IsNode() && engine_.options.cache.hydrates &&
       engine_.scheduler.AllowsOptionalWork()) {
     maintenance_.UpdateHydrationCopy();
   }

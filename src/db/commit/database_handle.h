@@ -20,11 +20,11 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
                                       const FetchContext& context) override;
   Status CalibrateClock() override { return ownership_.CalibrateClock(); }
   Result<std::unique_ptr<WriteTransaction>> BeginWrite(const ReadOptions& options,
-                                                       WriterSession& session,
+                                                       WriterContext& session,
                                                        Duration lock_timeout) override;
   Result<std::unique_ptr<WriteTransaction>> UpgradeToWrite(const DatabaseVersion& current,
                                                            const FetchContext& context,
-                                                           WriterSession& session,
+                                                           WriterContext& session,
                                                            Duration lock_timeout) override;
   RunningRequest RegisterRunningRequest() override { return ownership_.RegisterRunningRequest(); }
   Status FinishBackgroundWork() override;
@@ -44,13 +44,13 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   void RecordIdleWriter() { idle_writer_time_ = engine_.runtime.GetTime(); }
   TimePoint GetIdleWriterTime() const { return idle_writer_time_; }
   // Returns whether RunIdleWork has work: after a wake or a write, or if that work was deferred.
-  bool TakeIdleWork(bool is_nearly_evicted) {
-    return has_idle_work_.exchange(false) || (is_nearly_evicted && has_deferred_work_);
+  bool TakeIdleWork(bool is_eviction_due) {
+    return has_idle_work_.exchange(false) || (is_eviction_due && has_deferred_work_);
   }
   // Only the next wake reads the hints, so after the first time they are stored only if
-  // `is_nearly_evicted`. Flushes and compactions store them too. The hydration copy is large, so it
+  // `is_eviction_due`. Flushes and compactions store them too. The hydration copy is large, so it
   // is always deferred.
-  void RunIdleWork(bool is_nearly_evicted);
+  void RunIdleWork(bool is_eviction_due);
   // Releases the database in the background if it is idle, and placed on another node.
   void StartReleaseIfDue(const std::function<bool(const std::string&)>& is_in_use);
   // The two steps of a handover. The first returns the released epoch. The second fails unless the
@@ -78,7 +78,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Result<DatabaseVersion> ReadCurrentVersion(const ReadOptions& options, bool starts_takeover);
   // `expected_state_id` is that of a transaction that already reads.
   Result<std::unique_ptr<WriteTransaction>> StartTransaction(
-      std::optional<uint64_t> expected_state_id, const ReadOptions& options, WriterSession& session,
+      std::optional<uint64_t> expected_state_id, const ReadOptions& options, WriterContext& session,
       Duration lock_timeout);
   // Fences `session` if it has written, and `epoch` is not the epoch that it wrote in.
   void StartTakeoverIfDue();

@@ -160,12 +160,12 @@ void RecoverName(EngineContext& engine, RecoveredName& name) {
                    manifest.state() == Manifest::LIVE ? ChangeKind::kUnknown : ChangeKind::kDelete,
                    manifest.state_time()};
     const ClockReadings clocks = ReadClocks(engine.scheduler);
-    if (GetSettledTime(manifest) < name.deadline ||
-        clocks.IsImplausible(GetSettledTime(manifest))) {
+    if (GetClosedTimestamp(manifest) < name.deadline ||
+        clocks.IsImplausible(GetClosedTimestamp(manifest))) {
       if (clocks.store_time < name.deadline) return;
       stored = WriteBarrier(engine, **stored);
     }
-    name.is_settled = stored.ok() && GetSettledTime((*stored)->manifest) >= name.deadline;
+    name.is_settled = stored.ok() && GetClosedTimestamp((*stored)->manifest) >= name.deadline;
     if (stored.status().code() != StatusCode::kPreconditionFailed) return;
   }
 }

@@ -34,7 +34,7 @@ class HydrationTest : public EngineFixture {
       const PageNumber page_number = 100 + index * 37 % 64 * (kPageCount / 64);
       EXPECT_EQ(GetValueOrThrow(snapshot.ReadPage(page_number, {})).view(),
                 expected.pages[page_number].view());
-      if (hydrates) snapshot.Hydrate(true);
+      if (hydrates) snapshot.StartHydration(true);
     }
     return (runtime_.GetTime() - start_time) / kStoreDelay;
   }
@@ -49,7 +49,7 @@ class HydrationTest : public EngineFixture {
 TEST_F(HydrationTest, LaterReadsNeedNoRequest) {
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
-  snapshot->Hydrate(false);
+  snapshot->StartHydration(false);
   runtime_.SleepFor(2 * kStoreDelay);
   EXPECT_EQ(CountReadRounds(*snapshot, true), 0);
   EXPECT_LE(process.store->GetCounters().get_count, 3);
@@ -66,7 +66,7 @@ TEST_F(HydrationTest, ReadTakesWhicheverReplyArrivesFirst) {
     const TestProcess& process = StartProcess();
     const auto snapshot = Wake(process);
     SetHydrationFault(process, {.reply_delay = hydration_delay});
-    snapshot->Hydrate(false);
+    snapshot->StartHydration(false);
     runtime_.SleepFor(kStoreDelay / 2);
     const TimePoint start_time = runtime_.GetTime();
     EXPECT_OK(snapshot->ReadPage(100, {}));
@@ -77,7 +77,7 @@ TEST_F(HydrationTest, ReadTakesWhicheverReplyArrivesFirst) {
 TEST_F(HydrationTest, LoadCancelsItAndALaterMissResumesIt) {
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
-  snapshot->Hydrate(true);
+  snapshot->StartHydration(true);
   process.engine->GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
   runtime_.SleepFor(60s);
   EXPECT_EQ(process.engine->GetCache().GetStats().hydrated_bytes, 0);
@@ -87,16 +87,16 @@ TEST_F(HydrationTest, LoadCancelsItAndALaterMissResumesIt) {
 TEST_F(HydrationTest, CancellationPausesTheNextWakeAfterTheLoadHasEnded) {
   ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "second"));
   const TestProcess& process = StartProcess();
-  Wake(process)->Hydrate(true);
+  Wake(process)->StartHydration(true);
   process.engine->GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
   runtime_.SleepFor(4s);
   ASSERT_TRUE(process.engine->GetScheduler().AllowsOptionalWork());
-  Wake(process, "second")->Hydrate(true);
+  Wake(process, "second")->StartHydration(true);
   EXPECT_EQ(process.store->GetCounters().get_count, 0);
 
   ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "third"));
   process.engine->GetCache().Clear();
-  Wake(process, "third")->Hydrate(true);
+  Wake(process, "third")->StartHydration(true);
   EXPECT_GT(process.store->GetCounters().get_count, 0);
 }
 
@@ -104,11 +104,11 @@ TEST_F(HydrationTest, CompletedHydrationEndsThePause) {
   ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "second"));
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
-  snapshot->Hydrate(true);
+  snapshot->StartHydration(true);
   process.engine->GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
   runtime_.SleepFor(2s);
   ASSERT_EQ(CountReadRounds(*snapshot, true), 2);
-  Wake(process, "second")->Hydrate(true);
+  Wake(process, "second")->StartHydration(true);
   EXPECT_GT(process.store->GetCounters().get_count, 0);
 }
 
@@ -118,7 +118,7 @@ TEST_F(HydrationTest, ExpensiveDatabaseIsHydratedAsItsMissesPayForIt) {
                                       .node_bytes_per_second = 2.5e6};
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
-  snapshot->Hydrate(true);
+  snapshot->StartHydration(true);
   runtime_.SleepFor(2 * kStoreDelay);
   EXPECT_EQ(process.store->GetCounters().get_bytes, 0);
   EXPECT_LT(CountReadRounds(*snapshot, true), 16);
@@ -130,7 +130,7 @@ TEST_F(HydrationTest, WakeFetchesOneRoundOfADatabaseIfThatIsOverATenth) {
                                       .node_bytes_per_second = 5e6};
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
-  snapshot->Hydrate(true);
+  snapshot->StartHydration(true);
   runtime_.SleepFor(2 * kStoreDelay);
   EXPECT_GT(process.store->GetCounters().get_bytes, kDatabaseBytes / 20);
   EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes / 5);
@@ -146,9 +146,9 @@ TEST_F(HydrationTest, OtherDatabasesDoNotEvictUnusedBlocks) {
     others.push_back(Wake(process, name));
   }
   const auto snapshot = Wake(process);
-  snapshot->Hydrate(false);
+  snapshot->StartHydration(false);
   for (const auto& other : others) {
-    other->Hydrate(false);
+    other->StartHydration(false);
     const auto page_numbers = MakeCounterChanges(*other, 1, kPageCount).ListChangedPages();
     other->FetchPages(page_numbers, {});
   }
@@ -162,10 +162,10 @@ TEST_F(HydrationTest, BlocksOfIdleDatabasesAreEvictedFirst) {
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
   for (const char* name : {"second", "third", "fourth", "fifth"}) {
-    snapshot->Hydrate(true);
+    snapshot->StartHydration(true);
     runtime_.SleepFor(1s);
     ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, name));
-    Wake(process, name)->Hydrate(true);
+    Wake(process, name)->StartHydration(true);
     runtime_.SleepFor(1s);
   }
   EXPECT_GT(process.engine->GetCache().GetStats().hydrated_bytes, options_.cache.memory_bytes);
@@ -181,13 +181,13 @@ TEST_F(HydrationTest, PartlyHydratedDatabaseIsEvictedBeforeAnActiveWholeDatabase
   const auto large_snapshot = Wake(process);
   const auto small_snapshot = Wake(process, "small");
   for (const auto& snapshot : {large_snapshot, small_snapshot, small_snapshot, large_snapshot}) {
-    snapshot->Hydrate(true);
+    snapshot->StartHydration(true);
     runtime_.SleepFor(1s);
   }
   for (const char* name : {"second", "third"}) {
     ASSERT_OK(ForkDatabase(*tool_->engine, "small", name));
     const auto snapshot = Wake(process, name);
-    snapshot->Hydrate(true);
+    snapshot->StartHydration(true);
     runtime_.SleepFor(1s);
   }
   EXPECT_GT(process.engine->GetCache().GetStats().hydrated_bytes, options_.cache.memory_bytes);
@@ -204,7 +204,7 @@ TEST_F(HydrationTest, BacksOffIfTheCachesKeepEvictingTheDatabase) {
   for (PageNumber index = 0; index < 60; ++index) {
     process.engine->GetCache().Clear();
     ASSERT_OK(snapshot->ReadPage(100 + 100 * index, {}));
-    snapshot->Hydrate(true);
+    snapshot->StartHydration(true);
     runtime_.SleepFor(1s);
   }
   EXPECT_NEAR(process.store->GetCounters().get_bytes, 4 * kDatabaseBytes, kDatabaseBytes * 0.5);
@@ -216,7 +216,7 @@ TEST_F(HydrationTest, DamagedReplyCostsOnlyTime) {
   const FrameLocation location =
       GetValueOrThrow(snapshot->GetView().FindFrame(100)).value_or(FrameLocation());
   SetHydrationFault(process, StoreFault::DamageBody(location.offset + 20));
-  snapshot->Hydrate(false);
+  snapshot->StartHydration(false);
   runtime_.SleepFor(2 * kStoreDelay);
   EXPECT_THAT(CountReadRounds(*snapshot), testing::AnyOf(1, 2));
 }
@@ -230,7 +230,7 @@ TEST_F(HydrationTest, ActiveDatabaseLargerThanMemoryGoesToDiskUntilItIsDeleted) 
   ASSERT_OK(purge());
   auto snapshot = Wake(process);
   for (int index = 0; index < 30; ++index) {
-    snapshot->Hydrate(true);
+    snapshot->StartHydration(true);
     runtime_.SleepFor(400ms);
   }
   process.engine->GetCache().ClearMemory();
@@ -259,13 +259,13 @@ TEST_F(HydrationTest, ReadFramesGoToDiskAtOnceAndOtherBlocksAfterALaterTransacti
   options_.cache.disk_directory = directory.GetPath("cache");
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
-  snapshot->Hydrate(true);
+  snapshot->StartHydration(true);
   runtime_.SleepFor(2 * kStoreDelay);
   EXPECT_EQ(CountReadRounds(*snapshot, true), 0);
   runtime_.SleepFor(2s);
   EXPECT_GT(process.engine->GetCache().GetStats().disk_bytes, 64 * kTestPageSize);
   EXPECT_LT(process.engine->GetCache().GetStats().disk_bytes, kDatabaseBytes / 2);
-  snapshot->Hydrate(true);
+  snapshot->StartHydration(true);
   runtime_.SleepFor(10s);
   process.engine->GetCache().ClearMemory();
   EXPECT_GT(process.engine->GetCache().GetStats().disk_bytes, kDatabaseBytes * 0.9);
@@ -277,7 +277,7 @@ TEST_F(HydrationTest, FramesReadDuringAWakeSurviveEvictionFromMemory) {
   options_.cache.disk_directory = directory.GetPath("cache");
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
-  snapshot->Hydrate(false);
+  snapshot->StartHydration(false);
   runtime_.SleepFor(2 * kStoreDelay);
   EXPECT_EQ(CountReadRounds(*snapshot), 0);
   process.engine->GetCache().ClearMemory();
@@ -296,7 +296,7 @@ class HydrationCopyTest : public HydrationTest {
   int64_t CountRoundsAfterRoundOne(const std::string& name = kTenant) {
     const auto snapshot = WakeWithCopy(StartProcess(), name);
     runtime_.SleepFor(kStoreDelay / 10);
-    snapshot->Hydrate(false);
+    snapshot->StartHydration(false);
     return CountReadRounds(*snapshot);
   }
 

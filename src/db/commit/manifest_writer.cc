@@ -137,7 +137,8 @@ WriteOutcome SendManifest(EngineContext& engine, const StoredManifest& base, Man
       return {MakeUnknownError(next, response.status().message())};
     }
     // An outage is no sign of a slow store, and a longer timeout would outlast it.
-    if (engine.lease && engine.lease->IsCutOff() && !engine.lease->IsStoreReplying()) continue;
+    if (engine.lease && engine.lease->IsStoreUnreachable() && !engine.lease->IsStoreReplying())
+      continue;
     options.timeout = std::min(2 * options.timeout, kMaxTimeoutFactor * first_timeout);
   }
 }

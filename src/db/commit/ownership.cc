@@ -216,7 +216,7 @@ Status Ownership::CalibrateClock() {
   return reader_->GetTracker().Refresh().status();
 }
 
-Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
+Result<WriteAccess> Ownership::AcquireWriteAccess(const AccessRequest& request) {
   RETURN_IF_ERROR(CalibrateClock());
   const TimePoint start_time = engine_.runtime.GetTime();
   const TimePoint deadline = start_time + engine_.options.limits.takeover_timeout;
@@ -268,7 +268,7 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
     return Status(StatusCode::kOverloaded, "an earlier write of the database is unresolved");
   }
   if (!request.is_exclusive && can_continue()) return queue;
-  if (queue) RETURN_IF_ERROR(queue->Drain());
+  if (queue) RETURN_IF_ERROR(queue->DrainQueue());
   const ManifestPointer latest = reader_->GetTracker().GetLatest();
   const Manifest& manifest = latest->manifest;
   if (request.check_manifest) RETURN_IF_ERROR(request.check_manifest(manifest));
@@ -424,9 +424,9 @@ Result<WriteAccess> Ownership::AcquireForRelease() {
     }
     lock.unlock();
     // Requests register under the writer lock, so a count of zero is stable only while it is held.
-    ASSIGN_OR_RETURN(WriteAccess access, Acquire({.lock_timeout = kReleaseLockTimeout,
-                                                  .is_exclusive = true,
-                                                  .check_manifest = check_manifest}));
+    ASSIGN_OR_RETURN(WriteAccess access, AcquireWriteAccess({.lock_timeout = kReleaseLockTimeout,
+                                                             .is_exclusive = true,
+                                                             .check_manifest = check_manifest}));
     lock.lock();
     const TimePoint deadline = running_request_deadline_;
     if (is_idle() || (engine_.runtime.GetTime() >= deadline && !ignores_deadline())) {

@@ -77,11 +77,11 @@ class Ownership {
  public:
   Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reader);
 
-  // See Database::CalibrateClock. Acquire calls it.
+  // See Database::CalibrateClock. AcquireWriteAccess calls it.
   Status CalibrateClock();
   // Takes the writer lock, and prepares a takeover unless this process is the owner. The manifest
   // must have been read before. Blocks.
-  Result<WriteAccess> Acquire(const AccessRequest& request);
+  Result<WriteAccess> AcquireWriteAccess(const AccessRequest& request);
   // Returns kBusy after `timeout`.
   Result<WriterLock> LockWriter(Duration timeout, bool is_background);
   bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
@@ -106,7 +106,7 @@ class Ownership {
   bool IsOwner(const Manifest& manifest) const;
   bool HasOtherLeasedOwner(const Manifest& manifest) const;
   KnownOwner GetKnownOwner() const;
-  void ForgetOwner(uint64_t manifest_version) { outdated_version_ = manifest_version; }
+  void InvalidateOwner(uint64_t manifest_version) { outdated_version_ = manifest_version; }
   // Calls LeaseOptions::locate_owner. Without it, blocks to read the lease.
   OwnerLocation LocateOwner(const Owner& owner);
 

@@ -51,7 +51,7 @@ TEST_F(PartialCopyTest, HoldsSmallTreesAndNewestRowsAndHydrationFetchesOnlyTheRe
   const ReadOptions options{
       .get_cold_start_hint = [&] { return fleet_state.PredictColdStart("large", {}); }};
   const auto snapshot = GetValueOrThrow(process.Open("large")->BeginRead(options)).snapshot;
-  snapshot->Hydrate(false);  // The copy is still in flight.
+  snapshot->StartHydration(false);  // The copy is still in flight.
   runtime_.SleepFor(kStoreDelay / 10);
 
   const auto file = GetValueOrThrow(OpenSqliteFile(path));

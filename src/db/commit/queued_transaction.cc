@@ -98,7 +98,7 @@ class QueuedTransaction::Pending final : public PendingCommit {
 };
 
 QueuedTransaction::QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access,
-                                     QueueHead base, FetchContext context, WriterSession& session)
+                                     QueueHead base, FetchContext context, WriterContext& session)
     : database_(std::move(database)),
       access_(std::move(access)),
       base_(std::move(base)),

@@ -16,7 +16,7 @@ class QueuedTransaction final : public WriteTransaction {
  public:
   // A lease read or validated read must have followed the transaction's start.
   QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access, QueueHead base,
-                    FetchContext context, WriterSession& session);
+                    FetchContext context, WriterContext& session);
 
   const DatabaseVersion& GetBase() const override { return base_.version; }
   Status WaitUntilBaseIsPublished() override;
@@ -47,7 +47,7 @@ class QueuedTransaction final : public WriteTransaction {
   WriteAccess access_;
   const QueueHead base_;
   const FetchContext context_;
-  WriterSession& session_;
+  WriterContext& session_;
   std::optional<TimePoint> commit_time_;  // When its commit was queued.
   bool is_reserved_ = false;
 };

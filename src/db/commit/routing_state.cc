@@ -19,9 +19,9 @@ bool IsOwnedLocally(Engine& engine, const std::string& database_name) {
   return incarnation != 0 && incarnation == GetLocalIncarnation(engine);
 }
 
-void ForgetOwner(Engine& engine, const std::string& database_name, uint64_t manifest_version) {
+void InvalidateOwner(Engine& engine, const std::string& database_name, uint64_t manifest_version) {
   if (const auto database = GetRegistry(engine).Find(database_name)) {
-    database->GetOwnership().ForgetOwner(manifest_version);
+    database->GetOwnership().InvalidateOwner(manifest_version);
   }
 }
 

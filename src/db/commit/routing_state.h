@@ -18,7 +18,7 @@ KnownOwner FindKnownOwner(Engine& engine, const std::string& database_name);
 // Returns whether that manifest names this process's incarnation.
 bool IsOwnedLocally(Engine& engine, const std::string& database_name);
 // Makes FindKnownOwner report no owner until it knows a version above `manifest_version`.
-void ForgetOwner(Engine& engine, const std::string& database_name, uint64_t manifest_version);
+void InvalidateOwner(Engine& engine, const std::string& database_name, uint64_t manifest_version);
 // Returns zero while this process has no incarnation.
 uint64_t GetLocalIncarnation(Engine& engine);
 // Requires a write transaction that is idle for long enough to be ended by a waiting writer. Unless

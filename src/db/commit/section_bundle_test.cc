@@ -42,10 +42,10 @@ class SectionBundleTest : public EngineFixture {
   }
 
   static void MissInSecondTransaction(Snapshot& snapshot) {
-    snapshot.Hydrate(true);
+    snapshot.StartHydration(true);
     const PageNumber page_number = snapshot.GetPageCount() / 2;
     snapshot.FetchPages({&page_number, 1}, {});
-    snapshot.Hydrate(false);
+    snapshot.StartHydration(false);
   }
 
   const TemporaryDirectory directory_;

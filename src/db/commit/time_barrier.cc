@@ -33,7 +33,8 @@ Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest
   Manifest next = base.manifest;
   CorrectTimes(next, base.save_time, clocks);
   next.set_version(next.version() + 1);
-  next.set_write_time(std::max(GetSettledTime(next), clocks.ChooseTime(GetSettledTime(next))));
+  next.set_write_time(
+      std::max(GetClosedTimestamp(next), clocks.ChooseTime(GetClosedTimestamp(next))));
   ASSIGN_OR_RETURN(const StoreRequest request,
                    CreateManifestRequest(base, next, engine.store_format.GetFeatures()));
   ASSIGN_OR_RETURN(const StoreResponse response,
@@ -57,7 +58,7 @@ Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTrack
     RETURN_IF_ERROR(CheckIsLive(manifest));
     const ClockReadings clocks = ReadClocks(engine.scheduler);
     const uint64_t settled_time =
-        clocks.IsImplausible(GetSettledTime(manifest)) ? 0 : GetSettledTime(manifest);
+        clocks.IsImplausible(GetClosedTimestamp(manifest)) ? 0 : GetClosedTimestamp(manifest);
     if (time <= settled_time) return stored;
     if (!std::exchange(is_calibrated, true) && engine.scheduler.GetClock().NeedsCalibration()) {
       RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());

@@ -53,14 +53,14 @@ size_t DatabaseRegistry::GetCount() const {
 }
 
 void DatabaseRegistry::RunIdleWork(TimePoint idle_since, TimePoint nearly_evicted_since) {
-  const auto is_nearly_evicted = [&](const DatabaseHandle& database) {
+  const auto is_eviction_due = [&](const DatabaseHandle& database) {
     return database.GetLastUseTime() <= nearly_evicted_since;
   };
   // Under load this work takes long, and a reference would prevent the eviction meanwhile.
   std::vector<std::string> names;
   for (const std::shared_ptr<DatabaseHandle>& database : ListDatabases()) {
     if (database->GetLastUseTime() <= idle_since &&
-        database->TakeIdleWork(is_nearly_evicted(*database))) {
+        database->TakeIdleWork(is_eviction_due(*database))) {
       names.push_back(database->GetName());
     }
   }
@@ -68,7 +68,7 @@ void DatabaseRegistry::RunIdleWork(TimePoint idle_since, TimePoint nearly_evicte
       RunInParallel(engine_.runtime, names.size(), kIdleWorkConcurrency, [&](size_t index) {
         const std::shared_ptr<DatabaseHandle> database = Find(names[index]);
         if (database && !engine_.shutdown.IsSet())
-          database->RunIdleWork(is_nearly_evicted(*database));
+          database->RunIdleWork(is_eviction_due(*database));
         return Status();
       });
 }

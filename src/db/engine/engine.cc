@@ -261,9 +261,9 @@ void Engine::RunDueCleanups(bool is_background) {
     return overdue_time > 2 * interval && (is_background || ++other_count <= kMaxOtherCleanupCount);
   };
   std::ignore = RunInParallel(context_.runtime, 2, 2, [&](size_t index) {
-    const Status status =
-        index == 0 ? CleanMarkedDatabases({.is_selected = is_selected, .is_brief = !is_background})
-                   : MaintainNeglectedFeed(context_);
+    const Status status = index == 0 ? CleanMarkedDatabases({.is_selected = is_selected,
+                                                             .uses_short_timeout = !is_background})
+                                     : MaintainNeglectedFeed(context_);
     if (!status.ok()) GetLogger().info("cannot list the due cleanups: {}", status.ToString());
     return Status();
   });

@@ -24,7 +24,7 @@ class Engine {
   Status ReleaseDatabase(const std::string& database_name, ReleaseCondition condition);
   // Returns whether lease reads have stopped and the store sends no replies. A slow reply, or a
   // slow store, does not cause that.
-  bool IsCutOffFromStore() const { return context_.lease && context_.lease->IsCutOff(); }
+  bool IsStoreUnreachable() const { return context_.lease && context_.lease->IsStoreUnreachable(); }
   // Evicts databases until the limits on open databases hold. A periodic task does too, but only
   // after the idle work, which a saturated process delays.
   void EvictExcessDatabases() { registry_.Evict(TimePoint::min()); }

@@ -84,12 +84,12 @@ Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoc
     // Background work, or the owner's compaction or label, must not fail a transaction as busy.
     const bool is_background = live_owner_action != LiveOwnerAction::kRequestRelease ||
                                (!starts_new_epoch && database.GetMaintenance().GetOwnedQueue());
-    ASSIGN_OR_RETURN(WriteAccess access,
-                     database.GetOwnership().Acquire({.is_background = is_background,
-                                                      .is_exclusive = true,
-                                                      .starts_new_epoch = starts_new_epoch,
-                                                      .live_owner_action = live_owner_action,
-                                                      .check_manifest = check_manifest}));
+    ASSIGN_OR_RETURN(WriteAccess access, database.GetOwnership().AcquireWriteAccess(
+                                             {.is_background = is_background,
+                                              .is_exclusive = true,
+                                              .starts_new_epoch = starts_new_epoch,
+                                              .live_owner_action = live_owner_action,
+                                              .check_manifest = check_manifest}));
     if (is_request) {
       RETURN_IF_ERROR(CheckRequestIsCurrent(database.GetEngine()));
       // A partition can hide a disconnect from a node that nobody had to revoke.

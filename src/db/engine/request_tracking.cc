@@ -19,7 +19,7 @@ Status AdmitRequest(Engine& engine, const std::string& database_name, TrackedReq
 Status FenceRequest(Engine& engine, const std::string& database_name, TrackedRequest& request,
                     bool holds_writer_lock, Duration lock_timeout) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  WriterSession session;
+  WriterContext session;
   std::unique_ptr<WriteTransaction> transaction;
   if (!holds_writer_lock) {
     // Any owner can save the record, so even a draining node must not request a release for it.

@@ -60,7 +60,7 @@ TEST_F(LeaseTest, UpgradeWaitsForReleaseInProgress) {
       StartTask([&] { return owner_.engine->ReleaseDatabase(kTenant, ReleaseCondition::kAlways); });
   runtime_.SleepFor(kStoreDelay / 4);
   ASSERT_FALSE(release.IsReady());
-  WriterSession session;
+  WriterContext session;
   EXPECT_OK(owner_.Open()->UpgradeToWrite(version, {}, session, 0s));
   EXPECT_OK(release.WaitForValue());
 }
@@ -99,14 +99,14 @@ TEST_F(LeaseTest, WritersKeepTheirOrderDuringAFailover) {
 TEST_F(LeaseTest, TransactionWaitsOnlyForTheTakeoverInFlight) {
   ASSERT_OK(owner_.engine->Shutdown());
   const auto first_commit = StartTask([&]() -> Status {
-    WriterSession session;
+    WriterContext session;
     ASSIGN_OR_RETURN(const auto transaction,
                      contender_.Open()->BeginWrite({.expects_commit = true, .is_restartable = true},
                                                    session, 5s));
     return CommitIncrement(*transaction).status();
   });
   while (contender_.CountRequests(StoreMethod::kPut, "/manifest") == 0) runtime_.SleepFor(10ms);
-  WriterSession session;
+  WriterContext session;
   const auto transaction =
       GetValueOrThrow(contender_.Open()->BeginWrite({.is_already_validated = true}, session, 5s));
   ASSERT_OK(CommitIncrement(*transaction));

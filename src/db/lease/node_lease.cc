@@ -108,7 +108,7 @@ bool NodeLease::IsStoreSlow() const {
   return slow_store_detector_.IsStoreSlow();
 }
 
-bool NodeLease::IsCutOff() const {
+bool NodeLease::IsStoreUnreachable() const {
   return failed_renewal_count_ >= kMaxFailedRenewalCount ||
          (!IsValid(incarnation_) &&
           scheduler_.GetUnresponsiveDuration() >= GetPollInterval(options_));
@@ -120,7 +120,7 @@ bool NodeLease::IsStoreReplying() const {
 
 bool NodeLease::IsStoreStable() const {
   return scheduler_.GetUnresponsiveDuration() == Duration::zero() &&
-         runtime_.GetTime() > cut_off_time_.load() + kOutageRecoveryTime;
+         runtime_.GetTime() > store_unreachable_time_.load() + kOutageRecoveryTime;
 }
 
 Result<uint64_t> NodeLease::WaitForIncarnation(TimePoint deadline) {
@@ -148,7 +148,7 @@ void NodeLease::RunPolls() {
   bool was_reply_prompt = true;
   for (TimePoint time = runtime_.GetTime(); shutdown_.SleepUntil(time + interval);) {
     time = runtime_.GetTime();
-    if (IsCutOff()) cut_off_time_ = time;
+    if (IsStoreUnreachable()) store_unreachable_time_ = time;
     LogExceptions([this] { SendPoll(1); });
     shutdown_.SleepUntil(time + interval * 2 / 3);
     // One late reply is hedged. A store that is always this slow gets no more requests.

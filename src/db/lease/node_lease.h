@@ -44,7 +44,7 @@ class NodeLease {
   bool IsHeld() const;
   // Returns whether an incarnation is registered, and they have failed for half of that time.
   bool IsFailing() const;
-  bool IsCutOff() const;  // See Engine::IsCutOffFromStore.
+  bool IsStoreUnreachable() const;  // See Engine::IsStoreUnreachable.
   // Returns whether the store still replies to polls, so that a timeout means latency, not an
   // outage.
   bool IsStoreReplying() const;
@@ -101,7 +101,8 @@ class NodeLease {
   // Until then, lease reads can rely on the revocation delay of a slow store.
   std::atomic<TimePoint> extension_end_time_ = TimePoint::min();
   std::atomic<TimePoint> renewal_start_time_ = kNoDeadline;  // Of a pending renewal.
-  std::atomic<TimePoint> cut_off_time_ = TimePoint::min();   // When a poll last found IsCutOff.
+  std::atomic<TimePoint> store_unreachable_time_ =
+      TimePoint::min();  // When a poll last found IsStoreUnreachable.
   std::atomic<bool> has_failed_write_ = false;
   std::atomic<int> failed_renewal_count_ = 0;  // Attempts since any write last succeeded.
   std::atomic<bool> is_stopped_ = false;

@@ -45,7 +45,7 @@ TEST_F(PolledLeaseTest, RevocationEndsLeaseReadsWithinASecondAtEveryPollPhase) {
     ASSERT_OK(StartRevocation(*tool_).WaitForValue());
     EXPECT_LE(runtime_.GetTime() - start_time, 800ms);
     EXPECT_FALSE(owner.Open()->CanReadUnderLease());
-    EXPECT_TRUE(owner.engine->IsCutOffFromStore());
+    EXPECT_TRUE(owner.engine->IsStoreUnreachable());
     owner.Reconnect();
     runtime_.SleepFor(2s);
     ASSERT_OK(owner.Increment());
@@ -109,7 +109,7 @@ TEST_F(PolledLeaseTest, PollCountsFromItsSend) {
   owner.store->ResetCounters();
   for (int step = 0; step < 500; ++step) {
     ASSERT_FALSE(owner.Open()->CanReadUnderLease());
-    ASSERT_FALSE(owner.engine->IsCutOffFromStore());
+    ASSERT_FALSE(owner.engine->IsStoreUnreachable());
     runtime_.SleepFor(10ms);
   }
   EXPECT_TRUE(owner.engine->GetStats().has_valid_lease);
@@ -235,7 +235,7 @@ TEST_F(PolledLeaseTest, LateRepliesDoNotMakeANodeLookFailed) {
   const TestProcess& owner = StartOwner();
   DelayPolls(owner, [poll_count = 0]() mutable { return ++poll_count % 7 == 0 ? 3s : 0s; });
   for (int step = 0; step < 3000; ++step) {
-    ASSERT_FALSE(owner.engine->IsCutOffFromStore());
+    ASSERT_FALSE(owner.engine->IsStoreUnreachable());
     ASSERT_TRUE(owner.engine->GetStats().has_valid_lease);
     runtime_.SleepFor(10ms);
   }

@@ -38,7 +38,7 @@ struct ClockReadings {
 ClockReadings ReadClocks(const FetchScheduler& scheduler);
 
 // Returns the time up to which no successor of `manifest` dates a change.
-inline uint64_t GetSettledTime(const Manifest& manifest) {
+inline uint64_t GetClosedTimestamp(const Manifest& manifest) {
   return std::max(manifest.write_time(), manifest.state_time());
 }
 

@@ -15,10 +15,10 @@ class RequestRecordsTest : public EngineFixture {
   }
   static Status Commit(const TestProcess& process, TrackedRequest& request) {
     CommitState commits;
-    WriterSession session{&request, &commits};
+    WriterContext session{&request, &commits};
     return Commit(process, session);
   }
-  static Status Commit(const TestProcess& process, WriterSession& session) {
+  static Status Commit(const TestProcess& process, WriterContext& session) {
     ASSIGN_OR_RETURN(const auto transaction, process.Open()->BeginWrite({}, session, 5s));
     return CommitIncrement(*transaction).status();
   }
@@ -97,7 +97,7 @@ TEST_F(RequestRecordsTest, UnresolvedCommitRefusesACopy) {
 TEST_F(RequestRecordsTest, RequestStopsAfterATakeover) {
   TrackedRequest request = CreateRequest();
   CommitState commits;
-  WriterSession session{&request, &commits};
+  WriterContext session{&request, &commits};
   ASSERT_OK(Commit(*tool_, session));
   ASSERT_OK(Commit(*tool_, session));
   ASSERT_OK(StartProcess().Increment());

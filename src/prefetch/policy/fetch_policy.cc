@@ -62,13 +62,13 @@ Duration FetchPolicy::EstimateValue(const FetchBenefit& benefit) const {
          benefit.saved_cost;
 }
 
-bool FetchPolicy::IsWorthwhile(const FetchCandidate& candidate) const {
+bool FetchPolicy::HasNetBenefit(const FetchCandidate& candidate) const {
   return budget_bytes_ > 0 && candidate.load.fetch.byte_count <= budget_bytes_ - selected_bytes_ &&
          EstimateCost(candidate.load) <= EstimateValue(candidate.benefit);
 }
 
 bool FetchPolicy::TrySelect(const FetchCandidate& candidate) {
-  if (!IsWorthwhile(candidate)) return false;
+  if (!HasNetBenefit(candidate)) return false;
   selected_bytes_ += candidate.load.fetch.byte_count;
   COLDPAGE_CHECK(selected_bytes_ <= budget_bytes_);
   return true;

@@ -91,8 +91,8 @@ class FetchPolicy {
   Duration EstimateValue(const FetchBenefit& benefit) const;
 
   // Returns whether `candidate` costs at most its value, and fits the rest of the budget.
-  bool IsWorthwhile(const FetchCandidate& candidate) const;
-  // As IsWorthwhile, and then charges the budget.
+  bool HasNetBenefit(const FetchCandidate& candidate) const;
+  // As HasNetBenefit, and then charges the budget.
   bool TrySelect(const FetchCandidate& candidate);
   // For a candidate that can be cut at any length: returns the most contiguous stored bytes that
   // `benefit` is worth, within the rest of the budget.

@@ -74,7 +74,7 @@ Speculation ChooseSpeculation(Prediction& prediction, FetchPolicy& policy) {
       ReachableRange& range = entry.second;
       range.size = EstimateRangeSize(prediction, range.leaves, range.max_column);
       fetch.load += FetchLoad::CreateSpeculative(range.size);
-      return policy.IsWorthwhile(fetch);
+      return policy.HasNetBenefit(fetch);
     });
     if (!is_worthwhile || !policy.TrySelect(fetch)) {
       speculation.further_round_count += candidate.round_count;

@@ -21,7 +21,7 @@ Status HistoryRequest::RefreshManifest(uint64_t settled_time) {
                                access_.grant.issue_milliseconds);
   };
   RETURN_IF_ERROR(check_token());
-  if (GetSettledTime(GetManifest()) >= settled_time) return {};
+  if (GetClosedTimestamp(GetManifest()) >= settled_time) return {};
   ASSIGN_OR_RETURN(stored_,
                    ReadSettledManifest(database_->GetEngine(), database_->GetReader().GetTracker(),
                                        FormatWallTime(ToWallTime(settled_time))));

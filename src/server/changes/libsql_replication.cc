@@ -34,7 +34,7 @@ uint32_t GetGeneration(const Manifest& manifest, uint64_t time) {
 
 // No later commit belongs to an earlier generation than this one.
 uint32_t GetCurrentGeneration(const Manifest& manifest) {
-  return GetGeneration(manifest, GetSettledTime(manifest));
+  return GetGeneration(manifest, GetClosedTimestamp(manifest));
 }
 
 Status MakeReplicaError(const Manifest& manifest, std::string_view cause) {

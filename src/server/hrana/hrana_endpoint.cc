@@ -76,12 +76,13 @@ RequestPermissions GetPermissions(const HttpHead& head, const Access& access) {
                                : access.grant.subject};
 }
 
-Query MakeQuery(HttpExchange& exchange, const Access& access) {
-  Query query{.database_name = std::string(HranaEndpoint::GetDatabaseName(exchange.GetPath())),
-              .version_selector = exchange.GetQueryParameter("version"),
-              .start_time = GetSystemRuntime().GetTime(),
-              .start_cpu_time = GetThreadCpuTime(),
-              .account = &exchange.GetAccount()};
+PipelineRequest MakeQuery(HttpExchange& exchange, const Access& access) {
+  PipelineRequest query{
+      .database_name = std::string(HranaEndpoint::GetDatabaseName(exchange.GetPath())),
+      .version_selector = exchange.GetQueryParameter("version"),
+      .start_time = GetSystemRuntime().GetTime(),
+      .start_cpu_time = GetThreadCpuTime(),
+      .account = &exchange.GetAccount()};
   query.context.permissions = GetPermissions(exchange.GetHead(), access);
   query.context.permissions.allows_writes &= query.version_selector.empty();
   query.context.is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); };
@@ -134,7 +135,7 @@ uint64_t ComputeCachedFingerprint(std::string_view sql) {
   return entry.second;
 }
 
-uint64_t ComputeReadHash(const Query& query) {
+uint64_t ComputeReadHash(const PipelineRequest& query) {
   uint64_t hash = ComputeChecksum(query.database_name);
   for (const BoundStatement& statement : query.pipeline.statements) {
     hash = hash * 31 + ComputeCachedFingerprint(statement.sql);
@@ -178,7 +179,7 @@ class RoutedQuery {
     };
   }
 
-  const Query& GetQuery() const { return query_; }
+  const PipelineRequest& GetQuery() const { return query_; }
   // If the last call of Run has suspended the query, returns the wait that precedes the next one.
   std::optional<InputWait> GetWait() const {
     return request_.pending_copy ? request_.pending_copy->request.GetWait() : std::nullopt;
@@ -491,7 +492,7 @@ class RoutedQuery {
 
   const HranaEndpoint::Dependencies& node_;
   HttpExchange& exchange_;
-  Query query_;
+  PipelineRequest query_;
   const bool is_forwarded_;
   RoutedRequest request_;
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
@@ -554,7 +555,7 @@ HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& ac
   if (!routed_query) {
     routed_query = std::make_shared<RoutedQuery>(node_, exchange, access, std::move(history));
   }
-  const Query& query = routed_query->GetQuery();
+  const PipelineRequest& query = routed_query->GetQuery();
   try {
     Result<HttpResponse> response = routed_query->Run();
     if (const std::optional<InputWait> wait = routed_query->GetWait()) {

@@ -150,7 +150,8 @@ Result<std::string> QueryRowid(sqlite3* connection, std::string_view sql) {
 
 class SqlDump {
  public:
-  SqlDump(QueryRunner& runner, const std::function<Query()>& make_query, const BodyConsumer& write)
+  SqlDump(QueryRunner& runner, const std::function<PipelineRequest()>& make_query,
+          const BodyConsumer& write)
       : runner_(runner), make_query_(make_query), write_(write) {}
   SqlDump(const SqlDump&) = delete;
   SqlDump& operator=(const SqlDump&) = delete;
@@ -215,7 +216,7 @@ class SqlDump {
   using TextRows = std::vector<std::vector<std::string>>;
 
   Status RunStatement(const std::string& sql, const RowConsumer& consume_row) {
-    Query query = make_query_();
+    PipelineRequest query = make_query_();
     query.context.permissions.allows_writes = false;
     query.consume_row = consume_row;
     query.pipeline = {.baton = baton_,
@@ -407,7 +408,7 @@ class SqlDump {
   }
 
   QueryRunner& runner_;
-  const std::function<Query()>& make_query_;
+  const std::function<PipelineRequest()>& make_query_;
   const BodyConsumer& write_;
   std::optional<std::string> baton_;
   std::string output_;
@@ -418,7 +419,7 @@ class SqlDump {
 
 }  // namespace
 
-Status DumpDatabase(QueryRunner& runner, const std::function<Query()>& make_query,
+Status DumpDatabase(QueryRunner& runner, const std::function<PipelineRequest()>& make_query,
                     const BodyConsumer& write) {
   return SqlDump(runner, make_query, write).WriteDatabase();
 }

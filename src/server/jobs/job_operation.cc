@@ -21,8 +21,8 @@ Status FinishDatabaseWork(Engine& engine, const std::string& database_name) {
   database->WaitForBackgroundTasks();
   if (!database->GetMaintenance().GetOwnedQueue()) return {};
   RETURN_IF_ERROR(database->FinishBackgroundWork());
-  if (database->TakeIdleWork(/*is_nearly_evicted=*/false)) {
-    database->RunIdleWork(/*is_nearly_evicted=*/false);
+  if (database->TakeIdleWork(/*is_eviction_due=*/false)) {
+    database->RunIdleWork(/*is_eviction_due=*/false);
   }
   database->WaitForBackgroundTasks();
   return {};

@@ -4,7 +4,8 @@
 
 namespace coldpage {
 
-void MovedStreamTracker::RecordQueryEnd(const Query& query, const Result<HttpResponse>& response) {
+void MovedStreamTracker::RecordQueryEnd(const PipelineRequest& query,
+                                        const Result<HttpResponse>& response) {
   if (!engine_.GetContext().is_draining) return;
   const std::optional<std::string>& baton = query.pipeline.baton;
   const bool has_moved =

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "db/engine/engine.h"
-#include "server/query/query.h"
+#include "server/query/pipeline_request.h"
 
 namespace coldpage {
 
@@ -15,7 +15,7 @@ class MovedStreamTracker {
       : engine_(engine), transaction_idle_timeout_(transaction_idle_timeout) {}
 
   // Call it when a query of this node's own client ends, wherever it ran.
-  void RecordQueryEnd(const Query& query, const Result<HttpResponse>& response);
+  void RecordQueryEnd(const PipelineRequest& query, const Result<HttpResponse>& response);
   // If a stream has moved during the drain, returns when the last reply for such a stream counts as
   // delivered: at the end of its query, or after the idle timeout while a transaction can be open.
   std::optional<TimePoint> GetReroutedReplyTime() const;

@@ -142,7 +142,7 @@ class PipelineExecutorTest : public VfsTest {
     });
     ASSERT_TRUE(store_->WaitForHeldRequests(1));
     // The manifest write can start before the other client has released the writer lock.
-    WriterSession writer_session;
+    WriterContext writer_session;
     const auto database = GetValueOrThrow(node_->OpenDatabase(kName));
     ASSERT_OK(database->BeginWrite({}, writer_session, std::chrono::minutes(1)));
   }

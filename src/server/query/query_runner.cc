@@ -43,7 +43,7 @@ void RecordStepCounts(const Pipeline& pipeline, const PipelineOutcome& outcome,
   }
 }
 
-bool MayNeedWriterLock(const Query& query) {
+bool MayNeedWriterLock(const PipelineRequest& query) {
   return query.context.permissions.allows_writes &&
          ClassifyPipeline(query.pipeline) != PipelineEffect::kReads;
 }
@@ -73,7 +73,7 @@ Status MakeDatabaseMovedError() {
 
 // A stream never takes its database from another node. So one that cannot move starts on the owner,
 // and expires if it later writes on another node.
-Status CheckStreamCanStay(const Query& query, const SqlSession& session,
+Status CheckStreamCanStay(const PipelineRequest& query, const SqlSession& session,
                           const PipelineOutcome& outcome) {
   if (!query.is_owned_remotely || !query.context.permissions.allows_writes ||
       query.context.commits.MayHaveCommitted())
@@ -103,21 +103,21 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       stream_manager_(engine, node_id, options, budget),
       usage_meter_(engine.GetScheduler(), node_id) {}
 
-Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
+Result<HttpResponse> QueryRunner::RunQuery(PipelineRequest& query) {
   query.context.BeginAttempt();
   if (!query.identity) return RunPipeline(query, nullptr);
-  RequestCopy copy(engine_, replies_, GetStreams(), quarantine_.GetDatabaseQuarantine(), query,
-                   options_.session.connection.writer_lock_timeout);
+  RequestAttempt copy(engine_, replies_, GetStreams(), quarantine_.GetDatabaseQuarantine(), query,
+                      options_.session.connection.writer_lock_timeout);
   return copy.RunOnce([&] { return RunPipeline(query, &copy); });
 }
 
-Result<HttpResponse> QueryRunner::WaitForCachedReply(const Query& query) {
-  return RequestCopy(engine_, replies_, GetStreams(), quarantine_.GetDatabaseQuarantine(), query,
-                     /*lock_timeout=*/{})
+Result<HttpResponse> QueryRunner::WaitForCachedReply(const PipelineRequest& query) {
+  return RequestAttempt(engine_, replies_, GetStreams(), quarantine_.GetDatabaseQuarantine(), query,
+                        /*lock_timeout=*/{})
       .WaitForCachedReply();
 }
 
-Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
+Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestAttempt* copy) {
   const bool is_new_stream = !query.pipeline.baton && !query.is_detached_stream;
   if (is_new_stream && has_memory_pressure_ && budget_.IsMajorConsumer(query.database_name)) {
     return Status(
@@ -204,11 +204,11 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   return response;
 }
 
-Result<PipelineOutcome> QueryRunner::RunStatements(Query& query, SqlSession& session,
+Result<PipelineOutcome> QueryRunner::RunStatements(PipelineRequest& query, SqlSession& session,
                                                    const Ownership& ownership,
                                                    AdmissionController::Ticket& ticket,
                                                    const std::shared_ptr<QueryTrace>& trace,
-                                                   RequestCopy* copy) {
+                                                   RequestAttempt* copy) {
   RunningQueries::Entry entry(running_queries_, query.database_name, query.pipeline,
                               query.start_time);
   QueryWatch watch(
@@ -224,8 +224,8 @@ Result<PipelineOutcome> QueryRunner::RunStatements(Query& query, SqlSession& ses
                           .running_statement_index = &entry.GetStatementIndex()});
 }
 
-void QueryRunner::RecordUsage(const Query& query, const PipelineOutcome& outcome,
-                              const RequestCopy* copy) {
+void QueryRunner::RecordUsage(const PipelineRequest& query, const PipelineOutcome& outcome,
+                              const RequestAttempt* copy) {
   // A node disconnects before it resends a request.
   const bool is_final =
       copy != nullptr ? copy->IsReplyFinal() : query.context.commits.MayHaveCommitted();
@@ -248,8 +248,8 @@ void QueryRunner::SetMemoryPressure(bool has_pressure) {
   if (has_pressure) engine_.GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
 }
 
-void QueryRunner::RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
-                               HttpResponse& response) {
+void QueryRunner::RecordTiming(const PipelineRequest& query, const QueryTrace& trace,
+                               Duration cpu_time, HttpResponse& response) {
   const Duration duration = GetSystemRuntime().GetTime() - query.start_time;
   const TraceTotals totals = trace.GetTotals();
   const int64_t total_microseconds = duration.count() / 1000;

@@ -21,9 +21,9 @@ class QueryRunner {
   // An error means that the query's stream, if any, is closed, and, except for kCommitUnknown, that
   // the query changed nothing. An unknown baton is kNotFound. After kFenced or kCommitNotAllowed, a
   // query without a baton can run again.
-  Result<HttpResponse> RunQuery(Query& query);
-  // See RequestCopy::WaitForCachedReply. Requires `query.identity`.
-  Result<HttpResponse> WaitForCachedReply(const Query& query);
+  Result<HttpResponse> RunQuery(PipelineRequest& query);
+  // See RequestAttempt::WaitForCachedReply. Requires `query.identity`.
+  Result<HttpResponse> WaitForCachedReply(const PipelineRequest& query);
 
   // While true, optional work is dropped, and databases that hold much memory get no new stream.
   void SetMemoryPressure(bool has_pressure);
@@ -45,16 +45,17 @@ class QueryRunner {
 
  private:
   // `copy` is null for a query without an identity.
-  Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
-  Result<PipelineOutcome> RunStatements(Query& query, SqlSession& session,
+  Result<HttpResponse> RunPipeline(PipelineRequest& query, RequestAttempt* copy);
+  Result<PipelineOutcome> RunStatements(PipelineRequest& query, SqlSession& session,
                                         const Ownership& ownership,
                                         AdmissionController::Ticket& ticket,
                                         const std::shared_ptr<QueryTrace>& trace,
-                                        RequestCopy* copy);
+                                        RequestAttempt* copy);
   // Counts the rows of `outcome`, unless the client will get the reply of another execution.
-  void RecordUsage(const Query& query, const PipelineOutcome& outcome, const RequestCopy* copy);
+  void RecordUsage(const PipelineRequest& query, const PipelineOutcome& outcome,
+                   const RequestAttempt* copy);
   // Adds the Server-Timing field, and updates the metrics and the slow-query log.
-  void RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
+  void RecordTiming(const PipelineRequest& query, const QueryTrace& trace, Duration cpu_time,
                     HttpResponse& response);
 
   Engine& engine_;

@@ -4,8 +4,8 @@
 
 #include "db/commit/ownership.h"
 #include "server/admission/admission_controller.h"
-#include "server/query/query.h"
-#include "server/query/request_copy.h"
+#include "server/query/pipeline_request.h"
+#include "server/query/request_attempt.h"
 #include "server/query/running_queries.h"
 #include "sqlite_guard/statement_watch.h"
 
@@ -18,12 +18,12 @@ Status MakeQueryTimeoutError(Duration timeout);
 class QueryWatch final : public ProgressMonitor {
  public:
   struct Dependencies {
-    Query& query;
+    PipelineRequest& query;
     const SqlSession& session;
     const Ownership& ownership;
     AdmissionController::Ticket& ticket;
     const RunningQueries::Entry& entry;
-    RequestCopy* copy;  // Null for a query without an identity.
+    RequestAttempt* copy;  // Null for a query without an identity.
     Duration timeout;
     const std::atomic<TimePoint>& min_start_time;  // See QueryRunner::StopQueriesBefore.
   };

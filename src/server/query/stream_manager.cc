@@ -38,7 +38,7 @@ StreamManager::StreamManager(Engine& engine, const std::string& node_id,
       // One database cannot reach this size, and the rest is always left for running requests.
       streams_(node_id, options.transaction_idle_timeout, budget.GetLimit() / 4 * 3) {}
 
-void StreamManager::DetachStream(Query& query, size_t body_bytes) {
+void StreamManager::DetachStream(PipelineRequest& query, size_t body_bytes) {
   CloseTransactionsAfterLeaseLoss();
   if (!query.pipeline.baton) return;
   std::optional<Stream> stream =
@@ -56,7 +56,7 @@ void StreamManager::DetachStream(Query& query, size_t body_bytes) {
   sessions_.ReleaseSession(std::move(stream->session));
 }
 
-Result<Stream> StreamManager::OpenStream(Query& query) {
+Result<Stream> StreamManager::OpenStream(PipelineRequest& query) {
   // This precedes the statements, since a request that has committed can no longer be refused.
   const auto charge_stored_sql = [&](StoredSql& stored_sql) {
     return ClosesStream(query.pipeline) ? Status()
@@ -86,7 +86,7 @@ Result<Stream> StreamManager::OpenStream(Query& query) {
   return Stream{std::move(session)};
 }
 
-Status StreamManager::WaitInTransactionQueue(Query& query, Stream& stream) {
+Status StreamManager::WaitInTransactionQueue(PipelineRequest& query, Stream& stream) {
   UpdateLease(stream);
   if (!query.context.permissions.allows_writes) return {};
   bool is_rerouted = false;
@@ -102,30 +102,30 @@ Status StreamManager::WaitInTransactionQueue(Query& query, Stream& stream) {
     return {StatusCode::kFenced, "the node is draining"};
   }
   if (!is_expected_write || stream.session->HoldsWriterLock()) return {};
-  transactions_.RenewWriterLease(*stream.lease, transactions_.GetMaxWaitTime());
+  transactions_.RenewWriterPermit(*stream.lease, transactions_.GetMaxWaitTime());
   const TimePoint deadline = GetSystemRuntime().GetTime() + transactions_.GetMaxWaitTime();
   // Without it, the transaction only risks SQLITE_BUSY.
   std::ignore = WaitForCurrentWriter(query.database_name);
   // The next waiter has the lock now, and need not commit.
   query.upgrade_lock_timeout = std::max<Duration>(deadline - GetSystemRuntime().GetTime(), {});
-  transactions_.RenewWriterLease(*stream.lease);
+  transactions_.RenewWriterPermit(*stream.lease);
   return {};
 }
 
-void StreamManager::UpdateQueuePosition(const Query& query, Stream& stream) {
+void StreamManager::UpdateQueuePosition(const PipelineRequest& query, Stream& stream) {
   UpdateLease(stream);
   if (stream.lease && !query.pipeline.statements.empty() &&
       stream.session->IsInDeferredTransaction()) {
-    transactions_.ReplaceWriterLease(stream.lease,
-                                     stream.session->HasSnapshot()
-                                         ? std::string_view(query.pipeline.statements.back().sql)
-                                         : "");
+    transactions_.ReplaceWriterPermit(stream.lease,
+                                      stream.session->HasSnapshot()
+                                          ? std::string_view(query.pipeline.statements.back().sql)
+                                          : "");
   }
 }
 
-Result<std::string> StreamManager::ReleaseStream(Query& query, Stream stream,
+Result<std::string> StreamManager::ReleaseStream(PipelineRequest& query, Stream stream,
                                                  const PipelineOutcome& outcome,
-                                                 RequestCopy* copy) {
+                                                 RequestAttempt* copy) {
   using Admission = StreamRegistry::Admission;
   const SqlSession& session = *stream.session;
   if (!query.pipeline.baton) {
@@ -188,7 +188,7 @@ std::vector<RunningRequest> StreamManager::DelayReleases() {
   return requests;
 }
 
-Status StreamManager::WaitForDrainingOwner(const Query& query) {
+Status StreamManager::WaitForDrainingOwner(const PipelineRequest& query) {
   if (!query.is_owner_draining || !query.is_owner_draining()) return {};
   ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(query.database_name));
   const AccessRequest request{.is_background = true,
@@ -196,14 +196,14 @@ Status StreamManager::WaitForDrainingOwner(const Query& query) {
                               .check_manifest = CheckIsLive};
   const Future<Status> result(engine_.GetRuntime());
   database->SpawnTask([&ownership = database->GetOwnership(), request, result] {
-    result.SetValue(ownership.Acquire(request).status());
+    result.SetValue(ownership.AcquireWriteAccess(request).status());
   });
   // This is a wait in the queue, so it has the same limit.
   if (!result.WaitUntil(engine_.GetRuntime().GetTime() + transactions_.GetMaxWaitTime())) {
     return {StatusCode::kBusy, "the draining owner has not released the database"};
   }
   // The queued writers have spent their lease time on the same wait.
-  transactions_.RenewSharedLeases(query.database_name);
+  transactions_.RenewSharedPermits(query.database_name);
   return result.WaitForValue();
 }
 
@@ -214,7 +214,7 @@ Status StreamManager::WaitForCurrentWriter(const std::string& database_name) {
       queue && !queue->HasUnresolvedWrite() && !database->GetOwnership().HasWriteTransaction();
   if (is_idle || !database->CanReadUnderLease()) return {};
   const StreamRegistry::LockWaiter lock_waiter(streams_, database_name);
-  WriterSession session;
+  WriterContext session;
   ASSIGN_OR_RETURN(const auto transaction,
                    database->BeginWrite({}, session, transactions_.GetMaxWaitTime()));
   return transaction->WaitUntilBaseIsPublished();
@@ -228,7 +228,7 @@ void StreamManager::CloseTransactionsAfterLeaseLoss() {
   handled_lease_loss_count_ = loss_count;
 }
 
-bool StreamManager::WaitForLeaseConfirmation(const Query& query, const Stream& stream) {
+bool StreamManager::WaitForLeaseConfirmation(const PipelineRequest& query, const Stream& stream) {
   const NodeLease& lease = *engine_.GetContext().lease;
   Runtime& runtime = engine_.GetRuntime();
   const TimePoint start_time = runtime.GetTime();
@@ -240,13 +240,13 @@ bool StreamManager::WaitForLeaseConfirmation(const Query& query, const Stream& s
       return false;
     }
     // Otherwise the next queued transaction would read before this one commits.
-    if (stream.lease) transactions_.RenewWriterLease(*stream.lease);
+    if (stream.lease) transactions_.RenewWriterPermit(*stream.lease);
     runtime.SleepFor(kLeaseConfirmationPollInterval);
   }
   return true;
 }
 
-bool StreamManager::CanContinueStream(const Query& query, const Stream& stream,
+bool StreamManager::CanContinueStream(const PipelineRequest& query, const Stream& stream,
                                       bool needs_confirmation) {
   if (stream.session->IsAutocommit() || stream.is_dump) return true;
   if (needs_confirmation && stream.may_have_missed_close &&
@@ -259,7 +259,7 @@ bool StreamManager::CanContinueStream(const Query& query, const Stream& stream,
 void StreamManager::UpdateLease(Stream& stream) {
   if (stream.session->IsAutocommit()) stream.lease.reset();
   if (stream.lease && stream.session->IsInWriteTransaction()) {
-    transactions_.RenewWriterLease(*stream.lease);
+    transactions_.RenewWriterPermit(*stream.lease);
   }
 }
 

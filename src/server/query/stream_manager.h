@@ -2,9 +2,9 @@
 
 #include <atomic>
 
-#include "server/query/query.h"
+#include "server/query/pipeline_request.h"
 #include "server/query/query_options.h"
-#include "server/query/request_copy.h"
+#include "server/query/request_attempt.h"
 #include "server/sessions/session_pool.h"
 #include "server/streams/stream_registry.h"
 
@@ -22,16 +22,16 @@ class StreamManager {
 
   // Turns `query` into a new stream, which any node can run, if its baton names a stream on this
   // node that has only portable state and stored SQL.
-  void DetachStream(Query& query, size_t body_bytes);
+  void DetachStream(PipelineRequest& query, size_t body_bytes);
   // An unknown baton is kNotFound.
-  Result<Stream> OpenStream(Query& query);
+  Result<Stream> OpenStream(PipelineRequest& query);
   // Call it before the statements. Returns kFenced if another node should queue `query`.
-  Status WaitInTransactionQueue(Query& query, Stream& stream);
+  Status WaitInTransactionQueue(PipelineRequest& query, Stream& stream);
   // Call it after the statements.
-  void UpdateQueuePosition(const Query& query, Stream& stream);
+  void UpdateQueuePosition(const PipelineRequest& query, Stream& stream);
   // Returns the next baton, which is empty if the stream is closed. `copy` can be null.
-  Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome,
-                                    RequestCopy* copy);
+  Result<std::string> ReleaseStream(PipelineRequest& query, Stream stream,
+                                    const PipelineOutcome& outcome, RequestAttempt* copy);
 
   void CloseExpiredStreams();
   // For a drain. While true, a query without a baton that waits in the TransactionQueue returns
@@ -45,16 +45,17 @@ class StreamManager {
 
  private:
   // Waits until a draining owner, whose transactions this node cannot queue, has finished them.
-  Status WaitForDrainingOwner(const Query& query);
+  Status WaitForDrainingOwner(const PipelineRequest& query);
   // Waits for a write transaction that has outlasted its lease in the TransactionQueue.
   Status WaitForCurrentWriter(const std::string& database_name);
   // Once this node's lease was revoked, other nodes report its transactions as rolled back.
   void CloseTransactionsAfterLeaseLoss();
   // Waits until the node knows whether that has happened. Returns false if the store does not tell.
-  bool WaitForLeaseConfirmation(const Query& query, const Stream& stream);
+  bool WaitForLeaseConfirmation(const PipelineRequest& query, const Stream& stream);
   // Returns false if other nodes can have reported the stream's transaction as rolled back. Without
   // `needs_confirmation`, only a known loss of the lease counts.
-  bool CanContinueStream(const Query& query, const Stream& stream, bool needs_confirmation);
+  bool CanContinueStream(const PipelineRequest& query, const Stream& stream,
+                         bool needs_confirmation);
   // Call it before and after each request.
   void UpdateLease(Stream& stream);
 

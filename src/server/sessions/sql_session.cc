@@ -513,9 +513,9 @@ std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
 StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
   const ChangeCounts counts = GetChangeCounts(handle_);
   // That commit is harmless to repeat, so it does not count as one of the request.
-  const WriterSession writer = std::exchange(vfs_session_->GetWriterSession(), {});
+  const WriterContext writer = std::exchange(vfs_session_->GetWriterContext(), {});
   const int result_code = ProtectMigrationIds(statement);
-  vfs_session_->GetWriterSession() = writer;
+  vfs_session_->GetWriterContext() = writer;
   SetChangeCounts(handle_, counts);
   const bool is_unknown = connection_->TakeCommitOutcome() == CommitOutcome::kUnknown;
   if (result_code == SQLITE_OK) return {};

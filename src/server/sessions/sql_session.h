@@ -19,7 +19,7 @@
 
 namespace coldpage {
 
-class Session;
+class TransactionManager;
 
 struct SessionOptions {
   ConnectionOptions connection;
@@ -192,7 +192,7 @@ class SqlSession {
   ForeignKeyPolicy foreign_keys_;
   std::unique_ptr<Connection> connection_;
   sqlite3* handle_ = nullptr;
-  Session* vfs_session_ = nullptr;  // Owned by `connection_`.
+  TransactionManager* vfs_session_ = nullptr;  // Owned by `connection_`.
   StatementCache statement_cache_;
   TableLimitChecker table_checker_;
   bool may_have_deferred_keys_ = false;

@@ -16,10 +16,10 @@ inline constexpr Duration kUnconfirmedCloseDelay = std::chrono::milliseconds(500
 struct Stream {
   std::unique_ptr<SqlSession> session;
   StoredSql stored_sql;
-  uint64_t transaction_fingerprint = 0;  // Zero outside a transaction.
-  TransactionQueue::LeasePointer lease;  // Null outside a transaction.
-  uint64_t lease_loss_count = 0;         // NodeLease::GetLossCount when the transaction began.
-  bool is_dump = false;                  // It only reads its snapshot, which needs no lease.
+  uint64_t transaction_fingerprint = 0;   // Zero outside a transaction.
+  TransactionQueue::PermitPointer lease;  // Null outside a transaction.
+  uint64_t lease_loss_count = 0;          // NodeLease::GetLossCount when the transaction began.
+  bool is_dump = false;                   // It only reads its snapshot, which needs no lease.
   TimePoint baton_issue_time;
   // Its transaction has been idle for about kUnconfirmedCloseDelay at a time.
   bool may_have_missed_close = false;

@@ -7,12 +7,12 @@
 namespace coldpage {
 namespace {
 
-// Waiting requests notice an expired lease and their own cancellation.
-constexpr Duration kLeasePollInterval = std::chrono::milliseconds(50);
-constexpr int kMaxAwaitedLeaseCount = 10;  // A request waits for this many lease times at most.
+// Waiting requests notice an expired permit and their own cancellation.
+constexpr Duration kPermitPollInterval = std::chrono::milliseconds(50);
+constexpr int kMaxAwaitedPermitCount = 10;  // A request waits for this many permit times at most.
 constexpr size_t kMaxQueryHistoryCount = 65'536;
-// A reader that keeps others waiting for its whole lease counts as this many.
-constexpr int kExpiredLeaseWeight = 4;
+// A reader that keeps others waiting for its whole permit counts as this many.
+constexpr int kExpiredPermitWeight = 4;
 
 // What the text of a request tells about its transactions.
 struct TransactionHints {
@@ -58,42 +58,42 @@ uint64_t ComputeQueryHash(const std::string& database_name, std::string_view que
 
 }  // namespace
 
-class TransactionQueue::Lease {
+class TransactionQueue::QueuePermit {
  public:
   bool IsExclusive() const { return query_hash.has_value(); }
 
   TransactionQueue& owner;
   const std::string database_name;
   std::optional<uint64_t>
-      query_hash;  // Only the lease's stream changes it, under the owner's mutex.
+      query_hash;  // Only the permit's stream changes it, under the owner's mutex.
   // The owner's mutex guards these.
-  std::optional<std::list<Lease*>::iterator> queue_entry;
+  std::optional<std::list<QueuePermit*>::iterator> queue_entry;
   std::optional<TimePoint> expiry_time;  // Set by the grant.
 };
 
-void TransactionQueue::LeaseReleaser::operator()(Lease* lease) const {
-  const std::unique_ptr<Lease> owned_lease(lease);
-  TransactionQueue& owner = lease->owner;
+void TransactionQueue::PermitReleaser::operator()(QueuePermit* permit) const {
+  const std::unique_ptr<QueuePermit> owned_permit(permit);
+  TransactionQueue& owner = permit->owner;
   const MutexLock lock(owner.mutex_);
-  owner.RemoveLease(*lease);
-  if (!lease->query_hash) return;
-  const auto entry = owner.histories_.find(*lease->query_hash);
+  owner.RemovePermit(*permit);
+  if (!permit->query_hash) return;
+  const auto entry = owner.histories_.find(*permit->query_hash);
   if (entry == owner.histories_.end()) return;
   int& read_only_count = entry->second.read_only_count;
   read_only_count = std::min(read_only_count + 1, kMaxReadOnlyCount);
 }
 
-Duration TransactionQueue::GetMaxWaitTime() const { return kMaxAwaitedLeaseCount * lease_time_; }
+Duration TransactionQueue::GetMaxWaitTime() const { return kMaxAwaitedPermitCount * permit_time_; }
 
 bool TransactionQueue::BeginRequest(const std::string& database_name, const Pipeline& pipeline,
                                     bool is_in_transaction,
-                                    const std::function<bool()>& is_cancelled, LeasePointer& lease,
-                                    const Task& before_first_query) {
+                                    const std::function<bool()>& is_cancelled,
+                                    PermitPointer& permit, const Task& before_first_query) {
   const TransactionHints hints = FindTransactionHints(pipeline, is_in_transaction);
-  if (lease) {
+  if (permit) {
     if (!hints.writes) return false;
-    const bool is_expected_write = HasQueryWritten(*lease);
-    RenewWriterLease(*lease);
+    const bool is_expected_write = HasQueryWritten(*permit);
+    RenewWriterPermit(*permit);
     return is_expected_write;
   }
   std::optional<uint64_t> query_hash;
@@ -101,15 +101,15 @@ bool TransactionQueue::BeginRequest(const std::string& database_name, const Pipe
     if (hints.first_query.empty()) return false;
     query_hash = ComputeQueryHash(database_name, hints.first_query);
   }
-  lease.reset(new Lease{*this, database_name, query_hash});
+  permit.reset(new QueuePermit{*this, database_name, query_hash});
   if (hints.begins_read_only) return false;
   if (query_hash && before_first_query) {
     MutexLock lock(mutex_);
-    if (IsPredictedReadOnly(*lease)) return false;
+    if (IsPredictedReadOnly(*permit)) return false;
     lock.unlock();
     before_first_query();
   }
-  WaitForGrant(*lease, is_cancelled);
+  WaitForGrant(*permit, is_cancelled);
   return false;
 }
 
@@ -118,82 +118,84 @@ std::vector<std::string> TransactionQueue::ListDatabaseNames() {
   const TimePoint now = runtime_.GetTime();
   std::vector<std::string> names;
   for (const auto& [name, queue] : queues_) {
-    if (queue.leases.back()->expiry_time.value_or(kNoDeadline) > now) names.push_back(name);
+    if (queue.permits.back()->expiry_time.value_or(kNoDeadline) > now) names.push_back(name);
   }
   return names;
 }
 
-bool TransactionQueue::HasQueryWritten(const Lease& lease) {
+bool TransactionQueue::HasQueryWritten(const QueuePermit& permit) {
   const MutexLock lock(mutex_);
-  return lease.query_hash && GetHistory(*lease.query_hash).has_written;
+  return permit.query_hash && GetHistory(*permit.query_hash).has_written;
 }
 
-void TransactionQueue::RenewWriterLease(Lease& lease, Duration extra_time) {
+void TransactionQueue::RenewWriterPermit(QueuePermit& permit, Duration extra_time) {
   const MutexLock lock(mutex_);
-  lease.expiry_time = runtime_.GetTime() + lease_time_ + extra_time;
-  if (lease.query_hash) GetHistory(*lease.query_hash).has_written = true;
-  if (!lease.queue_entry) return;
-  // The other granted writers wait for this one's writer lock, so they cannot renew their leases.
-  for (Lease* const granted : queues_.at(lease.database_name).leases) {
+  permit.expiry_time = runtime_.GetTime() + permit_time_ + extra_time;
+  if (permit.query_hash) GetHistory(*permit.query_hash).has_written = true;
+  if (!permit.queue_entry) return;
+  // The other granted writers wait for this one's writer lock, so they cannot renew their permits.
+  for (QueuePermit* const granted : queues_.at(permit.database_name).permits) {
     if (!granted->expiry_time) break;
-    granted->expiry_time = lease.expiry_time;
+    granted->expiry_time = permit.expiry_time;
   }
 }
 
-void TransactionQueue::RenewSharedLeases(const std::string& database_name) {
+void TransactionQueue::RenewSharedPermits(const std::string& database_name) {
   const MutexLock lock(mutex_);
   const auto queue = queues_.find(database_name);
   if (queue == queues_.end()) return;
-  for (Lease* const lease : queue->second.leases) {
-    if (!lease->expiry_time || lease->IsExclusive()) break;
-    lease->expiry_time = runtime_.GetTime() + lease_time_;
+  for (QueuePermit* const permit : queue->second.permits) {
+    if (!permit->expiry_time || permit->IsExclusive()) break;
+    permit->expiry_time = runtime_.GetTime() + permit_time_;
   }
 }
 
-void TransactionQueue::ReplaceWriterLease(LeasePointer& lease, std::string_view query) {
-  if (lease->IsExclusive()) return;
-  if (query.empty()) return lease.reset();
-  const uint64_t query_hash = ComputeQueryHash(lease->database_name, query);
+void TransactionQueue::ReplaceWriterPermit(PermitPointer& permit, std::string_view query) {
+  if (permit->IsExclusive()) return;
+  if (query.empty()) return permit.reset();
+  const uint64_t query_hash = ComputeQueryHash(permit->database_name, query);
   const MutexLock lock(mutex_);
-  if (!lease->queue_entry) return;
-  const std::list<Lease*>& leases = queues_.at(lease->database_name).leases;
-  const auto is_other_holder = [&](const Lease* other) {
-    return other != lease.get() && other->expiry_time;
+  if (!permit->queue_entry) return;
+  const std::list<QueuePermit*>& permits = queues_.at(permit->database_name).permits;
+  const auto is_other_holder = [&](const QueuePermit* other) {
+    return other != permit.get() && other->expiry_time;
   };
-  if (std::ranges::any_of(leases, is_other_holder)) return;
-  lease->query_hash = query_hash;
-  if (IsPredictedReadOnly(*lease)) RemoveLease(*lease);
+  if (std::ranges::any_of(permits, is_other_holder)) return;
+  permit->query_hash = query_hash;
+  if (IsPredictedReadOnly(*permit)) RemovePermit(*permit);
 }
 
-void TransactionQueue::WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled) {
+void TransactionQueue::WaitForGrant(QueuePermit& permit,
+                                    const std::function<bool()>& is_cancelled) {
   const TimePoint deadline = runtime_.GetTime() + GetMaxWaitTime();
   MutexLock lock(mutex_);
-  if (IsPredictedReadOnly(lease)) return;
-  DatabaseQueue& queue = queues_[lease.database_name];
-  auto successor = queue.leases.end();
-  if (!lease.IsExclusive()) {
-    // A writer waits for one exclusive lease at most.
-    successor = std::ranges::find_if(queue.leases, &Lease::IsExclusive);
-    if (successor != queue.leases.end()) ++successor;
+  if (IsPredictedReadOnly(permit)) return;
+  DatabaseQueue& queue = queues_[permit.database_name];
+  auto successor = queue.permits.end();
+  if (!permit.IsExclusive()) {
+    // A writer waits for one exclusive permit at most.
+    successor = std::ranges::find_if(queue.permits, &QueuePermit::IsExclusive);
+    if (successor != queue.permits.end()) ++successor;
   }
-  lease.queue_entry = queue.leases.insert(successor, &lease);
-  for (AdvanceQueue(lease.database_name); !lease.expiry_time; AdvanceQueue(lease.database_name)) {
+  permit.queue_entry = queue.permits.insert(successor, &permit);
+  for (AdvanceQueue(permit.database_name); !permit.expiry_time;
+       AdvanceQueue(permit.database_name)) {
     const TimePoint now = runtime_.GetTime();
-    if (now >= deadline || IsPredictedReadOnly(lease)) return RemoveLease(lease);
-    if (!queue.lease_granted) queue.lease_granted = runtime_.CreateCondition();
-    // The queue can be removed once this lease is granted.
-    const std::shared_ptr<Condition> lease_granted = queue.lease_granted;
-    if (lease_granted->WaitOnce(lock, now + kLeasePollInterval)) continue;
+    if (now >= deadline || IsPredictedReadOnly(permit)) return RemovePermit(permit);
+    if (!queue.permit_granted) queue.permit_granted = runtime_.CreateCondition();
+    // The queue can be removed once this permit is granted.
+    const std::shared_ptr<Condition> permit_granted = queue.permit_granted;
+    if (permit_granted->WaitOnce(lock, now + kPermitPollInterval)) continue;
     lock.unlock();
     const bool should_stop = is_cancelled();
     lock.lock();
-    if (should_stop) return RemoveLease(lease);
+    if (should_stop) return RemovePermit(permit);
   }
 }
 
-bool TransactionQueue::IsPredictedReadOnly(const Lease& lease) {
-  if (!lease.query_hash) return false;
-  const QueryHistory& history = GetHistory(*lease.query_hash);
+bool TransactionQueue::IsPredictedReadOnly(const QueuePermit& permit) {
+  if (!permit.query_hash) return false;
+  const QueryHistory& history = GetHistory(*permit.query_hash);
   return !history.has_written && history.read_only_count >= kMaxReadOnlyCount;
 }
 
@@ -205,29 +207,30 @@ TransactionQueue::QueryHistory& TransactionQueue::GetHistory(uint64_t query_hash
 void TransactionQueue::AdvanceQueue(const std::string& database_name) {
   const auto queue = queues_.find(database_name);
   if (queue == queues_.end()) return;
-  auto& [leases, lease_granted] = queue->second;
+  auto& [permits, permit_granted] = queue->second;
   const TimePoint now = runtime_.GetTime();
-  while (!leases.empty() && leases.front()->expiry_time.value_or(kNoDeadline) <= now) {
-    Lease& expired = *leases.front();
+  while (!permits.empty() && permits.front()->expiry_time.value_or(kNoDeadline) <= now) {
+    QueuePermit& expired = *permits.front();
     expired.queue_entry.reset();
-    leases.pop_front();
-    if (expired.query_hash) GetHistory(*expired.query_hash).read_only_count += kExpiredLeaseWeight;
+    permits.pop_front();
+    if (expired.query_hash) GetHistory(*expired.query_hash).read_only_count += kExpiredPermitWeight;
   }
   bool has_granted = false;
-  for (Lease* const lease : leases) {
-    if (lease != leases.front() && (lease->IsExclusive() || leases.front()->IsExclusive())) break;
-    if (lease->expiry_time) continue;
-    lease->expiry_time = now + lease_time_;
+  for (QueuePermit* const permit : permits) {
+    if (permit != permits.front() && (permit->IsExclusive() || permits.front()->IsExclusive()))
+      break;
+    if (permit->expiry_time) continue;
+    permit->expiry_time = now + permit_time_;
     has_granted = true;
   }
-  if (has_granted && lease_granted) lease_granted->NotifyAll();
-  if (leases.empty()) queues_.erase(queue);
+  if (has_granted && permit_granted) permit_granted->NotifyAll();
+  if (permits.empty()) queues_.erase(queue);
 }
 
-void TransactionQueue::RemoveLease(Lease& lease) {
-  if (!lease.queue_entry) return;
-  queues_.at(lease.database_name).leases.erase(*std::exchange(lease.queue_entry, std::nullopt));
-  AdvanceQueue(lease.database_name);
+void TransactionQueue::RemovePermit(QueuePermit& permit) {
+  if (!permit.queue_entry) return;
+  queues_.at(permit.database_name).permits.erase(*std::exchange(permit.queue_entry, std::nullopt));
+  AdvanceQueue(permit.database_name);
 }
 
 }  // namespace coldpage

@@ -10,64 +10,64 @@ namespace coldpage {
 // Orders the transactions of each database, so that one that reads in one request and writes in a
 // later one finds its snapshot current (journal/deferred-transactions.md). Thread-safe.
 //
-// It is an advisory, phase-fair reader-writer lock with leases. Such a transaction holds it
+// It is an advisory, phase-fair reader-writer lock with permits. Such a transaction holds it
 // exclusively from its first read. Transactions that start with a write share it, since the writer
-// lock orders them. Isolation never depends on it: without a lease, a write on a stale snapshot
+// lock orders them. Isolation never depends on it: without a permit, a write on a stale snapshot
 // fails with SQLITE_BUSY.
 class TransactionQueue {
  public:
-  class Lease;
-  struct LeaseReleaser {
-    void operator()(Lease* lease) const;
+  class QueuePermit;
+  struct PermitReleaser {
+    void operator()(QueuePermit* permit) const;
   };
-  using LeasePointer = std::unique_ptr<Lease, LeaseReleaser>;
+  using PermitPointer = std::unique_ptr<QueuePermit, PermitReleaser>;
 
-  // A query whose transactions have never written takes no lease after this many of them.
+  // A query whose transactions have never written takes no permit after this many of them.
   static constexpr int kMaxReadOnlyCount = 16;
 
-  // `lease_time` counts from the grant, and again from each request of a transaction that writes.
-  TransactionQueue(Runtime& runtime, Duration lease_time)
-      : runtime_(runtime), lease_time_(lease_time) {}
+  // `permit_time` counts from the grant, and again from each request of a transaction that writes.
+  TransactionQueue(Runtime& runtime, Duration permit_time)
+      : runtime_(runtime), permit_time_(permit_time) {}
 
-  // Call it before each request of a stream that may write. `lease` is that of the stream's open
+  // Call it before each request of a stream that may write. `permit` is that of the stream's open
   // transaction, or null. Blocks for a bounded time, or until `is_cancelled` returns true.
   // Returns whether the request writes after a first query that has led to a write before.
-  // `before_first_query`, if set, is called before a request waits for an exclusive lease.
+  // `before_first_query`, if set, is called before a request waits for an exclusive permit.
   bool BeginRequest(const std::string& database_name, const Pipeline& pipeline,
                     bool is_in_transaction, const std::function<bool()>& is_cancelled,
-                    LeasePointer& lease, const Task& before_first_query = nullptr);
-  void RenewWriterLease(Lease& lease, Duration extra_time = {});
-  // Restarts the lease time of the database's granted leases, unless one is exclusive.
-  void RenewSharedLeases(const std::string& database_name);
+                    PermitPointer& permit, const Task& before_first_query = nullptr);
+  void RenewWriterPermit(QueuePermit& permit, Duration extra_time = {});
+  // Restarts the permit time of the database's granted permits, unless one is exclusive.
+  void RenewSharedPermits(const std::string& database_name);
   // Call it after a request that leaves a deferred transaction open, which has not written. A
-  // shared `lease` is then that of an earlier write. If `query` has taken the transaction's
-  // snapshot, the lease becomes exclusive unless another stream shares it. If `query` is empty, it
+  // shared `permit` is then that of an earlier write. If `query` has taken the transaction's
+  // snapshot, the permit becomes exclusive unless another stream shares it. If `query` is empty, it
   // is released.
-  void ReplaceWriterLease(LeasePointer& lease, std::string_view query);
+  void ReplaceWriterPermit(PermitPointer& permit, std::string_view query);
   Duration GetMaxWaitTime() const;
-  // Returns the databases that have a waiting or unexpired lease.
+  // Returns the databases that have a waiting or unexpired permit.
   std::vector<std::string> ListDatabaseNames();
 
  private:
   struct DatabaseQueue {
-    std::list<Lease*> leases;                  // The granted ones are first.
-    std::shared_ptr<Condition> lease_granted;  // Null until a request waits.
+    std::list<QueuePermit*> permits;            // The granted ones are first.
+    std::shared_ptr<Condition> permit_granted;  // Null until a request waits.
   };
   struct QueryHistory {
     bool has_written = false;
     int read_only_count = 0;
   };
 
-  bool HasQueryWritten(const Lease& lease);
-  void WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled);
-  bool IsPredictedReadOnly(const Lease& lease) REQUIRES(mutex_);
+  bool HasQueryWritten(const QueuePermit& permit);
+  void WaitForGrant(QueuePermit& permit, const std::function<bool()>& is_cancelled);
+  bool IsPredictedReadOnly(const QueuePermit& permit) REQUIRES(mutex_);
   QueryHistory& GetHistory(uint64_t query_hash) REQUIRES(mutex_);
-  // Removes the expired leases, grants the next ones, and removes the queue if it is empty.
+  // Removes the expired permits, grants the next ones, and removes the queue if it is empty.
   void AdvanceQueue(const std::string& database_name) REQUIRES(mutex_);
-  void RemoveLease(Lease& lease) REQUIRES(mutex_);
+  void RemovePermit(QueuePermit& permit) REQUIRES(mutex_);
 
   Runtime& runtime_;
-  const Duration lease_time_;
+  const Duration permit_time_;
   Mutex mutex_;
   std::unordered_map<std::string, DatabaseQueue> queues_ GUARDED_BY(mutex_);
   // By the hash of a database name and of the first query of a transaction.

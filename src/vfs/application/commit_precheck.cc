@@ -11,11 +11,11 @@
 namespace coldpage {
 namespace {
 
-DatabaseHandle& GetDatabaseHandle(Session& session) {
+DatabaseHandle& GetDatabaseHandle(TransactionManager& session) {
   return dynamic_cast<DatabaseHandle&>(session.GetDatabase());
 }
 
-Status CheckKnownWriteBlock(Session& session) {
+Status CheckKnownWriteBlock(TransactionManager& session) {
   const ManifestPointer latest = GetDatabaseHandle(session).GetReader().GetTracker().GetLatest();
   return latest ? CheckWritesAreNotBlocked(latest->manifest) : Status();
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "vfs/host_connection.h"
-#include "vfs/session.h"
+#include "vfs/transaction_manager.h"
 
 namespace coldpage {
 
@@ -13,7 +13,8 @@ namespace coldpage {
 // One for each file. Not thread-safe.
 class CommitPrecheck {
  public:
-  CommitPrecheck(const HostConnection& host, Session& session) : host_(host), session_(session) {}
+  CommitPrecheck(const HostConnection& host, TransactionManager& session)
+      : host_(host), session_(session) {}
 
   // Returns whether the application can get a result before the commit of autocommit mode.
   bool CanDiscardCommitResult() const;
@@ -33,7 +34,7 @@ class CommitPrecheck {
 
  private:
   const HostConnection& host_;
-  Session& session_;
+  TransactionManager& session_;
   Status write_block_error_;
 };
 

@@ -9,7 +9,7 @@ namespace coldpage::simulator {
 // whenever the table's row count is even, so its attempts can have different results.
 class KeyedWriter {
  public:
-  KeyedWriter(World& world, SqlClient& client, RequestGenerator& generator)
+  KeyedWriter(SimulationState& world, SqlClient& client, RequestGenerator& generator)
       : environment_(world), client_(client), generator_(generator) {}
 
   // Does not block.
@@ -19,7 +19,7 @@ class KeyedWriter {
   void CheckReplies(std::span<const Row> saved_rows) const;
 
  private:
-  World& environment_;
+  SimulationState& environment_;
   SqlClient& client_;
   RequestGenerator& generator_;
   std::deque<ClientRequest> attempts_;

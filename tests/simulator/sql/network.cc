@@ -18,7 +18,7 @@ bool IsPartitioned(const Process* first, const Process* second) {
 
 }  // namespace
 
-Network::Network(World& world)
+Network::Network(SimulationState& world)
     : environment_(world),
       reset_rate_(DrawSegmentFaultRate(world.random)),
       loss_rate_(DrawSegmentFaultRate(world.random)),

@@ -13,7 +13,7 @@ namespace coldpage::simulator {
 // conclude nothing, so it would check nothing.
 class Network {
  public:
-  explicit Network(World& world);
+  explicit Network(SimulationState& world);
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
   ~Network();
@@ -78,7 +78,7 @@ class Network {
   Duration InjectFault(Endpoint& sender);
   void DeliverSegment(Endpoint& receiver, const Segment& segment);
 
-  World& environment_;
+  SimulationState& environment_;
   // Probabilities for each segment.
   const double reset_rate_;
   const double loss_rate_;

@@ -42,8 +42,8 @@ PlacementOptions DrawPlacementOptions(Random& random, const ScheduleConfig& conf
 // The parts of a Node between its HttpServer and its Engine. The members are fixed.
 class NodeServer {
  public:
-  NodeServer(World& world, Process& process, Membership& membership, OwnerLocator& locator,
-             const QueryOptions& options)
+  NodeServer(SimulationState& world, Process& process, Membership& membership,
+             OwnerLocator& locator, const QueryOptions& options)
       : world_(world),
         process_(process),
         membership_(membership),
@@ -160,7 +160,7 @@ class NodeServer {
     return router_.MakeProbeResponse();
   }
 
-  World& world_;
+  SimulationState& world_;
   Process& process_;
   Engine& engine_ = process_.GetEngine();
   Membership& membership_;
@@ -197,7 +197,7 @@ Address GetHostAddress(size_t host_index) {
   return {"127.0.0.1", static_cast<uint16_t>(8000 + host_index)};
 }
 
-void ServeOnHosts(World& world, Cluster& cluster, Network& network) {
+void ServeOnHosts(SimulationState& world, Cluster& cluster, Network& network) {
   cluster.SetServerFactory([&](size_t host_index, EngineOptions& options) -> Process::Server {
     const auto membership = std::make_shared<Membership>(GetHostMember(host_index));
     for (size_t index = 0; index < cluster.GetHostCount(); ++index) {

@@ -9,6 +9,6 @@ namespace coldpage::simulator {
 Address GetHostAddress(size_t host_index);
 
 // Makes each process that `cluster` starts on a host serve Hrana requests at the host's address.
-void ServeOnHosts(World& world, Cluster& cluster, Network& network);
+void ServeOnHosts(SimulationState& world, Cluster& cluster, Network& network);
 
 }  // namespace coldpage::simulator

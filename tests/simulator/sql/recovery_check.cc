@@ -35,7 +35,8 @@ constexpr FaultCase kFaultCases[] = {
 
 class RecoveryCheck {
  public:
-  RecoveryCheck(World& world, Cluster& cluster, SqlClient& client, RequestGenerator& generator)
+  RecoveryCheck(SimulationState& world, Cluster& cluster, SqlClient& client,
+                RequestGenerator& generator)
       : environment_(world), cluster_(cluster), client_(client), generator_(generator) {}
 
   void Run() {
@@ -120,7 +121,7 @@ class RecoveryCheck {
     }
   }
 
-  World& environment_;
+  SimulationState& environment_;
   Cluster& cluster_;
   SqlClient& client_;
   RequestGenerator& generator_;
@@ -130,7 +131,8 @@ class RecoveryCheck {
 
 }  // namespace
 
-void CheckRecovery(World& world, Cluster& cluster, SqlClient& client, RequestGenerator& generator) {
+void CheckRecovery(SimulationState& world, Cluster& cluster, SqlClient& client,
+                   RequestGenerator& generator) {
   RecoveryCheck(world, cluster, client, generator).Run();
 }
 

@@ -8,6 +8,7 @@ namespace coldpage::simulator {
 
 // Lets the cluster settle, and then applies one fault to the database's owner while other hosts get
 // reads and writes. Bounds the time of each, and the number of takeovers. Blocks.
-void CheckRecovery(World& world, Cluster& cluster, SqlClient& client, RequestGenerator& generator);
+void CheckRecovery(SimulationState& world, Cluster& cluster, SqlClient& client,
+                   RequestGenerator& generator);
 
 }  // namespace coldpage::simulator

@@ -28,7 +28,7 @@ bool IsExpectedCode(std::string_view code, const StoreFaultRates& faults) {
 }
 
 // Tries a few random hosts, as a load balancer does.
-Result<std::unique_ptr<Socket>> ConnectToAnyHost(World& world, size_t excluded_host_index,
+Result<std::unique_ptr<Socket>> ConnectToAnyHost(SimulationState& world, size_t excluded_host_index,
                                                  Duration timeout) {
   for (int attempt_count = 1;; ++attempt_count) {
     const size_t host_count = world.config.process_kinds.size();
@@ -40,7 +40,7 @@ Result<std::unique_ptr<Socket>> ConnectToAnyHost(World& world, size_t excluded_h
   }
 }
 
-Result<HttpResponse> PostPipeline(World& world, size_t excluded_host_index,
+Result<HttpResponse> PostPipeline(SimulationState& world, size_t excluded_host_index,
                                   const HttpFields& fields, std::string_view body,
                                   Duration timeout) {
   ASSIGN_OR_RETURN(auto socket, ConnectToAnyHost(world, excluded_host_index, timeout));

@@ -1,15 +1,15 @@
 #pragma once
 
 #include "net/http_connection.h"
+#include "tests/simulator/simulation_state.h"
 #include "tests/simulator/sql/table_model.h"
-#include "tests/simulator/world.h"
 
 namespace coldpage::simulator {
 
 // Sends requests to random hosts, and records them. Any number of fibers can use it.
 class SqlClient {
  public:
-  SqlClient(World& world, TableModel& table) : environment_(world), table_(table) {}
+  SqlClient(SimulationState& world, TableModel& table) : environment_(world), table_(table) {}
 
   // Sends `requests` on a new stream, until one closes it or has an unknown outcome. Blocks.
   const StreamRecord& RunStream(std::span<const ClientRequest> requests);
@@ -26,7 +26,7 @@ class SqlClient {
   // Also reports an error code that no injected fault explains.
   void CountResults(const ClientRequest& request);
 
-  World& environment_;
+  SimulationState& environment_;
   TableModel& table_;
   std::deque<StreamRecord> streams_;
   size_t request_count_ = 0;

@@ -18,7 +18,7 @@ constexpr int kMaxStreamAttemptCount = 3;
 
 class SqlSchedule {
  public:
-  explicit SqlSchedule(World& world) : environment_(world) {
+  explicit SqlSchedule(SimulationState& world) : environment_(world) {
     ServeOnHosts(world, cluster_, network_);
     // The DatabaseModel sees one constant state, because the TableModel checks the commits.
     world.checker.SetStateReader([this](Snapshot& snapshot) -> Result<StateId> {
@@ -112,7 +112,7 @@ class SqlSchedule {
     }
   }
 
-  World& environment_;
+  SimulationState& environment_;
   Random& random_ = environment_.random;
   Network network_{environment_};
   Cluster cluster_{environment_};
@@ -125,7 +125,7 @@ class SqlSchedule {
 
 }  // namespace
 
-void RunSqlSchedule(World& world) {
+void RunSqlSchedule(SimulationState& world) {
   SqlSchedule schedule(world);
   world.runtime.Spawn([&] { schedule.RunPhases(); });
   world.scheduler.RunEvents();

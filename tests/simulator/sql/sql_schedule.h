@@ -1,10 +1,10 @@
 #pragma once
 
-#include "tests/simulator/world.h"
+#include "tests/simulator/simulation_state.h"
 
 namespace coldpage::simulator {
 
 // Sends random Hrana streams to nodes under faults, and checks the replies against the saved rows.
-void RunSqlSchedule(World& world);
+void RunSqlSchedule(SimulationState& world);
 
 }  // namespace coldpage::simulator

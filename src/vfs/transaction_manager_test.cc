@@ -1,6 +1,6 @@
 // What the reads of a session contribute to hydration and to its decompression, on virtual time.
 
-#include "vfs/session.h"
+#include "vfs/transaction_manager.h"
 
 #include "tests/support/engine_fixture.h"
 #include "tests/support/skewed_runtime.h"
@@ -39,7 +39,7 @@ class SessionHydrationTest : protected IdleCpuRuntimeOwner, public EngineFixture
     EXPECT_OK(ImportDatabase(*tool_->engine, path, kTenant, {.should_overwrite = true}));
   }
 
-  void ExpectPage(Session& session, PageNumber page_number) {
+  void ExpectPage(TransactionManager& session, PageNumber page_number) {
     const size_t offset = size_t{page_number - 1} * kPageSize;
     std::string page(kPageSize, 0);
     ASSERT_OK(session.Read(offset, page));
@@ -52,10 +52,10 @@ class SessionHydrationTest : protected IdleCpuRuntimeOwner, public EngineFixture
     const TestProcess& process = StartProcess();
     // A statement that is known at the start of its transaction would be prefetched.
     std::optional<BoundStatement> statement;
-    Session session(*process.engine, process.Open(), {}, [&] { return statement; });
+    TransactionManager session(*process.engine, process.Open(), {}, [&] { return statement; });
     EXPECT_OK(process.Open()->BeginRead({}));  // A wake that does not read the hydration copy.
     EXPECT_OK(is_write ? session.BeginWrite(5s) : session.BeginRead());
-    session.GetVersion().snapshot->Hydrate(false);
+    session.GetVersion().snapshot->StartHydration(false);
     runtime_.SleepFor(3 * kStoreDelay);
     statement = BoundStatement{sql};
     process.store->ResetCounters();

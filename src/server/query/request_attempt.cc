@@ -1,8 +1,8 @@
-#include "server/query/request_copy.h"
+#include "server/query/request_attempt.h"
 
 #include "db/engine/request_tracking.h"
 #include "db/engine/settings.h"
-#include "server/query/query.h"
+#include "server/query/pipeline_request.h"
 #include "server/query/request_identity.h"
 #include "util/checksum.h"
 
@@ -16,11 +16,11 @@ uint32_t GetBodyHash(const RequestIdentity& identity) {
   return identity.key ? identity.key->body_hash : 0;
 }
 
-uint64_t GetIssueTime(const Query& query) {
+uint64_t GetIssueTime(const PipelineRequest& query) {
   return query.context.permissions.token_issue_time.value_or(UINT64_MAX);
 }
 
-uint64_t HashSqlLimits(const Query& query) {
+uint64_t HashSqlLimits(const PipelineRequest& query) {
   if (!query.context.permissions.sql_limits) return 0;
   if (!query.context.permissions.sql_limits->tables) return 1;
   uint64_t hash = 2;
@@ -46,7 +46,7 @@ StatusCode FindFirstErrorCode(const PipelineOutcome& outcome) {
 }
 
 // Returns whether a query without a baton writes only inside a transaction that it does not end.
-bool WritesOnlyInOpenTransaction(const Query& query) {
+bool WritesOnlyInOpenTransaction(const PipelineRequest& query) {
   const Pipeline& pipeline = query.pipeline;
   size_t write_count = 0;
   for (const StatementSettings& settings : pipeline.settings) {
@@ -62,9 +62,9 @@ bool WritesOnlyInOpenTransaction(const Query& query) {
 
 }  // namespace
 
-RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& streams,
-                         const DatabaseQuarantine& quarantine, const Query& query,
-                         Duration lock_timeout)
+RequestAttempt::RequestAttempt(Engine& engine, ReplyCache& replies, StreamRegistry& streams,
+                               const DatabaseQuarantine& quarantine, const PipelineRequest& query,
+                               Duration lock_timeout)
     : engine_(engine),
       replies_(replies),
       streams_(streams),
@@ -78,7 +78,8 @@ RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& st
                   query.database_name),
       shared_reply_key_(shared_key_.first ^ GetBodyHash(request_.identity), query.database_name) {}
 
-Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpResponse>()>& run_query) {
+Result<HttpResponse> RequestAttempt::RunOnce(
+    const std::function<Result<HttpResponse>()>& run_query) {
   Result<ReplyCache::KeyLock> lock =
       replies_.LockKey(shared_key_, query_.context.is_client_disconnected);
   if (!lock.ok()) return Status(StatusCode::kCommitUnknown, lock.status().message());
@@ -109,21 +110,21 @@ Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpRespons
   return response;
 }
 
-Result<HttpResponse> RequestCopy::WaitForCachedReply() {
+Result<HttpResponse> RequestAttempt::WaitForCachedReply() {
   ASSIGN_OR_RETURN(const ReplyCache::KeyLock lock,
                    replies_.LockKey(shared_key_, query_.context.is_client_disconnected));
   if (std::optional<HttpResponse> reply = FindCachedReply()) return *std::move(reply);
   return Status(StatusCode::kNotFound, "this node has no reply for the request's id");
 }
 
-Status RequestCopy::CheckToken() const {
+Status RequestAttempt::CheckToken() const {
   if (request_.identity.is_resent) return {};
   return CheckTokenIsNotRevoked(engine_, query_.database_name,
                                 query_.context.permissions.token_issue_time,
                                 /*needs_current_manifest=*/true);
 }
 
-std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
+std::optional<HttpResponse> RequestAttempt::FindCachedReply() const {
   std::optional<ReplyCache::Reply> reply = replies_.FindReply(id_key_);
   if (!reply && request_.identity.key && query_.context.permissions.allows_writes) {
     reply = replies_.FindReply(shared_reply_key_);
@@ -137,7 +138,7 @@ std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
   return std::move(reply->response);
 }
 
-bool RequestCopy::IsCancelled() {
+bool RequestAttempt::IsCancelled() {
   if (is_abandoned_) return true;
   if (!query_.context.is_client_disconnected()) return false;
   if (!query_.may_be_resent) return true;
@@ -151,7 +152,7 @@ bool RequestCopy::IsCancelled() {
   return is_abandoned_ = true;
 }
 
-Status RequestCopy::MakeCancellationError() const {
+Status RequestAttempt::MakeCancellationError() const {
   // A later copy can deliver this error to a client that is still connected.
   if (is_abandoned_) {
     return {StatusCode::kUnavailable, "the node that forwarded the request disconnected"};
@@ -161,13 +162,13 @@ Status RequestCopy::MakeCancellationError() const {
           "the client disconnected"};
 }
 
-bool RequestCopy::IsReplyFinal() const {
+bool RequestAttempt::IsReplyFinal() const {
   // After a store error, an isolated node sends a detached stream to another node.
   return commits_.HasSavedCommit() || request_.has_final_reply || request_.identity.is_resent ||
          query_.pipeline.baton || (query_.is_detached_stream && !query_.has_store_error);
 }
 
-Result<HttpResponse> RequestCopy::RunUnlessRecorded(
+Result<HttpResponse> RequestAttempt::RunUnlessRecorded(
     const std::function<Result<HttpResponse>()>& run_query) {
   const Status admission = AdmitRequest(engine_, query_.database_name, request_);
   Result<HttpResponse> response =
@@ -186,7 +187,7 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
   if (commits_.MayHaveCommitted() || is_routed_again) return response;
 
   if (!settlement_ && is_abandoned_) settlement_ = MakeCancellationError();
-  if (!settlement_) settlement_ = SettleRecord(code, /*session=*/nullptr);
+  if (!settlement_) settlement_ = FinalizeRecord(code, /*session=*/nullptr);
   if (settlement_->ok()) return IsAbsent() ? std::move(response) : MakeLookupResponse();
   const bool is_true_of_all_copies =
       !request_.identity.is_resent &&
@@ -197,21 +198,21 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
                    settlement_->ToString());
 }
 
-void RequestCopy::IgnoreKey() {
+void RequestAttempt::IgnoreKey() {
   if (commits_.MayHaveCommitted()) return;
   request_.identity.key.reset();
   if (IsKeyReused()) request_.lookup = {};
 }
 
-Status RequestCopy::ConfirmOutcome(const PipelineOutcome& outcome, const SqlSession& session) {
+Status RequestAttempt::ConfirmOutcome(const PipelineOutcome& outcome, const SqlSession& session) {
   if (commits_.MayHaveCommitted() || !query_.context.permissions.allows_writes) return {};
   if (is_abandoned_) return MakeCancellationError();
-  settlement_ = SettleRecord(FindFirstErrorCode(outcome), &session);
+  settlement_ = FinalizeRecord(FindFirstErrorCode(outcome), &session);
   RETURN_IF_ERROR(*settlement_);
   return IsAbsent() ? Status() : Status(StatusCode::kAlreadyExists, "the request has a record");
 }
 
-bool RequestCopy::NeedsEmptyKeyRecord(const SqlSession* session) const {
+bool RequestAttempt::NeedsEmptyKeyRecord(const SqlSession* session) const {
   if (!request_.identity.key || KeepsKeyUsable(first_error_code_)) return false;
   if (query_.pipeline.baton) return first_error_code_ == StatusCode::kNotFound;
   // No attempt can commit, and a client can repeat its transaction from BEGIN with the same keys.
@@ -221,7 +222,7 @@ bool RequestCopy::NeedsEmptyKeyRecord(const SqlSession* session) const {
   return ClassifyPipeline(query_.pipeline) == PipelineEffect::kCanCommit;
 }
 
-Status RequestCopy::SettleRecord(StatusCode first_error_code, const SqlSession* session) {
+Status RequestAttempt::FinalizeRecord(StatusCode first_error_code, const SqlSession* session) {
   using Kind = RequestLookup::Kind;
   first_error_code_ = first_error_code;
   request_.has_final_reply = NeedsEmptyKeyRecord(session);
@@ -243,7 +244,7 @@ Status RequestCopy::SettleRecord(StatusCode first_error_code, const SqlSession* 
   return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
 }
 
-Result<HttpResponse> RequestCopy::MakeLookupResponse() const {
+Result<HttpResponse> RequestAttempt::MakeLookupResponse() const {
   using Kind = RequestLookup::Kind;
   const RequestLookup& lookup = request_.lookup;
   if (lookup.kind == Kind::kAborted) {

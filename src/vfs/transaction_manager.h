@@ -23,19 +23,19 @@ namespace coldpage {
 //     An open transaction does not wait if all pages that it has read are published.
 //  4. A commit is saved only if every state that its request read before it is published.
 //  5. The commits of a request that are saved are a prefix of those that SQLite saw succeed.
-class Session {
+class TransactionManager {
  public:
   // Returns the running statement. It is used outside requests.
   using StatementFinder = std::function<std::optional<BoundStatement>()>;
 
-  Session(Engine& engine, std::shared_ptr<Database> database, ConnectionOptions options,
-          StatementFinder find_statement);
+  TransactionManager(Engine& engine, std::shared_ptr<Database> database, ConnectionOptions options,
+                     StatementFinder find_statement);
 
   Database& GetDatabase() { return *database_; }
   Engine& GetEngine() { return engine_; }
   SchemaCache& GetSchemaCache() { return schema_cache_; }
   // Its commits are recorded there. BeginRequest and EndRequest replace it.
-  WriterSession& GetWriterSession() { return writer_session_; }
+  WriterContext& GetWriterContext() { return writer_session_; }
 
   // Once `is_cancelled` returns true, a read stops waiting for the store. It applies until the
   // request ends.
@@ -77,7 +77,7 @@ class Session {
   void EndWrite();
   // For a forked child: a database that `parent` has read is not created again after a delete, and
   // a version selector that `parent` has resolved selects the same version.
-  void InheritCreation(const Session& parent);
+  void InheritCreation(const TransactionManager& parent);
   void EndTransaction();
 
   bool AllowsWrites() const;
@@ -128,7 +128,7 @@ class Session {
   bool has_woken_database_ = false;  // With the section bundle, until a statement is recorded.
   bool reads_only_schema_ = false;
   bool may_create_database_;
-  WriterSession writer_session_;
+  WriterContext writer_session_;
   SchemaCache schema_cache_;
   FetchContext context_{.scope = std::make_shared<FetchScope>()};
   CancellationCheck is_cancelled_;

@@ -22,14 +22,15 @@
 namespace coldpage {
 
 struct PipelineOutcome;
-struct Query;
+struct PipelineRequest;
 
 // Not thread-safe.
-class RequestCopy {
+class RequestAttempt {
  public:
   // Requires `query.identity`.
-  RequestCopy(Engine& engine, ReplyCache& replies, StreamRegistry& streams,
-              const DatabaseQuarantine& quarantine, const Query& query, Duration lock_timeout);
+  RequestAttempt(Engine& engine, ReplyCache& replies, StreamRegistry& streams,
+                 const DatabaseQuarantine& quarantine, const PipelineRequest& query,
+                 Duration lock_timeout);
 
   // Calls `run_query` unless another copy determines the reply.
   Result<HttpResponse> RunOnce(const std::function<Result<HttpResponse>()>& run_query);
@@ -58,7 +59,7 @@ class RequestCopy {
   // Returns whether invariant 5 needs a record, given that the request has committed nothing.
   bool NeedsEmptyKeyRecord(const SqlSession* session) const;
   // Fences the other copies if the reply depends on them. `session` is null after an HTTP error.
-  Status SettleRecord(StatusCode first_error_code, const SqlSession* session);
+  Status FinalizeRecord(StatusCode first_error_code, const SqlSession* session);
   Result<HttpResponse> MakeLookupResponse() const;
   bool IsAbsent() const { return request_.lookup.kind == RequestLookup::Kind::kAbsent; }
 
@@ -66,7 +67,7 @@ class RequestCopy {
   ReplyCache& replies_;
   StreamRegistry& streams_;
   const DatabaseQuarantine& quarantine_;
-  const Query& query_;
+  const PipelineRequest& query_;
   const CommitState& commits_;
   const Duration lock_timeout_;
   TrackedRequest request_;
@@ -75,8 +76,8 @@ class RequestCopy {
   const ReplyCache::Key shared_reply_key_;  // Also of the body, since a key can have several.
   std::atomic<TimePoint> disconnect_time_ = kNoDeadline;
   std::atomic<bool> is_abandoned_ = false;         // Cancelled, although another copy can follow.
-  StatusCode first_error_code_ = StatusCode::kOk;  // The argument of SettleRecord.
-  std::optional<Status> settlement_;               // The result of SettleRecord.
+  StatusCode first_error_code_ = StatusCode::kOk;  // The argument of FinalizeRecord.
+  std::optional<Status> settlement_;               // The result of FinalizeRecord.
 };
 
 }  // namespace coldpage

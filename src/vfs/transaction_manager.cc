@@ -1,4 +1,4 @@
-#include "vfs/session.h"
+#include "vfs/transaction_manager.h"
 
 #include <algorithm>
 #include <cstring>
@@ -41,8 +41,8 @@ Status CopyRange(uint32_t page_size, uint64_t offset, std::span<char> output,
 
 }  // namespace
 
-Session::Session(Engine& engine, std::shared_ptr<Database> database, ConnectionOptions options,
-                 StatementFinder find_statement)
+TransactionManager::TransactionManager(Engine& engine, std::shared_ptr<Database> database,
+                                       ConnectionOptions options, StatementFinder find_statement)
     : engine_(engine),
       database_(std::move(database)),
       options_(std::move(options)),
@@ -51,7 +51,7 @@ Session::Session(Engine& engine, std::shared_ptr<Database> database, ConnectionO
           Prefetcher::Create(engine.GetScheduler(), engine.GetFleetState(), options_.prefetch)),
       may_create_database_(options_.creates_database) {}
 
-Status Session::BeginRequest(const RequestOptions& options) {
+Status TransactionManager::BeginRequest(const RequestOptions& options) {
   request_ = options;
   writer_session_ = options.writer;
   context_.trace = options.trace;
@@ -65,12 +65,12 @@ Status Session::BeginRequest(const RequestOptions& options) {
   return {};
 }
 
-void Session::BeginRequestAt(DatabaseVersion version) {
+void TransactionManager::BeginRequestAt(DatabaseVersion version) {
   request_ = RequestOptions{.allows_writes = false};
   request_version_ = std::move(version);
 }
 
-Status Session::EndRequest() {
+Status TransactionManager::EndRequest() {
   running_request_.reset();
   ConfirmBases();
   // A wait under the writer lock keeps the next commit out of the current manifest write.
@@ -93,7 +93,7 @@ Status Session::EndRequest() {
   return std::exchange(confirmation_status_, {});
 }
 
-ReadOptions Session::MakeReadOptions() {
+ReadOptions TransactionManager::MakeReadOptions() {
   ReadOptions options{.context = context_,
                       .hedges_manifest_reads = !request_,
                       .expects_commit = request_ && request_->expects_commit};
@@ -121,7 +121,7 @@ ReadOptions Session::MakeReadOptions() {
     if (statements.empty()) return;
     is_prefetcher_used_ = true;
     prefetcher_->PrefetchStatements(snapshot, statements, context_);
-    snapshot->Hydrate(false);
+    snapshot->StartHydration(false);
     if (has_woken_database_) {
       has_woken_database_ = !engine_.RecordFirstStatement(
           statements.front().sql, uint64_t{snapshot->GetPageSize()} * snapshot->GetPageCount());
@@ -130,13 +130,13 @@ ReadOptions Session::MakeReadOptions() {
   return options;
 }
 
-void Session::InheritCreation(const Session& parent) {
+void TransactionManager::InheritCreation(const TransactionManager& parent) {
   may_create_database_ = parent.may_create_database_;
   inherited_version_ = parent.inherited_version_;
   if (const auto& past = parent.past_version_) inherited_version_ = {past->version, past->time};
 }
 
-Result<DatabaseVersion> Session::ResolvePastVersion() {
+Result<DatabaseVersion> TransactionManager::ResolvePastVersion() {
   if (!inherited_version_) return database_->BeginReadAt(options_.version_selector, context_);
   const auto [number, time] = *inherited_version_;
   ASSIGN_OR_RETURN(auto version, database_->BeginReadAt(std::to_string(number), context_));
@@ -148,7 +148,7 @@ Result<DatabaseVersion> Session::ResolvePastVersion() {
                    number, database_->GetName());
 }
 
-Result<DatabaseVersion> Session::ReadCurrentVersion() {
+Result<DatabaseVersion> TransactionManager::ReadCurrentVersion() {
   const StoppableWaitScope wait_scope;
   if (!options_.version_selector.empty()) {
     if (!past_version_) {
@@ -167,13 +167,13 @@ Result<DatabaseVersion> Session::ReadCurrentVersion() {
   return version;
 }
 
-Status Session::CheckToken(const DatabaseVersion& version) const {
+Status TransactionManager::CheckToken(const DatabaseVersion& version) const {
   if (!request_) return {};
   return CheckTokenIssueTime(database_->GetName(), version.token_revocation_time,
                              request_->token_issue_time);
 }
 
-void Session::SetVersion(DatabaseVersion version) {
+void TransactionManager::SetVersion(DatabaseVersion version) {
   page_size_ = version.snapshot ? version.snapshot->GetPageSize() : 0;
   file_size_ = version.snapshot ? uint64_t{page_size_} * version.snapshot->GetPageCount() : 0;
   version_number_ = version.version;
@@ -181,7 +181,7 @@ void Session::SetVersion(DatabaseVersion version) {
   version_ = std::move(version);
 }
 
-Status Session::BeginRead() {
+Status TransactionManager::BeginRead() {
   if (request_version_) {
     SetVersion(*request_version_);
     return {};
@@ -193,7 +193,7 @@ Status Session::BeginRead() {
   return {};
 }
 
-Status Session::BeginWrite(Duration lock_timeout) {
+Status TransactionManager::BeginWrite(Duration lock_timeout) {
   if (may_create_database_) return BeginRead();
   RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
   const StoppableWaitScope wait_scope;
@@ -220,7 +220,7 @@ Status Session::BeginWrite(Duration lock_timeout) {
   return {};
 }
 
-Status Session::UpgradeToWrite(Duration lock_timeout) {
+Status TransactionManager::UpgradeToWrite(Duration lock_timeout) {
   if (!version_->snapshot) return CreateMissingDatabase(lock_timeout);
   RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
   const StoppableWaitScope wait_scope;
@@ -237,7 +237,7 @@ Status Session::UpgradeToWrite(Duration lock_timeout) {
   return {};
 }
 
-Status Session::CreateMissingDatabase(Duration lock_timeout) {
+Status TransactionManager::CreateMissingDatabase(Duration lock_timeout) {
   const Status status = CreateDatabase(engine_, database_->GetName());
   if (status.code() != StatusCode::kAlreadyExists) RETURN_IF_ERROR(status);
   may_create_database_ = false;
@@ -251,7 +251,7 @@ Status Session::CreateMissingDatabase(Duration lock_timeout) {
   return UpgradeToWrite(lock_timeout);
 }
 
-Status Session::CheckCommitIsAllowed() {
+Status TransactionManager::CheckCommitIsAllowed() {
   RETURN_IF_ERROR(commit_refusal_);
   // Another request has begun the transaction, and an exclusive one takes no further lock.
   if (!AllowsWrites()) return {StatusCode::kPermissionDenied, "a read-only token cannot commit"};
@@ -269,7 +269,7 @@ Status Session::CheckCommitIsAllowed() {
   return confirmation_status_;
 }
 
-Status Session::Commit(PageChanges& changes) {
+Status TransactionManager::Commit(PageChanges& changes) {
   RETURN_IF_ERROR(CheckCommitIsAllowed());
   RunningRequest running_request = request_ ? database_->RegisterRunningRequest() : nullptr;
   Result<DatabaseVersion> committed = PublishChanges(changes);
@@ -291,7 +291,7 @@ Status Session::Commit(PageChanges& changes) {
   return {};
 }
 
-Result<DatabaseVersion> Session::PublishChanges(PageChanges& changes) try {
+Result<DatabaseVersion> TransactionManager::PublishChanges(PageChanges& changes) try {
   ASSIGN_OR_RETURN(QueuedCommit commit, writer_->QueueCommit(changes, context_));
   // A commit that the queue refuses at once is no prerequisite of later ones, so it must fail here.
   if (std::exchange(defers_next_commit_, false) && !commit.pending->IsResolved()) {
@@ -316,12 +316,12 @@ Result<DatabaseVersion> Session::PublishChanges(PageChanges& changes) try {
   return Status(StatusCode::kCommitUnknown, exception.what());
 }
 
-Status Session::CheckDeferredCommits(const WriteTransaction& writer) {
+Status TransactionManager::CheckDeferredCommits(const WriteTransaction& writer) {
   return ResolveDeferredCommits(/*blocks=*/!deferred_commits_.empty() &&
                                 !deferred_commits_.back()->IsPrerequisiteOf(writer));
 }
 
-Status Session::ResolveDeferredCommits(bool blocks) {
+Status TransactionManager::ResolveDeferredCommits(bool blocks) {
   while (!deferred_commits_.empty() && (blocks || deferred_commits_.front()->IsResolved())) {
     const auto saved = deferred_commits_.front()->WaitUntilSaved();
     deferred_commits_.pop_front();
@@ -344,25 +344,25 @@ Status Session::ResolveDeferredCommits(bool blocks) {
   return failed_commit_count_ == 0 ? Status() : confirmation_status_;
 }
 
-void Session::EndWrite() {
+void TransactionManager::EndWrite() {
   if (!writer_) return;
   writer_->ReleaseLock();
   RetireWriter();
 }
 
-void Session::RetireWriter() {
+void TransactionManager::RetireWriter() {
   // Outside a request, the last EndRequest has covered all that the transaction has read.
   if (request_ && !is_base_confirmed_) unconfirmed_writers_.push_back(std::move(writer_));
   SetWriter(nullptr);
   if (unconfirmed_writers_.size() >= kMaxUnconfirmedWriterCount) ConfirmBases();
 }
 
-void Session::SetWriter(std::unique_ptr<WriteTransaction> writer) {
+void TransactionManager::SetWriter(std::unique_ptr<WriteTransaction> writer) {
   if (writer_lock_flag_ != nullptr) *writer_lock_flag_ = writer != nullptr;
   writer_ = std::move(writer);
 }
 
-void Session::ConfirmBases() {
+void TransactionManager::ConfirmBases() {
   std::ignore = WaitForDeferredCommits();  // An error becomes `confirmation_status_`.
   for (const std::unique_ptr<WriteTransaction>& writer : unconfirmed_writers_) {
     if (confirmation_status_.ok()) confirmation_status_ = writer->WaitUntilBaseIsPublished();
@@ -370,27 +370,29 @@ void Session::ConfirmBases() {
   unconfirmed_writers_.clear();
 }
 
-void Session::HydrateAtTransactionEnd(const std::optional<DatabaseVersion>& version) const {
-  if (version && version->snapshot) version->snapshot->Hydrate(!reads_only_schema_);
+void TransactionManager::HydrateAtTransactionEnd(
+    const std::optional<DatabaseVersion>& version) const {
+  if (version && version->snapshot) version->snapshot->StartHydration(!reads_only_schema_);
 }
 
-void Session::EndTransaction() {
+void TransactionManager::EndTransaction() {
   EndWrite();
   if (!request_) HydrateAtTransactionEnd(version_);
   version_.reset();
   if (!request_) ResetPrefetcher();
 }
 
-bool Session::AllowsWrites() const {
+bool TransactionManager::AllowsWrites() const {
   return options_.version_selector.empty() && (!request_ || request_->allows_writes);
 }
 
-Status Session::Read(uint64_t offset, std::span<char> output) {
+Status TransactionManager::Read(uint64_t offset, std::span<char> output) {
   return CopyRange(page_size_, offset, output,
                    [this](PageNumber page_number) { return ReadObservedPage(page_number); });
 }
 
-std::function<Status(uint64_t, std::span<char>)> Session::CreateConcurrentReader() const {
+std::function<Status(uint64_t, std::span<char>)> TransactionManager::CreateConcurrentReader()
+    const {
   return
       [snapshot = version_->snapshot, context = context_](uint64_t offset, std::span<char> output) {
         return CopyRange(snapshot->GetPageSize(), offset, output, [&](PageNumber page_number) {
@@ -399,7 +401,7 @@ std::function<Status(uint64_t, std::span<char>)> Session::CreateConcurrentReader
       };
 }
 
-Result<Bytes> Session::ReadObservedPage(PageNumber page_number) {
+Result<Bytes> TransactionManager::ReadObservedPage(PageNumber page_number) {
   if (!options_.observe_read) return ReadPage(page_number);
   Runtime& runtime = engine_.GetRuntime();
   const TimePoint start_time = runtime.GetTime();
@@ -408,7 +410,7 @@ Result<Bytes> Session::ReadObservedPage(PageNumber page_number) {
   return page;
 }
 
-Result<Bytes> Session::ReadPage(PageNumber page_number) {
+Result<Bytes> TransactionManager::ReadPage(PageNumber page_number) {
   const std::shared_ptr<Snapshot>& snapshot = version_->snapshot;
   if (writer_ && !is_base_confirmed_ && unconfirmed_pages_.size() < kMaxUnconfirmedPageCount) {
     unconfirmed_pages_.push_back(page_number);
@@ -421,14 +423,14 @@ Result<Bytes> Session::ReadPage(PageNumber page_number) {
   if (Bytes page = snapshot->FindResidentPage(page_number); !page.empty()) return page;
   const StoppableWaitScope wait_scope;
   prefetcher_->HandleMiss(snapshot, page_number, GetRemainingStatements(), context_);
-  snapshot->Hydrate(false);
+  snapshot->StartHydration(false);
   FetchContext context = context_;
   context.reason = fmt::format("page {}: on demand", page_number);
   const CancellationScope cancellation_scope(is_cancelled_ ? &is_cancelled_ : nullptr);
   return snapshot->ReadPage(page_number, context);
 }
 
-std::span<const BoundStatement> Session::GetRemainingStatements() {
+std::span<const BoundStatement> TransactionManager::GetRemainingStatements() {
   if (request_) {
     return request_->statements.subspan(std::min(statement_index_, request_->statements.size()));
   }
@@ -442,7 +444,7 @@ std::span<const BoundStatement> Session::GetRemainingStatements() {
   return {&*running_statement_, 1};
 }
 
-void Session::ResetPrefetcher() {
+void TransactionManager::ResetPrefetcher() {
   if (std::exchange(is_prefetcher_used_, false)) prefetcher_->Reset();
   context_.scope->End(is_cancelled_ && is_cancelled_());
   running_statement_.reset();

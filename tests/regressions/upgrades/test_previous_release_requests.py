@@ -34,7 +34,7 @@ def test_old_release_ignores_earlier_settings(deployment: Deployment,
                                               previous_release: Programs) -> None:
     """Release 0.2.0 stored the fixture's settings in a manifest of format 2."""
     store_directory = deployment.work_directory / "embedded"
-    shutil.copytree(Path(__file__).parents[1] / "fixtures" / "format-3", store_directory)
+    shutil.copytree(Path(__file__).parents[2] / "fixtures" / "format-3", store_directory)
     deployment.environment["COLDPAGE_STORE"] = f"file://{store_directory}"
     expected_settings = deployment.run_command("configure", "tenant").stdout
     previous_release.run_sql("tenant", "SELECT count(*) FROM sqlite_schema")

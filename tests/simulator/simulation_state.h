@@ -6,9 +6,9 @@
 namespace coldpage::simulator {
 
 // What all simulated processes of a schedule share.
-struct World {
-  World(uint64_t seed, WorkloadKind workload, Recorder& schedule_recorder,
-        std::string import_file_path)
+struct SimulationState {
+  SimulationState(uint64_t seed, WorkloadKind workload, Recorder& schedule_recorder,
+                  std::string import_file_path)
       : recorder(schedule_recorder),
         random(seed),
         import_path(std::move(import_file_path)),

@@ -6,7 +6,7 @@
 namespace coldpage {
 
 // A client's request, as far as it has been checked.
-struct Query {
+struct PipelineRequest {
   // Replaces a stateless baton by `stream_state`, after which the query is a new stream.
   void ResolveStatelessBaton() {
     if (!pipeline.baton) return;
@@ -39,7 +39,7 @@ struct Query {
   std::function<bool()> is_owner_draining;  // Optional. See Router::IsOwnerDraining.
   // Optional. See Router::FetchCachedReply.
   std::function<std::optional<HttpResponse>()> fetch_remote_reply;
-  // If set, at most one copy of the query commits. See server/query/request_copy.h.
+  // If set, at most one copy of the query commits. See server/query/request_attempt.h.
   std::optional<RequestIdentity> identity;
   // For a read that the node makes itself. If set, it receives the rows instead of the response,
   // and the error of a statement becomes that of the query.
