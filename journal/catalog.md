@@ -63,6 +63,6 @@ The scan of names pauses after a second, so that the jobs start before it ends. 
 
 ## Measurements
 
-`coldpage-bench populate` made 1,005,000 forks of a small database. [The manual](../docs/many-databases.md#time-and-growth) has the
+`coldpage-bench populate` made 1,005,000 forks of a small database. [The manual](../docs/guides/many-databases.md#time-and-growth) has the
 times. The floor of `list` is 1,005 pages. It makes 2,112 LISTs, because it confirms each truncated page, and lists the markers of 256 ranges.
 It uses 1.7 s of CPU time. MinIO 2025.01 returned the same names and shards as expected for 2,500 databases, four of them deleted and one undeleted.

@@ -461,7 +461,7 @@ A model that wrote none of them read the diff. The black-box test has no weaker 
 | A manifest advances the version by its commit count, and archives count as references | As strict | |
 | The simulator's final check reads about 8 listed versions in every schedule, instead of every retained version in 20% | Weaker for one schedule | 16% of databases list more than 8, and none more than 40, so each version is still read with a probability of at least 20%. The list now comes from the product. A temporary copy that reads every listed and retained version passed 10,000 schedules. |
 | `HasAcknowledgedWriteAfter` ignores rows that are saved after the reply (03d6019) | Weaker than its first version; fd1fa6e had no such check | A write that succeeds after a failure is not reported if a later request commits it. A temporary copy with the first version passed 20,000 schedules. |
-| The tolerance of a commit's time grows with the schedule's duration, instead of the commit's (48ca648) | Weaker than its first version for a drifting clock; fd1fa6e had no such check | Its base of 2.2 s is above the 0.12 s and 1.1 s of [protocol.md](../docs/protocol.md#clocks). |
+| The tolerance of a commit's time grows with the schedule's duration, instead of the commit's (48ca648) | Weaker than its first version for a drifting clock; fd1fa6e had no such check | Its base of 2.2 s is above the 0.12 s and 1.1 s of [protocol.md](../docs/internals/protocol.md#clocks). |
 
 ## Keys, idle tenants and overload
 

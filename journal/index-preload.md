@@ -2,7 +2,7 @@
 
 A cold query needs two rounds, because it must read the boot segment and the sections before it can name
 its leaves. At the usual rate a node wakes a tenant every 8 s, and its disk and network are idle. It now
-keeps that metadata on disk for the idle tenants that are placed on it. [The manual](../docs/preload.md)
+keeps that metadata on disk for the idle tenants that are placed on it. [The manual](../docs/guides/preload.md)
 describes the result.
 
 Unless stated, figures are from `coldpage-bench replay --tls` on the reference profile and seed 3, on a

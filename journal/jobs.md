@@ -36,7 +36,7 @@ receives the rows.
 
 ## Measurements
 
-One run of `coldpage-bench jobs`, with the arguments in [the manual](../docs/jobs.md#speed), on three cores that also ran tests at times.
+One run of `coldpage-bench jobs`, with the arguments in [the manual](../docs/guides/jobs.md#speed), on three cores that also ran tests at times.
 
 | Job on 20,200 tenants | Time | Databases a second for each node | Store requests a second | Wakes: p50, p99, maximum |
 |---|---|---|---|---|

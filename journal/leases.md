@@ -58,7 +58,7 @@ first. The order within the queue changes; the time to work it off does not.
 
 The target became 1.5 s, also for a node that loses only its peers, at $1,000 a month on 200 nodes. A
 renewed lease of 1 s would cost $8,800. Instead the holder reads, and the contender writes first and
-waits afterwards. [protocol.md](../docs/protocol.md#leases-and-reads) has the rules.
+waits afterwards. [protocol.md](../docs/internals/protocol.md#leases-and-reads) has the rules.
 
 Seconds from a fault to the success of a write that was sent at that moment: 6 otherwise idle nodes on a
 virtual machine with 8 cores, the `reference` profile, 3 faults of each kind, and 10 tenants in each.

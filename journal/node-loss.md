@@ -37,7 +37,7 @@ Both follow from reading the code. Slow discovery had hidden them.
 
 ## Results
 
-The command is in [test-rig.md](../docs/test-rig.md#node-failures). The runs had four CPUs of a machine with a load average of 30 to 80, the `reference` profile without TLS,
+The command is in [test-rig.md](../tools/README.md#node-failures). The runs had four CPUs of a machine with a load average of 30 to 80, the `reference` profile without TLS,
 and cold nodes. They are too few for a firm p99: a run has about 80 first queries of the failed nodes' tenants in the first 15 s, and 21 with five
 failed nodes, so its p99 is its slowest one. Times are in ms. The three changes were not measured alone.
 

@@ -17,7 +17,7 @@ The rows isolate the mechanisms: the first uses only the return to the placement
 
 ## Decisions
 
-[placement.md](../docs/placement.md) has the rules. The rejected options were not built.
+[placement.md](../src/cluster/README.md) has the rules. The rejected options were not built.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -148,7 +148,7 @@ decompressed ahead, showed no gain on a busy machine. That is not fixed.
 `prefetch-report` replays SQLite's own page reads against the prefetcher, with the cost model's priors.
 Recall is the share of the pages read that round 2 delivered, and precision is the share of the
 requested pages that SQLite read. Planning time includes the schema parse and the decoding of interior
-pages and sections, on one core of a shared 32-core machine. [Workloads](../docs/workloads.md) describes the
+pages and sections, on one core of a shared 32-core machine. [Workloads](../tools/workload/README.md) describes the
 applications, and [benchmarks](../docs/benchmarks.md) has latencies.
 
 ```sh

@@ -47,7 +47,7 @@ Not tried: decoding ahead of index lookups that read under a quarter of a table'
 ## Results
 
 Ranges of three runs that alternate with 599f396. Other parts of the read path changed too. Every answer
-was correct. [workloads.md](../docs/workloads.md) has the scenarios; seed 3 served for tuning and for these runs.
+was correct. [workloads.md](../tools/workload/README.md) has the scenarios; seed 3 served for tuning and for these runs.
 
 | | Target | 599f396 | Now |
 |---|---|---|---|

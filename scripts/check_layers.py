@@ -8,7 +8,7 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "src"
 
 # A directory may include only itself and the directories before it. A subdirectory that is not
-# listed belongs to its parent's layer. docs/architecture.md describes each layer.
+# listed belongs to its parent's layer. docs/internals/architecture.md describes each layer.
 LAYERS = """
     version util sql net store btree format keys sqlite_file sqlite_compat execution join_index
     cache fetch snapshot fleet pack

@@ -127,7 +127,7 @@ def generate_workload(options: argparse.Namespace, name: str) -> None:
     if (output_directory / "trace.jsonl").exists():
         return
     if name not in WORKLOADS:
-        sys.exit(f"{output_directory} has no trace.jsonl; docs/test-rig.md describes its format")
+        sys.exit(f"{output_directory} has no trace.jsonl; tools/README.md describes its format")
     output_directory.mkdir(parents=True, exist_ok=True)
     (options.directory / "workloads" / "templates").mkdir(exist_ok=True)
     (output_directory / "templates").unlink(missing_ok=True)

@@ -12,7 +12,7 @@ Found by the fault test and the scale runs, and listed by a model that reviewed 
 
 ## Why the peer stall stays
 
-[failures.md](../../docs/failures.md) promises a median of 1.3 s until writes resume after a pause, and 1.2 to 1.8 s after a partition. A
+[failures.md](../../docs/reference/failures.md) promises a median of 1.3 s until writes resume after a pause, and 1.2 to 1.8 s after a partition. A
 node that loses only its peers is among those partitions. For its first 1.5 s, it sends and receives exactly what a node in a stall of 1.5 s
 does, in the store too. So whatever resumes writes in the partition by then also acts in the stall. No code was changed; these are the alternatives:
 

@@ -3,7 +3,7 @@
 **Found by:** a model checking a cluster's record, once. While a node of a23bdae drained, a time selected version 54, and 7 s later version 59.
 
 **Cause:** the first selection was an HTTP export of the present time, before any node was upgraded. a23bdae writes no
-[barrier](../../docs/protocol.md#selecting-a-time), so it omits the commits that are in flight. The drain has no part in it.
+[barrier](../../docs/internals/protocol.md#selecting-a-time), so it omits the commits that are in flight. The drain has no part in it.
 
 | Reader, beside an owner of a23bdae that gets SIGTERM | Times that later selected another version |
 |---|---|

@@ -10,7 +10,7 @@ namespace coldpage {
 // requests a release, or it waits for the node's revocation. Thread-safe.
 //
 // One node's suspicion never revokes a lease. Other members probe the owner too, and one success
-// makes that member a relay. See docs/protocol.md.
+// makes that member a relay. See docs/internals/protocol.md.
 class OwnerLocator {
  public:
   // Probes have their own connections. The last three arguments are those of PeerTransport.

@@ -1,7 +1,7 @@
 #pragma once
 
 // Moves load between this node and others: active databases, and expensive reads. See
-// docs/protocol.md.
+// docs/internals/protocol.md.
 //
 // Invariants:
 //  1. A handover is a requested release, and then a takeover of that manifest. Either can fail or

@@ -1,6 +1,6 @@
 #pragma once
 
-// Decides which node runs a request, and sends it there. See docs/protocol.md.
+// Decides which node runs a request, and sends it there. See docs/internals/protocol.md.
 //
 // Invariants:
 //  1. A hop leads to the owner that the sender knows, or to a member with a better rank. The

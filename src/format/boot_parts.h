@@ -1,7 +1,7 @@
 #pragma once
 
 // In format 4, a boot segment can be a head and parts, so that a cold query reads only the parts of
-// its tables. A part is an ordinary segment. docs/storage-format.md has the encoding.
+// its tables. A part is an ordinary segment. docs/internals/storage-format.md has the encoding.
 //
 // Invariants:
 //  1. The head supplies each page that it has. Any other is in at most one part. Which one is only

@@ -1,7 +1,7 @@
 #pragma once
 
 // The stored form of an encrypted object: a sequence of blocks, each of which can be read alone.
-// docs/storage-format.md has the fields.
+// docs/internals/storage-format.md has the fields.
 
 #include <optional>
 #include <string_view>

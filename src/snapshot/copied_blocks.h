@@ -1,6 +1,6 @@
 #pragma once
 
-// Decides which blocks of a database its hydration copy holds. See docs/hydration.md.
+// Decides which blocks of a database its hydration copy holds. See src/snapshot/README.md.
 
 #include "format/content_view.h"
 #include "snapshot/hydrated_blocks.h"

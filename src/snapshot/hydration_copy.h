@@ -2,7 +2,7 @@
 
 // The hydration copy: frames of a database under one fixed key, which a cold node reads in
 // round 1. Each stripe names its own objects and has a checksum, so a stale or damaged copy
-// costs only time. docs/storage-format.md specifies the format.
+// costs only time. docs/internals/storage-format.md specifies the format.
 
 #include "snapshot/copied_blocks.h"
 

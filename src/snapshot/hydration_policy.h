@@ -22,7 +22,7 @@ void AppendBlock(std::vector<ObjectRange>& requests, const ObjectRange& block,
 
 // Decides which bytes of one database are worth hydrating. Its unit is the round: each round that a
 // statement waits for earns the bytes that the cost model equates with one round. See
-// docs/hydration.md. Not thread-safe.
+// src/snapshot/README.md. Not thread-safe.
 class HydrationPolicy {
  public:
   struct Limits {

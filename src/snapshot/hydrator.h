@@ -16,9 +16,9 @@ struct HydrationSource {
   std::shared_ptr<BootPartStore> boot_parts;
 };
 
-// Fetches the objects of one database, as stored, before statements need them (docs/hydration.md).
-// Its bytes are unverified: FrameCache checks each frame that it takes from them. Thread-safe. No
-// call waits for the store.
+// Fetches the objects of one database, as stored, before statements need them
+// (src/snapshot/README.md). Its bytes are unverified: FrameCache checks each frame that it takes
+// from them. Thread-safe. No call waits for the store.
 class Hydrator : public std::enable_shared_from_this<Hydrator> {
  public:
   // `access` must be valid until Stop.

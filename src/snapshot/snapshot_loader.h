@@ -21,7 +21,7 @@ struct CacheOptions {
   uint64_t disk_bytes = kGiB;
   // Whether the boot hint records the frames of a wake's first queries, for up to one PUT a wake.
   bool learns_hot_frames = true;
-  bool hydrates = true;                     // See docs/hydration.md.
+  bool hydrates = true;                     // See src/snapshot/README.md.
   std::shared_ptr<KeyRingCache> key_rings;  // If set, they encrypt the files on disk.
 };
 

@@ -19,7 +19,7 @@ struct S3Config {
   bool should_unquote_etags = false;
 };
 
-// Combines the store `url`, s3://BUCKET/PREFIX, with the settings in docs/stores.md.
+// Combines the store `url`, s3://BUCKET/PREFIX, with the settings in docs/reference/stores.md.
 Result<S3Config> LoadS3Config(std::string_view url, const Environment& environment,
                               const AwsProfile& profile);
 

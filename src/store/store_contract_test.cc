@@ -112,7 +112,9 @@ TEST_P(StoreContractTest, EnforcesConditions) {
 }
 
 TEST_P(StoreContractTest, RefusesIfMatchOnMissingKey) {
-  if (GetParam() == "External") GTEST_SKIP() << "MinIO creates the object; see docs/stores.md";
+  if (GetParam() == "External") {
+    GTEST_SKIP() << "MinIO creates the object; see docs/reference/stores.md";
+  }
   EXPECT_STATUS(Execute(MakePutRequest("missing", "1", PutObject("other", "1"))),
                 kPreconditionFailed);
 }

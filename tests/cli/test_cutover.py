@@ -1,4 +1,4 @@
-"""The procedure of docs/cutover.md: shards, the move to a cluster, and the export back to files."""
+"""The procedure of docs/guides/cutover.md: shards, the move to a cluster, and the way back."""
 
 from pathlib import Path
 

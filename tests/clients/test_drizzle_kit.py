@@ -1,4 +1,4 @@
-"""Schema changes with drizzle-kit, in the combinations that docs/clients.md lists."""
+"""Schema changes with drizzle-kit, in the combinations that docs/guides/clients.md lists."""
 
 import json
 import subprocess

@@ -1,4 +1,5 @@
-// The rounds of each kind of statement on virtual tables, which docs/cold-queries.md summarizes.
+// The rounds of each kind of statement on virtual tables, which docs/guides/cold-queries.md
+// summarizes.
 
 #include <gmock/gmock.h>
 #include <sqlite3.h>

@@ -69,6 +69,6 @@ def test_difference_is_reported_with_short_reproduction(build_directory: Path,
 
 def test_allowed_differences_are_documented() -> None:
     source = "".join(path.read_text() for path in TOOL_DIRECTORY.glob("*.py"))
-    page = (REPOSITORY_DIRECTORY / "docs" / "sqlite.md").read_text().lower()
+    page = (REPOSITORY_DIRECTORY / "docs" / "reference" / "sqlite.md").read_text().lower()
     names = re.findall(r"# Difference: ([^.]+)\.", source)
     assert names and [name for name in names if f"| {name.lower()} |" not in page] == []

@@ -1,4 +1,4 @@
-"""A reader of a database's row feed that follows docs/change-feeds.md."""
+"""A reader of a database's row feed that follows docs/guides/change-feeds.md."""
 
 import base64
 import json

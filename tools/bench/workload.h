@@ -1,6 +1,6 @@
 #pragma once
 
-// A workload directory. docs/test-rig.md describes its files.
+// A workload directory. tools/README.md describes its files.
 
 #include <map>
 #include <string>

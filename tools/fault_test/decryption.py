@@ -1,4 +1,4 @@
-"""Decrypts objects as docs/storage-format.md describes them, so that no node takes part."""
+"""Decrypts objects by docs/internals/storage-format.md, so that no node takes part."""
 
 import functools
 import hashlib

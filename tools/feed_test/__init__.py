@@ -1,1 +1,1 @@
-"""A consumer rebuilds every tenant from the two change feeds. See docs/change-feeds.md."""
+"""A consumer rebuilds every tenant from the two change feeds. See docs/guides/change-feeds.md."""

@@ -1,7 +1,7 @@
 """Every deviation of the reference from stock SQLite.
 
-A comment that starts with "Difference:" names its entry in docs/sqlite.md. Add no deviation without
-such an entry.
+A comment that starts with "Difference:" names its entry in docs/reference/sqlite.md. Add no
+deviation without such an entry.
 """
 
 import dataclasses

@@ -26,7 +26,7 @@ struct FaultPlan {
 // Returns the S3 error for an injected `status`.
 Response MakeFaultResponse(int status);
 
-// The fault rules that are set at run time. docs/test-rig.md lists their fields. Thread-safe.
+// The fault rules that are set at run time. tools/README.md lists their fields. Thread-safe.
 class FaultInjector {
  public:
   FaultInjector();

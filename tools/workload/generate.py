@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes a seeded workload directory; docs/workloads.md describes the applications."""
+"""Writes a seeded workload directory; tools/workload/README.md describes the applications."""
 
 import argparse
 import itertools

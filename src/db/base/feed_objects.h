@@ -1,7 +1,7 @@
 #pragma once
 
-// The stored objects of the fleet's change feed. No I/O. See docs/change-feeds.md. All times are
-// Unix milliseconds on a StoreClock.
+// The stored objects of the fleet's change feed. No I/O. See docs/guides/change-feeds.md. All times
+// are Unix milliseconds on a StoreClock.
 
 #include <cstdint>
 #include <optional>

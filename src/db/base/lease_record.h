@@ -1,6 +1,6 @@
 #pragma once
 
-// The content of a lease object. See docs/storage-format.md.
+// The content of a lease object. See docs/internals/storage-format.md.
 
 #include <optional>
 #include <string>

@@ -5,7 +5,7 @@
 
 namespace coldpage {
 
-// The version of all objects of a store, taken together. See docs/upgrades.md.
+// The version of all objects of a store, taken together. See docs/guides/upgrades.md.
 using StoreFormat = uint32_t;
 
 // The format of a store that has leases or manifests, but no object `format`.

@@ -1,6 +1,6 @@
 #pragma once
 
-// Keeps the planning metadata of a node's idle databases on its disk. See docs/preload.md.
+// Keeps the planning metadata of a node's idle databases on its disk. See docs/guides/preload.md.
 //
 // Invariants:
 //  1. A preloaded manifest never answers a read. Segments and sections are found by checksum.

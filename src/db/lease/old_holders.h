@@ -1,6 +1,7 @@
 #pragma once
 
-// Finds the lease holders that run another release. See docs/upgrades.md. Every function blocks.
+// Finds the lease holders that run another release. See docs/guides/upgrades.md. Every function
+// blocks.
 
 #include "db/lease/lease_revoker.h"
 

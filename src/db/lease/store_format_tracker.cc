@@ -163,10 +163,11 @@ Status StoreFormatTracker::ExcludeOldReleases(LeaseRevoker& revoker) {
       EndOldHolders(scheduler_, revoker, raises_format ? SIZE_MAX : kMaxStartCheckLeaseCount,
                     [](const LeaseRecord& lease) { return !lease.had_url.has_value(); });
   if (holders.code() == StatusCode::kBusy) {
-    return MakeError(StatusCode::kUnavailable,
-                     "these processes run a release before 0.3.0, which this release cannot run "
-                     "beside: {}. Stop them, or first upgrade them to 0.3.0; see docs/upgrades.md",
-                     holders.message());
+    return MakeError(
+        StatusCode::kUnavailable,
+        "these processes run a release before 0.3.0, which this release cannot run "
+        "beside: {}. Stop them, or first upgrade them to 0.3.0; see docs/guides/upgrades.md",
+        holders.message());
   }
   RETURN_IF_ERROR(holders);
   return raises_format ? RaiseFormat(kOldestWritableStoreFormat) : Status();

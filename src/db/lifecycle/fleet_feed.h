@@ -1,6 +1,6 @@
 #pragma once
 
-// Reads the feed that names every changed database. See docs/change-feeds.md. Every function
+// Reads the feed that names every changed database. See docs/guides/change-feeds.md. Every function
 // blocks, and returns kUnsupported for a store whose upgrade is not finalized.
 
 #include <optional>

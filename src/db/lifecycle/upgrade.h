@@ -1,6 +1,6 @@
 #pragma once
 
-// The checks of an upgrade between releases. See docs/upgrades.md. Every function blocks.
+// The checks of an upgrade between releases. See docs/guides/upgrades.md. Every function blocks.
 
 #include "db/engine/engine.h"
 

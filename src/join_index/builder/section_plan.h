@@ -1,7 +1,7 @@
 #pragma once
 
 // Chooses the sections of a join index from the schema and a sample of each tree, before any tree
-// is read in full. See docs/join-index.md.
+// is read in full. See src/join_index/README.md.
 
 #include <vector>
 

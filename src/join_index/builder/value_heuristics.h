@@ -2,7 +2,7 @@
 
 // Every guess that the choice of sections makes. Each depends on values only, never on a name, and
 // applies where the schema, a lookup and the observed plans prove nothing. A wrong guess costs
-// stored bytes or a round. See docs/join-index.md.
+// stored bytes or a round. See src/join_index/README.md.
 
 #include "join_index/builder/tree_sample.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The encoding of patches. docs/join-index.md has the layout.
+// The encoding of patches. src/join_index/README.md has the layout.
 
 #include <optional>
 #include <span>

@@ -1,6 +1,6 @@
 #pragma once
 
-// A node's part in the fleet's change feed. See docs/change-feeds.md.
+// A node's part in the fleet's change feed. See docs/guides/change-feeds.md.
 
 #include "cluster/membership.h"
 #include "cluster/peer_transport.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-// The fixed limits of a node. docs/limits.md lists them.
+// The fixed limits of a node. docs/reference/limits.md lists them.
 
 #include "util/bytes.h"
 #include "util/runtime.h"

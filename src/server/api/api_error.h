@@ -5,7 +5,7 @@
 
 namespace coldpage {
 
-// Hrana's Error structure, which every endpoint uses. docs/http-api.md lists the codes.
+// Hrana's Error structure, which every endpoint uses. docs/reference/http-api.md lists the codes.
 struct ApiError {
   std::string_view code;  // Refers to a string literal.
   std::string message;

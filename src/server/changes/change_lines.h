@@ -1,6 +1,6 @@
 #pragma once
 
-// Writes the JSON lines of a row feed. docs/change-feeds.md describes them.
+// Writes the JSON lines of a row feed. docs/guides/change-feeds.md describes them.
 
 #include "btree/row_diff.h"
 #include "net/http_connection.h"

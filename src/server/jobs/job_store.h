@@ -1,7 +1,7 @@
 #pragma once
 
 // The objects below jobs/, which hold all state of the jobs that nodes execute, and no tenant's
-// row. Every function blocks. See docs/jobs.md.
+// row. Every function blocks. See docs/guides/jobs.md.
 //
 // Invariants:
 //  1. A record changes only by a conditional write, and its progress only by its coordinator.

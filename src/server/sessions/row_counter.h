@@ -1,6 +1,6 @@
 #pragma once
 
-// Counts the rows that statements read and write. docs/usage.md has the definition.
+// Counts the rows that statements read and write. docs/guides/usage.md has the definition.
 
 #include <set>
 #include <string_view>

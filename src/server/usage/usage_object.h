@@ -1,7 +1,7 @@
 #pragma once
 
 // A usage object holds what one node process counted in one UTC day, or in a part of it. Only that
-// process replaces it. See docs/usage.md.
+// process replaces it. See docs/guides/usage.md.
 
 #include <map>
 #include <unordered_map>

@@ -375,7 +375,7 @@ def test_key_list_keeps_only_unanswered_deletes(deployment: Deployment) -> None:
 
 
 def test_store_recovery_revives_no_token_or_database(deployment: Deployment) -> None:
-    """Follows docs/backup.md."""
+    """Follows docs/guides/backup.md."""
     deployment.environment |= TOKEN_ENVIRONMENT
     for name in ("acme", "deleted"):
         deployment.import_database(name, CREATE_TABLE)

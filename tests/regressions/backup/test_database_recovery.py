@@ -19,7 +19,7 @@ NOTES_SCHEMA = "CREATE TABLE notes(body); INSERT INTO notes VALUES ('original')"
 
 
 def recover_from_backup(deployment: Deployment) -> None:
-    """Follows docs/backup.md."""
+    """Follows docs/guides/backup.md."""
     path = deployment.work_directory / "exported.db"
     deployment.run_command("export", "acme", path, "--store", BACKUP_URL)
     deployment.run_command("import", path, "acme", "--force")

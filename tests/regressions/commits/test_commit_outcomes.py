@@ -180,5 +180,6 @@ def test_blocked_write_status_500(deployment: Deployment) -> None:
     deployment.create_database("acme", "CREATE TABLE notes(body)")
     deployment.run_command("configure", "acme", "--writes", "blocked")
     reply = send_version_1_execute(deployment.start_node(), "INSERT INTO notes VALUES (1)")
-    assert (reply.status, reply.error_code) == (500, "PERMISSION_DENIED")  # As docs/http-api.md.
+    # As docs/reference/http-api.md lists it.
+    assert (reply.status, reply.error_code) == (500, "PERMISSION_DENIED")
     assert deployment.run_sql("acme", "SELECT count(*) FROM notes") == "0"

@@ -101,7 +101,7 @@ def test_manual_query_lists_nested_json(deployment: Deployment) -> None:
         CREATE VIEW v4 AS SELECT JSON_OBJECT ('tags', tags) FROM plain;
         CREATE TRIGGER g AFTER DELETE ON t BEGIN
           INSERT INTO t VALUES (json_quote((SELECT json('[1]')))); END""")
-    manual = (Path(__file__).parents[3] / "docs" / "sqlite.md").read_text()
+    manual = (Path(__file__).parents[3] / "docs" / "reference" / "sqlite.md").read_text()
     [sql] = re.findall('coldpage sql --all "(.*json.*)"', manual)
     assert deployment.run_command("sql", "--all", sql).stdout.split() == [
         *(f"acme|view|v{number}" for number in range(1, 5)), "acme|trigger|g"]
