@@ -30,5 +30,7 @@ Partial replicas need a Roaring bitmap decoder and an experimental client option
   A copy counts as recovered before its takeover too, so that the takeover changes nothing for a new replica.
 - A generation that began while the database was deleted had no base, so an undelete ended every replica, and refused new ones until the next generation. Its base is now the undelete.
 - A node whose clock was behind another's took the next generation for that of another database. It now reads the manifest again.
-- Open: version 0.7.2 of Turso's client sends `COMMIT` whether or not the push's statements have succeeded, and it pushes the rows that a trigger has written. A node runs that batch as
-  Hrana specifies. The client's later source makes each step depend on the previous one.
+- Version 0.7.2 of Turso's client sends `COMMIT` whether or not the push's statements have succeeded. The other rows and the change id were saved, and the next pull removed the
+  failed row from the replica. A node now recognizes that batch by its first two statements, and refuses its commit after an error. The client's later source gets the same effect from
+  step conditions. It ignores the error of a duplicate column, so the node does too.
+- Open: that client also pushes the rows that a trigger has written. Running a push without triggers would skip a trigger that the replica has not yet pulled.

@@ -91,7 +91,7 @@ Status RunQueryOnNodes(Engine& engine, const JobArguments& arguments, RowSink& r
   const nlohmann::json json = ConvertSpecToJson(spec);
   RETURN_IF_ERROR(ParseJobSpec(spec.kind, json));
   std::string body;
-  nlohmann::json::to_cbor(json, body);
+  nlohmann::json::to_msgpack(json, body);
   ASSIGN_OR_RETURN(const std::vector<Member> members, RequireRunningNodes(engine));
   const PeerCredentials credentials = GetPeerCredentialsFromEnvironment();
   ASSIGN_OR_RETURN(TlsContext tls_context, CreateClientTlsContext(credentials.ca_file));

@@ -294,7 +294,7 @@ HttpResponse Node::RunAdminAction(const Access& access, HttpExchange& exchange) 
   }
   const AuditedRequest request(exchange, access);
   HttpResponse response = HandleAdminRequest(exchange);
-  RecordAdminAction(request, response.status_code);
+  RecordAdminAction(request, response);
   return response;
 }
 

@@ -127,9 +127,10 @@ def test_bad_jobs_are_refused(cluster: Cluster, commands: Programs, tmp_path: Pa
         call_jobs(node, "POST", path, body, status=400)
     call_jobs(node, "GET", "/0123456789abcdef", status=404)
     assert call_jobs(node, "GET", "") == {"jobs": []}
-    nested_arrays = b"\x81" * 1_000_000
-    assert b"not the CBOR" in node.send_request(
-        "POST", "/internal/jobs/query/t0", nested_arrays).body
+    # Nested arrays in MessagePack and in CBOR, and nested strings in CBOR.
+    for byte in (b"\x91", b"\x81", b"\x7f"):
+        assert b"not the MessagePack" in node.send_request(
+            "POST", "/internal/jobs/query/t0", byte * 1_000_000).body
 
     path = tmp_path / "attached.db"
     attach_id = call_jobs(node, "POST", "/sql",
@@ -204,6 +205,8 @@ def test_each_request_needs_its_scope_and_is_audited(cluster: Cluster) -> None:
                 method, path, None if body is None else json.dumps(body).encode(), token=token)
             assert response.status == (200 if scope == expected_scope else 403), (path, scope)
     records = [json.loads(line) for line in log_path.read_text().splitlines()]
+    assert all(len(record["job_id"]) == 16 for record in records
+               if record.get("target") == "/admin/jobs/sql" and record["status"] == 200)
     assert [(record["target"], record["subject"]) for record in records
             if record["message"] == "admin action" and record.get("subject")] == [
         (path, scope) for method, path, _, scope in requests if method == "POST" and scope]

@@ -15,6 +15,7 @@ struct ClientProfile {
     kOther,
     kNative,      // libSQL's Go and Rust clients, and the packages that wrap the latter.
     kServerless,  // @tursodatabase/serverless. See serverless_client.h.
+    kTursoSync,   // A push of @tursodatabase/sync.
   };
   enum class Protocol { kVersion2Pipeline, kVersion3Pipeline, kCursor };
 
@@ -36,6 +37,9 @@ struct ClientProfile {
   // Its queued statements follow any error. So a transaction that was rolled back must appear open,
   // and refuse writes, until its ROLLBACK.
   bool SendsStatementsAfterError() const { return IsServerless(); }
+  // Its batch commits whether or not the steps have succeeded, and it then discards its own copy of
+  // the rows that failed. So a failed step must fail the transaction.
+  bool CommitsAfterError() const { return library == Library::kTursoSync; }
   // Returns whether an HTTP error leaves the client with its baton. See expired_baton.h.
   bool KeepsBatonAfterHttpError(bool is_in_transaction) const {
     return IsNative() || (IsServerless() && is_in_transaction);

@@ -115,6 +115,13 @@ PipelineEffect ClassifyPipeline(const Pipeline& pipeline) {
   return effect;
 }
 
+bool IsTursoPush(const Pipeline& pipeline) {
+  return pipeline.statements.size() > 2 && pipeline.requests.front().type == RequestType::kBatch &&
+         pipeline.statements[0].sql == "BEGIN IMMEDIATE" &&
+         pipeline.statements[1].sql.starts_with(
+             "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id ");
+}
+
 bool ClosesStream(const Pipeline& pipeline) {
   return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
 }

@@ -92,6 +92,8 @@ enum class PipelineEffect {
 // Returns the strongest effect that the pipeline can have, resolved and on a new stream.
 PipelineEffect ClassifyPipeline(const Pipeline& pipeline);
 bool ClosesStream(const Pipeline& pipeline);
+// Recognizes the batch in which @tursodatabase/sync pushes a replica's changes.
+bool IsTursoPush(const Pipeline& pipeline);
 // A lexical hint, which ignores the conditions of batch steps.
 bool MayLeaveTransactionOpen(const Pipeline& pipeline, bool starts_in_transaction = false);
 

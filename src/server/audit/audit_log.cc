@@ -77,8 +77,12 @@ AuditedRequest::AuditedRequest(HttpExchange& exchange, const Access& access)
       forwarded_for(TruncateField(exchange.GetHead().FindField("X-Forwarded-For"))),
       is_from_peer(access.is_admin && !exchange.GetHead().FindField(kTargetNodeField).empty()) {}
 
-void RecordAdminAction(const AuditedRequest& request, int status_code) {
-  LogAuditRecord(DescribeRequest("admin action", request, status_code));
+void RecordAdminAction(const AuditedRequest& request, const HttpResponse& response) {
+  nlohmann::ordered_json record = DescribeRequest("admin action", request, response.status_code);
+  if (response.status_code == 200 && request.target.starts_with("/admin/jobs/")) {
+    record["job_id"] = nlohmann::json::parse(response.body).at("id");
+  }
+  LogAuditRecord(record);
 }
 
 void RecordExport(std::string_view event_name, const AuditedRequest& request, int status_code) {

@@ -23,7 +23,8 @@ struct AuditedRequest {
   bool is_from_peer = false;
 };
 
-void RecordAdminAction(const AuditedRequest& request, int status_code);
+// The record of a job's request has the job's id, which it takes from `response`.
+void RecordAdminAction(const AuditedRequest& request, const HttpResponse& response);
 // For a request that has read rows in bulk. `event_name` is "dump", "changes" or "replica".
 void RecordExport(std::string_view event_name, const AuditedRequest& request, int status_code);
 // Writes a limited number of records a minute, and counts the others in the next record. The

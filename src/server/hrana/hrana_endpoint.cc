@@ -290,6 +290,7 @@ class RoutedQuery {
     } else if (entry_process_name_.empty() && IsServerlessRequest(exchange_, pipeline)) {
       client.library = ClientProfile::Library::kServerless;
     }
+    if (IsTursoPush(pipeline)) client.library = ClientProfile::Library::kTursoSync;
     if (pipeline.is_cursor) {
       client.protocol = ClientProfile::Protocol::kCursor;
     } else if (exchange_.GetPath().ends_with("/v2/pipeline")) {

@@ -42,4 +42,12 @@ Result<nlohmann::json> DecodeJobCbor(std::string_view bytes, bool allows_floats)
   return Status(StatusCode::kUnsupported, "the bytes are not the CBOR of a job");
 }
 
+Result<nlohmann::json> DecodeJobRequest(std::string_view bytes) {
+  JobCborValidator validator(/*allows_floats=*/true);
+  if (nlohmann::json::sax_parse(bytes, &validator, nlohmann::json::input_format_t::msgpack)) {
+    return nlohmann::json::from_msgpack(bytes);
+  }
+  return Status(StatusCode::kUnsupported, "the body is not the MessagePack of a job");
+}
+
 }  // namespace coldpage

@@ -7,7 +7,7 @@
 
 namespace coldpage {
 
-// Followed by JOB_ID/NAME, or by kQueryJobName/NAME with the JobSpec of a query in CBOR as body.
+// Followed by JOB_ID/NAME, or by kQueryJobName/NAME with the JobSpec of a query in MessagePack.
 inline constexpr std::string_view kJobItemPathPrefix = "/internal/jobs/";
 inline constexpr std::string_view kQueryJobName = "query";
 

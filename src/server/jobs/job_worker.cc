@@ -106,7 +106,7 @@ Result<std::shared_ptr<const JobOperation>> JobWorker::FindOperation(const Item&
     ASSIGN_OR_RETURN(const uint64_t job_id, ParseRunId(item.job_name));
     return LoadOperation(job_id);
   }
-  ASSIGN_OR_RETURN(const nlohmann::json json, DecodeJobCbor(item.body, /*allows_floats=*/true));
+  ASSIGN_OR_RETURN(const nlohmann::json json, DecodeJobRequest(item.body));
   ASSIGN_OR_RETURN(JobSpec spec, ParseJobSpec(JobKind::kSql, json));
   return JobOperation::Create(std::move(spec), 0);
 }

@@ -327,7 +327,7 @@ class PipelineRun {
     }
     if (result.error) {
       ++error_count_;
-      RecordError(*result.error, was_autocommit, pipeline_.settings[index].analysis.is_repeatable);
+      RecordError(*result.error, was_autocommit, index);
     }
     // The stream closes after an interruption, whatever the statement has returned.
     is_transaction_failed_ |= session_.IsInterrupted() && !session_.IsAutocommit();
@@ -341,13 +341,17 @@ class PipelineRun {
     outcome.error = std::move(result.error);
   }
 
-  void RecordError(const ApiError& error, bool was_autocommit, bool is_read) {
+  void RecordError(const ApiError& error, bool was_autocommit, size_t index) {
     const StatusCode code = error.status_code;
+    const bool is_read = pipeline_.settings[index].analysis.is_repeatable;
+    // That client ignores the error of adding a column that another replica has added.
+    const bool fails_transaction =
+        pipeline_.client.CommitsAfterError() && !error.message.starts_with("duplicate column name");
     // A rollback that the SQL asked for, as with OR ROLLBACK, has SQLite's usual consequences.
     const bool is_rolled_back =
         !was_autocommit && (session_.IsInterrupted() ||
                             (session_.IsAutocommit() && code != StatusCode::kInvalidArgument));
-    if (AllowsLaterWrites(code, is_read) && !is_rolled_back) return;
+    if (AllowsLaterWrites(code, is_read) && !is_rolled_back && !fails_transaction) return;
     const bool is_temporary = IsRetryableByClient(code) || code == StatusCode::kCommitUnknown;
     // A transaction that could not take the writer lock has no changes, and continues as in SQLite.
     is_transaction_failed_ |=

@@ -17,6 +17,14 @@ await database.exec("BEGIN; INSERT INTO users VALUES (1, 'a'), (2, 'b'); COMMIT"
 await fetch(`${url}v2/pipeline`, { method: "POST", body: JSON.stringify({ requests: [
   { type: "sequence", sql: concurrentSql }, { type: "close" }] }) });
 await database.push().catch(() => {});
+await database.pull().catch(() => {});
+process.exit(0);
+"""
+PUSH_AGAIN_SOURCE = """
+import { connect } from "@tursodatabase/sync";
+
+const database = await connect({ path: process.argv[3], url: process.argv[2] });
+await database.push();
 await database.pull();
 process.exit(0);
 """
@@ -36,10 +44,11 @@ def test_row_feed_continues_after_recovery_from_backup(deployment: Deployment) -
     assert completed.returncode != 0 or '"reset"' in completed.stdout
 
 
-def push_users(deployment: Deployment, schema: str, concurrent_sql: str) -> None:
+def push_users(deployment: Deployment, schema: str, concurrent_sql: str,
+               source: str = PUSH_SOURCE) -> None:
     node = deployment.start_node()
     node.create_database("acme", schema)
-    deployment.run_javascript(PUSH_SOURCE, f"{node.url}/db/acme/",
+    deployment.run_javascript(source, f"{node.url}/db/acme/",
                               deployment.work_directory / "replica.db", concurrent_sql)
 
 
@@ -48,6 +57,25 @@ def push_users(deployment: Deployment, schema: str, concurrent_sql: str) -> None
 def test_turso_push_commits_part_of_transaction(deployment: Deployment, email: str) -> None:
     push_users(deployment, USERS_SCHEMA, f"INSERT INTO users VALUES (3, '{email}')")
     assert deployment.nodes[0].run_sql("acme", "SELECT count(*) FROM users WHERE id < 3") != [(1,)]
+
+
+@needs_npm_packages
+def test_failed_turso_push_can_be_repeated(deployment: Deployment) -> None:
+    push_users(deployment, USERS_SCHEMA, "INSERT INTO users VALUES (3, 'b')")
+    node = deployment.nodes[0]
+    node.run_sql("acme", "UPDATE users SET email = 'c' WHERE id = 3")
+    deployment.run_javascript(PUSH_AGAIN_SOURCE, f"{node.url}/db/acme/",
+                              deployment.work_directory / "replica.db")
+    assert node.run_sql("acme", "SELECT * FROM users") == [(1, "a"), (2, "b"), (3, "c")]
+
+
+@needs_npm_packages
+def test_turso_push_adds_existing_column(deployment: Deployment) -> None:
+    add_column_sql = "ALTER TABLE users ADD COLUMN name TEXT"
+    source = PUSH_SOURCE.replace('"BEGIN;', f'"{add_column_sql}; BEGIN;').replace(
+        "INTO users", "INTO users(id, email)")
+    push_users(deployment, USERS_SCHEMA, add_column_sql, source)
+    assert deployment.nodes[0].run_sql("acme", "SELECT count(*) FROM users") == [(2,)]
 
 
 @needs_npm_packages
