@@ -1,10 +1,11 @@
 """Schedules faults, and probes how soon the affected tenants are served again."""
 
 import contextlib
+import multiprocessing
 import random
 import subprocess
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Callable, ContextManager, Iterator, TypeVar
@@ -63,6 +64,10 @@ class Injector:
         self.placements = {tenant: call_admin_api(url, "GET", f"{tenant}/placement")["node_id"]
                            for tenant in [*tenants.get_hot(), *tenants.get_all()]}
         self.owner_reader = OwnerReader(testbed.rig.url)
+        # In this process, the reader's threads would stall the peer proxies, which share the GIL.
+        self.reader_process = testbed.stack.enter_context(
+            ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
+        self.reader_process.submit(self.owner_reader.read_owners)  # Imports modules and keys.
         self.owners: dict[str, str] = {}
 
     def make_fault(self, kind: str, node: Node, is_isolated: bool) -> Fault:
@@ -75,7 +80,7 @@ class Injector:
     def wait_and_read_owners(self, wait_seconds: float) -> None:
         end_time = time.monotonic() + wait_seconds
         time.sleep(wait_seconds - OWNER_READ_SECONDS)
-        self.owners = self.owner_reader.read_owners()
+        self.owners = self.reader_process.submit(self.owner_reader.read_owners).result()
         time.sleep(max(0, end_time - time.monotonic()))
 
     def select_probed_tenants(self, fault: Fault) -> set[str]:

@@ -93,6 +93,8 @@ class LocalRun:
             time.sleep(WARM_UP_SECONDS)
             self.print_phase("isolated faults and rolling restarts")
             injector.run_isolated_faults(arguments.isolated_rounds)
+            print(f"The peer proxies stalled for up to "
+                  f"{self.testbed.network.max_stall_seconds:.2f} s")
             self.print_phase("lasting store faults")
             injector.run_lasting_store_faults()
             # Until the upgrade, the nodes run a release without handovers.

@@ -67,6 +67,15 @@ class PeerNetwork:
         self.loop = asyncio.new_event_loop()
         self.tasks: set[object] = set()  # The event loop keeps only weak references.
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
+        self.max_stall_seconds = 0.0
+        self.measure_stall(time.monotonic())
+
+    def measure_stall(self, due_time: float) -> None:
+        """A stall of the event loop is a network fault that the record does not list."""
+        now = time.monotonic()
+        self.max_stall_seconds = max(self.max_stall_seconds, now - due_time)
+        self.loop.call_soon_threadsafe(self.loop.call_later, HOLD_POLL_SECONDS, self.measure_stall,
+                                       now + HOLD_POLL_SECONDS)
 
     def add_proxy(self, host: str, get_url: Callable[[], str]) -> str:
         """Returns the URL of a new proxy on `host` for the node at `get_url()`."""

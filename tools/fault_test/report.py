@@ -8,7 +8,7 @@ from fault_test.key_checks import count_resolved_outcomes, merge_attempts
 from fault_test.observations import Violation
 from fault_test.record import FAILED, OK, UNKNOWN, Fault, Operation, is_acknowledged_commit
 
-MAX_PRINTED_VIOLATION_COUNT = 10  # For each promise and check name.
+MAX_PRINTED_VIOLATION_COUNT = 40  # For each promise and check name.
 
 
 def count_commits(operations: list[Operation]) -> int:
