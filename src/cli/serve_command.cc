@@ -51,6 +51,7 @@ Status RunNode(const ServeArguments& arguments) {
     GetLogger().warn("cannot store the node's zone: {}", status.ToString());
   }
   PrintLine("listening on {}", node->GetListenUrl());
+  if (!node->GetMetricsUrl().empty()) PrintLine("metrics on {}", node->GetMetricsUrl());
   std::fflush(stdout);
   int received_signal = 0;
   while (sigwait(&signals, &received_signal) == 0 && received_signal == SIGHUP) {
@@ -66,6 +67,11 @@ Status RunNode(const ServeArguments& arguments) {
 void AddNetworkOptions(CLI::App& command, NodeOptions& options) {
   command.add_option("--listen", options.listen_address, "HOST:PORT; port 0 selects a free port")
       ->required();
+  command
+      .add_option("--metrics-listen", options.metrics_address,
+                  "Also serve /metrics and /health on this address, without a token or TLS")
+      ->type_name("HOST:PORT")
+      ->check(RefuseEmptyValue);
   command.add_option("--node-id", options.node_id, "Unique in the cluster, and kept on restart")
       ->required();
   command.add_option("--advertise", options.advertised_url,

@@ -85,6 +85,11 @@ Status Node::BindServer(const NodeOptions& options, Resources& resources) {
                      "--listen {} is not a loopback address, so COLDPAGE_TOKEN must be set",
                      options.listen_address);
   }
+  if (!options.metrics_address.empty()) {
+    auto metrics_server = MetricsServer::Bind(options.metrics_address);
+    if (!metrics_server.ok()) return metrics_server.status().AddContext("--metrics-listen");
+    resources.metrics_server = *std::move(metrics_server);
+  }
   address.port = resources.server->GetPort();
   const std::string_view scheme = tls_context ? "https" : "http";
   resources.listen_url = fmt::format("{}://{}", scheme, address.ToString());
@@ -232,13 +237,15 @@ Node::Node(NodeOptions options, Resources resources)
                    memory_budget_,
                    AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()).session,
                    options_.query.query_timeout}),
-      server_(std::move(resources.server)) {
+      server_(std::move(resources.server)),
+      metrics_server_(std::move(resources.metrics_server)) {
   transport_.SetStoreIdentity(store_identity_);
   transport_.EnableMultiplexing(server_->GetEventLoops());
   locator_->SetStoreIdentity(store_identity_);
 }
 
 Node::~Node() {
+  metrics_server_.reset();
   memory_budget_.SetReclaimFunction(nullptr);
   server_->Stop();
   websockets_.Stop();
@@ -270,7 +277,12 @@ Status Node::StartServer() {
       .request_budget = &request_budget_,
       .writer_request_budget = &writer_request_budget_};
   memory_budget_.SetReclaimFunction(std::bind_front(&HttpServer::ReclaimMemory, server_.get()));
-  return server_->Start(service_, options_.http);
+  RETURN_IF_ERROR(server_->Start(service_, options_.http));
+  if (!metrics_server_) return {};
+  const Status status =
+      metrics_server_->Start({.make_metrics_response = [this] { return MakeMetricsResponse(); },
+                              .route_health_request = service_.route_request});
+  return status.AddContext("--metrics-listen");
 }
 
 Status Node::ReloadCertificates() {

@@ -4,6 +4,7 @@
 #include "cluster/member_discovery.h"
 #include "server/admin/activity_endpoint.h"
 #include "server/admin/admin_endpoint.h"
+#include "server/admin/metrics_server.h"
 #include "server/changes/history_endpoint.h"
 #include "server/hrana/hrana_endpoint.h"
 #include "server/http/http_server.h"
@@ -25,6 +26,8 @@ class Node {
   ~Node();
 
   const std::string& GetListenUrl() const { return listen_url_; }
+  // Empty without NodeOptions::metrics_address.
+  std::string GetMetricsUrl() const { return metrics_server_ ? metrics_server_->GetUrl() : ""; }
   Engine& GetEngine() const { return *engine_; }
 
   // Reads the certificate, its key and further authorities. After an error, the previous ones stay.
@@ -37,6 +40,7 @@ class Node {
   struct Resources {
     std::unique_ptr<HttpServer> server;
     std::string listen_url;
+    std::unique_ptr<MetricsServer> metrics_server;
     TlsContext client_tls_context;
     std::unique_ptr<Membership> membership;
     std::unique_ptr<OwnerLocator> locator;
@@ -149,6 +153,7 @@ class Node {
   HttpService service_;
   const std::unique_ptr<HttpServer> server_;
   WebSocketServer websockets_{service_, server_->GetEventLoops(), options_.websockets};
+  std::unique_ptr<MetricsServer> metrics_server_;  // Can be null.
   JobScheduler job_scheduler_{*engine_, *membership_, job_worker_,
                               [this] { return is_serving_.load(); }};
   std::list<PeriodicTask> periodic_tasks_;

@@ -14,6 +14,7 @@ inline constexpr size_t kMinStoreConnectionCount = 16;
 struct NodeOptions {
   std::string store_url;
   std::string listen_address;
+  std::string metrics_address;  // Empty for no MetricsServer.
   std::string node_id;
   std::string advertised_url;  // Default: the listen address.
   std::string cache_directory;
