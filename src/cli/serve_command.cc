@@ -168,6 +168,7 @@ void AddServeCommand(CommandLine& command_line) {
   });
   AddNetworkOptions(command, arguments->node);
   command.add_option("--zone", arguments->zone, "The node's availability zone")
+      ->envname("COLDPAGE_ZONE")
       ->type_name("NAME")
       ->check([](const std::string& zone) {
         return ValidateDatabaseName(zone).ok() ? "" : "expected [A-Za-z0-9][A-Za-z0-9._-]{0,127}";

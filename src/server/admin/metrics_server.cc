@@ -37,9 +37,9 @@ HttpRouteOrResponse MetricsServer::RouteRequest(HttpExchange& exchange) const {
   const bool is_get = exchange.GetHead().method == "GET";
   if (is_get && exchange.GetPath() == "/health") return handlers_.route_health_request(exchange);
   if (is_get && exchange.GetPath() == "/metrics") {
-    return HttpRoute{.tenant = "(metrics)",
-                     .buffers_body = false,
-                     .handle = [this](HttpExchange&) { return handlers_.make_metrics_response(); }};
+    return HttpRoute{.tenant = "(metrics)", .buffers_body = false, .handle = [this](HttpExchange&) {
+                       return handlers_.make_metrics_response();
+                     }};
   }
   return MakeErrorResponse(404, {"NOT_FOUND",
                                  "the port of --metrics-listen serves only GET /metrics and GET "
