@@ -5,7 +5,7 @@ BUILD_DIRECTORY := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOB_COUNT ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
-.PHONY: all configure install package demo test test-quick test-slow lint clean
+.PHONY: all configure install package image demo test test-quick test-slow lint clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) \
@@ -22,11 +22,15 @@ package: all
 	scripts/install_packages.sh package
 	cd $(BUILD_DIRECTORY) && cpack
 
+image: all
+	scripts/install_packages.sh image
+	scripts/build_image.sh $(BUILD_DIRECTORY) $(BUILD_DIRECTORY)/image
+
 demo: all
 	PYTHONPATH=tools/workload:tests $(PYTHON) -u tools/demo/demo.py
 
 test: configure
-	scripts/install_packages.sh test package
+	scripts/install_packages.sh test package image
 	scripts/install_npm_packages.sh
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
