@@ -19,8 +19,9 @@ install(FILES packaging/coldpage-config.cmake ${PROJECT_BINARY_DIR}/coldpage-con
         DESTINATION ${package_directory})
 
 install(FILES packaging/coldpage.service DESTINATION lib/systemd/system)
-install(FILES packaging/coldpage.env packaging/grafana-dashboard.json packaging/haproxy.cfg
-        DESTINATION ${CMAKE_INSTALL_DATADIR}/coldpage)
+install(FILES packaging/alerts.yml packaging/coldpage.env packaging/grafana-dashboard.json
+        packaging/haproxy.cfg DESTINATION ${CMAKE_INSTALL_DATADIR}/coldpage)
+install(DIRECTORY packaging/helm DESTINATION ${CMAKE_INSTALL_DATADIR}/coldpage)
 install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
 install(FILES /usr/share/doc/libjemalloc2/copyright TYPE DOC RENAME LICENSE.jemalloc OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)

@@ -147,6 +147,7 @@ describes the present.
 - [client-compatibility.md](client-compatibility.md): Checking clients, packages and operation
 - [fuzzing.md](fuzzing.md): Fuzzing and sanitizers
 - [build-time.md](build-time.md): Build time
+- [deployment.md](deployment.md): The container image, the Helm chart and the alert rules
 
 ## Measurement
 
