@@ -63,6 +63,19 @@ The scan of names pauses after a second, so that the jobs start before it ends. 
 
 ## Measurements
 
-`coldpage-bench populate` made 1,005,000 forks of a small database. [The manual](../docs/guides/many-databases.md#time-and-growth) has the
+`coldpage-bench populate` made 1,005,000 forks of a small database. [The last section](#figures-for-a-million-databases) has the
 times. The floor of `list` is 1,005 pages. It makes 2,112 LISTs, because it confirms each truncated page, and lists the markers of 256 ranges.
 It uses 1.7 s of CPU time. MinIO 2025.01 returned the same names and shards as expected for 2,500 databases, four of them deleted and one undeleted.
+
+## Figures for a million databases
+
+These figures are of 1,005,001 databases in the [test store](test-rig.md) with the `reference` profile, without TLS. The
+command and the store shared three cores of a busy machine.
+
+| Operation | Time | Store requests |
+|---|---|---|
+| `list`, with 92 MB of memory | 3.1 to 3.2 s | 2,113 |
+| `GET /admin/databases?prefix=P`, or `sql --all --match P` with ten matches | 2.8 s, 3.3 s | About the same |
+| `backup --shard 1/1000`, the first copy of its databases | 13 s | 14 for each database |
+| `gc --all --dry-run`, with 32 jobs (the default) or 256 | 107 or 710 databases a second | 3 for each database |
+| A new node's first preload file | Within 8 s | |

@@ -66,3 +66,15 @@ Changed blocks and truncations in each object of a database gave 35 errors and n
 
 The object keys under `sections/` show the names of tables. Round 1 requests them before it has the database's key, so hiding them would need a key of the
 whole store that never rotates.
+
+## Measured costs
+
+| Three simultaneous pairs of runs | Plain | Encrypted |
+|---|---|---|
+| p99, ms | 171, 173, 173 | 173, 174, 173 |
+| Node CPU time for each wake, ms | 21.2, 22.0, 22.9 | 24.9, 24.0, 26.3, or 9 to 17% more |
+| Store requests for each wake | 22.6, 23.1, 23.7 | 27.6, 25.7, 25.4 |
+| Stored bytes of an 80 MB tenant | 67.8 MB | 68.6 MB, or 1.1% more |
+
+The tenants had 5 to 30 MB, on 4 nodes. To repeat this, run `scripts/run_benchmarks.py /tmp/benchmarks small --seed 6113`, with and without
+`--encrypt`. Each encrypted fork of a [benchmark](../docs/benchmarks.md) takes its own space in the store.

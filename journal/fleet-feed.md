@@ -113,3 +113,24 @@ A node that had created those names in 7 s, on a store without latency, left so 
 
 **A creation with an outdated format.** A program without a lease read the format only every 5 minutes, so it could create a database that a finalization had neither
 fenced nor reported. In a store that is not finalized, a creation now reads the format before and after its write. That costs it two round trips.
+
+## Calculated cost
+
+A node's commit takes no further round trip. The node stores its [record](../src/db/README.md#the-fleets-feed) during the wake's first round, so only a write
+that wakes its database can wait for the end of that request: up to 30 ms on average, for the smallest tenants.
+A node that is under load stores one record for many wakes that only read.
+A command stores one when it starts to write, and one when it exits.
+
+These amounts are calculated from the rates and prices of [the monthly bill](../docs/scale.md#monthly-bill), for 200 nodes.
+
+| $ a month | 2 million tenants | 6 million tenants |
+|---|---|---|
+| A record for each wake, and renewals | 352 (26.8 PUTs a second) | 987 (75.1) |
+| The relay's records, collection and the log | 30 | 39 |
+| One reader that polls each second: a GET, a LIST and a PUT | 27 | 27 |
+| Total | 409 | 1,053 |
+| The bill without the feed | 9,000 | 24,600 |
+| Increase | 4.5% | 4.3% |
+
+Each further such reader adds at most $27. A node without open databases sends no request, except that one
+node of the fleet collects every 20 s.

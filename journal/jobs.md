@@ -36,7 +36,7 @@ receives the rows.
 
 ## Measurements
 
-One run of `coldpage-bench jobs`, with the arguments in [the manual](../docs/guides/jobs.md#speed), on three cores that also ran tests at times.
+One run of `coldpage-bench jobs`, with the arguments [below](#one-run-on-20200-tenants), on three cores that also ran tests at times.
 
 | Job on 20,200 tenants | Time | Databases a second for each node | Store requests a second | Wakes: p50, p99, maximum |
 |---|---|---|---|---|
@@ -60,3 +60,20 @@ commits. No write was repeated or lost. Its finds were elsewhere:
 - [An undo skipped databases silently](bugs/undo-skips-database.md).
 - [`--into` refused a column named `rowid`](bugs/result-file-rowid.md).
 - [A job's input was misread](bugs/job-input-misread.md).
+
+## One run on 20,200 tenants
+
+```sh
+python3 tools/workload/generate.py /tmp/fleet --seed 23 --tenants 20000 --wakes-per-minute 600 --max-size-mb 30
+coldpage-bench jobs /tmp/fleet --nodes 6 --rate 20 --wake-duration-s 180
+```
+
+This is one run on 20,200 tenants of 5 to 30 MB. The nodes, the load and the [test store](test-rig.md), with the `reference` profile and without TLS,
+shared three cores. Ten tenants woke each second during the first 180 s of each job, and a node was killed after 30 s.
+
+| Job | Nodes | Time | Databases a second for each initial node | Wakes | Their p50 and p99 |
+|---|---|---|---|---|---|
+| A migration that adds a table and an index | 6, then 5 | 339 s | 9.9 | 1,799 | 123 and 184 ms |
+| Its restore | 5, then 4 | 465 s | 8.7 | 1,854 | 109 and 174 ms |
+
+After each job, every tenant had exactly one write of it, and no wake got an error or a wrong answer. Larger tenants and clusters were not measured.

@@ -3,7 +3,7 @@
 ## Problem
 
 A forwarded write could not be resent, so each failed hop made its outcome unknown, and a client had
-no safe way to repeat it. [protocol.md](../docs/internals/protocol.md#request-ids) has the rules.
+no safe way to repeat it. [protocol.md](../src/db/README.md#request-ids) has the rules.
 
 ## Choices
 

@@ -10,7 +10,7 @@ a temporary table made ownership alternate 20 times in 20 s. A write on a node w
 ## Decision
 
 A request goes to the owner in the newest known manifest, and placement only selects a new owner.
-[protocol.md](../docs/internals/protocol.md#routing) has the rules. Hand-back checks, status 307, the contender and
+[protocol.md](../src/cluster/README.md#routing) has the rules. Hand-back checks, status 307, the contender and
 release locks and revocation on suspicion are gone. With the [deleted crash reports](crash-containment.md),
 `src/` still has about 250 more lines without tests, and as many timeout constants: probes through other
 members, relays, isolation and admin routing are new.
