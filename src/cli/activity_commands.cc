@@ -4,6 +4,7 @@
 #include "cli/jobs_command.h"
 #include "cli/row_printer.h"
 #include "cli/terminal.h"
+#include "cli/top_table.h"
 #include "db/lifecycle/catalog.h"
 #include "format/keys.h"
 #include "server/admin/cluster_activity.h"
@@ -20,6 +21,8 @@ struct ActivityArguments {
   std::string to_text;
   BulkOptions bulk;
   std::string cancelled_query_id;
+  std::string metric_name = "cpu";
+  size_t row_count = kDefaultTopRowCount;
   bool prints_json = false;
 };
 
@@ -89,6 +92,23 @@ Status ListOrCancelQueries(Engine&, ClusterActivity& activity, const ActivityArg
   return {};
 }
 
+Status PrintTop(Engine&, ClusterActivity& activity, const ActivityArguments& arguments) {
+  ASSIGN_OR_RETURN(const TopMetric metric, ParseTopMetric(arguments.metric_name));
+  ASSIGN_OR_RETURN(const nlohmann::ordered_json report, CallIgnoringSigpipe([&] {
+                     return activity.CollectTopReport(metric, arguments.row_count);
+                   }));
+  if (report.at("node_count") == 0) {
+    return {StatusCode::kUnavailable,
+            "no node has reported its load; start a node, or check --store and COLDPAGE_TOKEN"};
+  }
+  if (arguments.prints_json) {
+    PrintLine("{}", FormatJson(report));
+  } else {
+    PrintTopTables(report);
+  }
+  return {};
+}
+
 Status RunWithActivity(decltype(&PrintUsage) run,
                        const std::shared_ptr<ActivityArguments>& arguments, Engine& engine) {
   const PeerCredentials credentials = GetPeerCredentialsFromEnvironment();
@@ -130,6 +150,16 @@ void AddActivityCommands(CommandLine& command_line) {
       ->type_name("ID")
       ->check(RefuseEmptyValue)
       ->excludes("--json");
+
+  CLI::App& top = AddEngineCommand(command_line, "top",
+                                   "Show the busiest databases and statements of all nodes",
+                                   std::bind_front(RunWithActivity, PrintTop, arguments));
+  top.add_option("--by", arguments->metric_name, "The order of the rows. Default: cpu")
+      ->check(
+          CLI::IsMember(std::vector<std::string>(kTopMetricNames.begin(), kTopMetricNames.end())));
+  top.add_option("--limit", arguments->row_count, "The rows of each table. Default: 10")
+      ->check(CLI::Range(size_t{1}, kMaxTopRowCount));
+  top.add_flag("--json", arguments->prints_json, "Print an object");
 
   AddJobsCommand(command_line);
 }

@@ -41,6 +41,7 @@ Status RunNode(const ServeArguments& arguments) {
 
   NodeOptions options = arguments.node;
   options.credentials = GetCredentialsFromEnvironment();
+  options.tracing.headers = GetProcessVariable("OTEL_EXPORTER_OTLP_HEADERS");
   if (arguments.prefetch_mode == "off") {
     options.query.session.connection.prefetch.mode = PrefetchMode::kOff;
   }
@@ -103,6 +104,20 @@ void AddNetworkOptions(CLI::App& command, NodeOptions& options) {
                     "On SIGTERM, how long /health fails before the port closes. Default: 2s");
   AddDurationOption(command, "--drain-timeout", options.drain_timeout,
                     "On SIGTERM, how long to wait for open transactions. Default: 15s");
+}
+
+void AddTracingOptions(CLI::App& command, TracingOptions& options) {
+  CLI::Option* const endpoint =
+      command
+          .add_option("--otlp-endpoint", options.endpoint_url,
+                      "Send traces to this OTLP/HTTP receiver, such as http://localhost:4318")
+          ->type_name("URL")
+          ->check(RefuseEmptyValue);
+  command
+      .add_option("--otlp-trace-rate", options.max_trace_rate,
+                  "Most traces a second of requests without a traceparent. Default: 100")
+      ->check(CLI::Range(0, 1'000'000))
+      ->needs(endpoint);
 }
 
 void AddResourceOptions(CLI::App& command, NodeOptions& options) {
@@ -173,6 +188,7 @@ void AddServeCommand(CommandLine& command_line) {
       ->check([](const std::string& zone) {
         return ValidateDatabaseName(zone).ok() ? "" : "expected [A-Za-z0-9][A-Za-z0-9._-]{0,127}";
       });
+  AddTracingOptions(command, arguments->node.tracing);
   AddResourceOptions(command, arguments->node);
   // Saves the preload after a restart. Off, because the purge of a cached database then fails until
   // the node returns. See journal/zones.md.

@@ -141,6 +141,10 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   Resources resources;
   if (!options.audit_log_path.empty()) RETURN_IF_ERROR(SetAuditLogFile(options.audit_log_path));
   ASSIGN_OR_RETURN(resources.public_keys, PublicKeyStore::Open(options.public_keys));
+  if (!options.tracing.endpoint_url.empty()) {
+    ASSIGN_OR_RETURN(resources.span_exporter,
+                     SpanExporter::Create(options.tracing, options.node_id));
+  }
   RETURN_IF_ERROR(BindServer(options, resources));
   RETURN_IF_ERROR(CreateEngine(options, resources));
   std::unique_ptr<Node> node(new Node(std::move(options), std::move(resources)));
@@ -216,6 +220,7 @@ Node::Node(NodeOptions options, Resources resources)
       engine_(std::move(resources.engine)),
       store_identity_(resources.store_identity),
       authenticator_(options_.credentials, std::move(resources.public_keys)),
+      span_exporter_(std::move(resources.span_exporter)),
       memory_budget_(GetRequestMemoryBytes(options_)),
       request_budget_(options_.max_request_count, kTenantRequestFraction),
       writer_request_budget_(options_.max_request_count / 8 + 1, /*tenant_fraction=*/0),
@@ -230,7 +235,7 @@ Node::Node(NodeOptions options, Resources resources)
               AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()),
               memory_budget_, metrics_, quarantine_),
       hrana_endpoint_({*engine_, *membership_, router_, rebalancer_, heartbeats_, runner_,
-                       stream_closer_, memory_budget_, metrics_}),
+                       stream_closer_, memory_budget_, metrics_, span_exporter_.get()}),
       admin_endpoint_(*engine_, *membership_, router_, heartbeats_, runner_.GetAdmission(),
                       temporary_directory_),
       job_worker_({*engine_, router_, heartbeats_, runner_.GetAdmission(), quarantine_,
@@ -342,6 +347,10 @@ void Node::RunMaintenance() {
   runner_.GetStreamManager().CloseExpiredStreams();
   runner_.GetSessions().CloseExpiredSessions();
   runner_.GetReplies().RemoveExpiredReplies();
+  const TimePoint now = GetSystemRuntime().GetTime();
+  if (now < slice_start_time_ + LoadProfile::kSliceDuration) return;
+  runner_.GetThrottle().RemoveIdleBuckets(/*idle_since=*/std::exchange(slice_start_time_, now));
+  runner_.GetLoadProfile().AdvanceWindow(now);
 }
 
 void Node::ReclaimMemory() {

@@ -47,6 +47,7 @@ class Node {
     std::unique_ptr<Engine> engine;
     uint64_t store_identity = 0;
     std::unique_ptr<PublicKeyStore> public_keys;
+    std::unique_ptr<SpanExporter> span_exporter;
   };
 
   static Status BindServer(const NodeOptions& options, Resources& resources);
@@ -100,6 +101,7 @@ class Node {
   const uint64_t store_identity_;
   Authenticator authenticator_;
   Metrics metrics_;
+  const std::unique_ptr<SpanExporter> span_exporter_;  // Can be null.
   MemoryBudget memory_budget_;
   ResourceBudget request_budget_;
   ResourceBudget writer_request_budget_;
@@ -145,6 +147,7 @@ class Node {
   std::atomic<size_t> admin_request_count_ = 0;  // Of those that are running in `admin_endpoint_`.
   std::atomic<uint64_t> resident_bytes_ = 0;
   TimePoint next_purge_time_;                    // Only PurgeIfDue uses it.
+  TimePoint slice_start_time_ = start_time_;     // Only RunMaintenance uses it.
   double next_trim_fraction_ = 0;                // Of the memory limit. Only ReclaimMemory uses it.
   LoadMeter load_meter_{options_.thread_count};  // Only SampleLoad uses it.
   bool had_valid_lease_ = true;                  // At the last call of RefreshMembers.

@@ -4,6 +4,7 @@
 #include "server/auth/authenticator.h"
 #include "server/http/http_server.h"
 #include "server/http/websocket_server.h"
+#include "server/monitoring/span_exporter.h"
 #include "server/query/query_runner.h"
 
 namespace coldpage {
@@ -26,6 +27,7 @@ struct NodeOptions {
   Credentials credentials;
   PublicKeySources public_keys;
   std::string audit_log_path;  // Empty for the log.
+  TracingOptions tracing;
   std::string tls_certificate_file;
   std::string tls_key_file;
   std::string tls_ca_file;                   // Verifies peers. Default: the system's authorities.

@@ -431,6 +431,8 @@ HttpResponse Node::MakeMetricsResponse() {
       .request_memory_bytes = static_cast<uint64_t>(memory_budget_.GetUsage()),
       .temporary_file_bytes =
           static_cast<uint64_t>(temporary_directory_.GetBudgets().disk_bytes->GetUsage()),
+      .exported_span_count = span_exporter_ ? span_exporter_->GetExportedCount() : 0,
+      .dropped_span_count = span_exporter_ ? span_exporter_->GetDroppedCount() : 0,
       .load = membership_->GetLocalLoad(),
       .rebalancer = rebalancer_.GetStats()};
   return {.content_type = "text/plain; version=0.0.4",

@@ -14,14 +14,14 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 // uses none, and so receives no signal.
 constexpr Duration kGraceCpuTime = std::chrono::milliseconds(5);
 
-Duration GetCpuTime(pthread_t thread) {
+}  // namespace
+
+Duration GetCpuTimeOfThread(pthread_t thread) {
   clockid_t clock = 0;
   timespec time{};
   COLDPAGE_CHECK(pthread_getcpuclockid(thread, &clock) == 0 && clock_gettime(clock, &time) == 0);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
-
-}  // namespace
 
 // Checks all watches with one timer, so that a short request starts none. Thread-safe.
 class Watchdog {
@@ -73,15 +73,15 @@ void StatementWatch::CheckThread() {
   if (!std::exchange(has_been_checked_, true)) return;
   if (!cpu_time_at_stop_ && !should_stop_()) return;
   target_.SetStopFlag();
-  const Duration cpu_time = GetCpuTime(target_.GetThread());
+  const Duration cpu_time = GetCpuTimeOfThread(target_.GetThread());
   if (!cpu_time_at_stop_) cpu_time_at_stop_ = cpu_time;
   if (cpu_time - *cpu_time_at_stop_ >= kGraceCpuTime) target_.RequestStop();
 }
 
 Status RunWithCpuTimeWatch(Duration max_cpu_time, const std::function<void()>& run) {
   const pthread_t thread = pthread_self();
-  const Duration end_cpu_time = GetCpuTime(thread) + max_cpu_time;
-  const StatementWatch watch([&] { return GetCpuTime(thread) >= end_cpu_time; });
+  const Duration end_cpu_time = GetCpuTimeOfThread(thread) + max_cpu_time;
+  const StatementWatch watch([&] { return GetCpuTimeOfThread(thread) >= end_cpu_time; });
   run();
   return {};
 }

@@ -31,6 +31,9 @@ class StatementWatch : public boost::intrusive::list_base_hook<> {
   std::optional<Duration> cpu_time_at_stop_;
 };
 
+// Requires that `thread` has not ended.
+Duration GetCpuTimeOfThread(pthread_t thread);
+
 // Implements RunWithSqliteCpuLimit.
 Status RunWithCpuTimeWatch(Duration max_cpu_time, const std::function<void()>& run);
 

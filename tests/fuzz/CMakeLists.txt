@@ -1,7 +1,7 @@
 # An object library, so that constant_checksum.cc replaces util/checksum.cc in the link.
 add_library(coldpage_fuzz_targets OBJECT
   constant_checksum.cc engine_targets.cc format_targets.cc hint_targets.cc job_targets.cc
-  key_targets.cc protocol_targets.cc sample_database.cc sqlite_targets.cc)
+  key_targets.cc monitoring_targets.cc protocol_targets.cc sample_database.cc sqlite_targets.cc)
 target_link_libraries(coldpage_fuzz_targets PUBLIC
   coldpage_server coldpage_test_sql coldpage_test_packed_database)
 

@@ -22,6 +22,7 @@ std::vector<FuzzTarget> ListFormatTargets();
 std::vector<FuzzTarget> ListHintTargets();
 std::vector<FuzzTarget> ListJobTargets();
 std::vector<FuzzTarget> ListKeyTargets();
+std::vector<FuzzTarget> ListMonitoringTargets();
 std::vector<FuzzTarget> ListProtocolTargets();
 std::vector<FuzzTarget> ListSqliteTargets();
 
@@ -29,7 +30,7 @@ inline std::vector<FuzzTarget> ListFuzzTargets() {
   std::vector<FuzzTarget> targets;
   for (const auto list_targets :
        {ListEngineTargets, ListFormatTargets, ListHintTargets, ListJobTargets, ListKeyTargets,
-        ListProtocolTargets, ListSqliteTargets}) {
+        ListMonitoringTargets, ListProtocolTargets, ListSqliteTargets}) {
     for (FuzzTarget& target : list_targets()) targets.push_back(std::move(target));
   }
   return targets;

@@ -11,13 +11,21 @@ Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& datab
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(ManifestPointer stored, database->GetReader().GetTracker().Refresh());
   RETURN_IF_ERROR(CheckIsLive(stored->manifest));
-  if (!change.max_bytes && !change.blocks_writes && !change.revokes_tokens)
-    return stored->manifest.settings();
+  if (change.IsEmpty()) return stored->manifest.settings();
+  if (change.max_request_rate.value_or(0) != 0 || change.max_query_milliseconds.value_or(0) != 0) {
+    RETURN_IF_ERROR(engine.GetContext().store_format.PrepareForWrites());
+    RETURN_IF_ERROR(engine.GetContext().store_format.RefreshFormat());
+    RETURN_IF_ERROR(RequireFencedStore(engine, "a limit on the request rate or the query time"));
+  }
   EngineContext& context = database->GetEngine();
   const auto apply_change = [change, &context](Manifest& next) {
     DatabaseSettings& settings = *next.mutable_settings();
     if (change.max_bytes) settings.set_max_bytes(*change.max_bytes);
     if (change.blocks_writes) settings.set_blocks_writes(*change.blocks_writes);
+    if (change.max_request_rate) settings.set_max_request_rate(*change.max_request_rate);
+    if (change.max_query_milliseconds) {
+      settings.set_max_query_milliseconds(*change.max_query_milliseconds);
+    }
     if (!change.revokes_tokens) return;
     // An "iat" usually has whole seconds, so the revocation includes all of this second.
     settings.set_token_revocation_time(

@@ -13,8 +13,15 @@ namespace coldpage {
 inline constexpr std::chrono::milliseconds kMaxIssuerClockLead = std::chrono::seconds(5);
 
 struct SettingsChange {
+  bool IsEmpty() const {
+    return !max_bytes && !blocks_writes && !max_request_rate && !max_query_milliseconds &&
+           !revokes_tokens;
+  }
+
   std::optional<uint64_t> max_bytes;
   std::optional<bool> blocks_writes;
+  std::optional<uint32_t> max_request_rate;
+  std::optional<uint32_t> max_query_milliseconds;
   bool revokes_tokens = false;
 };
 

@@ -21,6 +21,7 @@ std::optional<HttpResponse> ActivityEndpoint::HandleRequest(const HttpExchange& 
   }
   if (method != "GET") return std::nullopt;
   if (path == "/admin/queries") return make_response(ListQueries());
+  if (path == "/admin/top") return make_response(ReportTop(exchange));
   if (!path.starts_with(kDatabasePrefix)) return std::nullopt;
   path.remove_prefix(kDatabasePrefix.size());
   const std::string database_name(path.substr(0, path.find('/')));
@@ -55,6 +56,20 @@ Result<HttpResponse> ActivityEndpoint::ReportUsage(const HttpExchange& exchange,
   return HttpResponse{.body = FormatJson(report)};
 }
 
+Result<HttpResponse> ActivityEndpoint::ReportTop(const HttpExchange& exchange) {
+  const std::string metric_name = exchange.GetQueryParameter("by");
+  ASSIGN_OR_RETURN(const TopMetric metric,
+                   ParseTopMetric(metric_name.empty() ? "cpu" : metric_name));
+  const std::string limit = exchange.GetQueryParameter("limit");
+  const uint64_t row_count = limit.empty() ? kDefaultTopRowCount : ParseUnsigned(limit).value_or(0);
+  if (row_count == 0 || row_count > kMaxTopRowCount) {
+    return MakeError(StatusCode::kInvalidArgument, "limit is {:?}, not a number from 1 to {}",
+                     limit, kMaxTopRowCount);
+  }
+  ASSIGN_OR_RETURN(const auto report, MakeClusterActivity().CollectTopReport(metric, row_count));
+  return HttpResponse{.body = FormatJson(report)};
+}
+
 Result<HttpResponse> ActivityEndpoint::ListQueries() {
   ClusterActivity activity = MakeClusterActivity();
   nlohmann::ordered_json report;
@@ -77,6 +92,11 @@ std::optional<HttpResponse> ActivityEndpoint::HandleLocalRequest(std::string_vie
   } else if (path.starts_with(kLocalCancelPrefix)) {
     const std::optional<uint64_t> number = ParseUnsigned(path.substr(kLocalCancelPrefix.size()));
     reply["was_running"] = number && runner_.GetRunningQueries().CancelQuery(*number);
+  } else if (path.starts_with(kLocalTopPrefix)) {
+    const Result<TopMetric> metric = ParseTopMetric(path.substr(kLocalTopPrefix.size()));
+    if (!metric.ok()) return MakeErrorResponse(metric.status());
+    reply = EncodeLoadSummary(runner_.GetLoadProfile().Summarize(GetSystemRuntime().GetTime()),
+                              *metric);
   } else if (path == kLocalQueriesPath) {
     const std::string& node_id = membership_.GetLocalMember().node_id;
     for (const QueryDescription& query : runner_.GetRunningQueries().ListQueries()) {

@@ -8,8 +8,8 @@ namespace coldpage {
 
 class ClusterActivity;
 
-// Handles /admin/queries, /admin/databases/NAME/usage, and the requests that they send to each
-// node. The caller has authenticated an admin. Thread-safe.
+// Handles /admin/queries, /admin/top, /admin/databases/NAME/usage, and the requests that they send
+// to each node. The caller has authenticated an admin. Thread-safe.
 class ActivityEndpoint {
  public:
   ActivityEndpoint(Engine& engine, Membership& membership, PeerTransport& transport,
@@ -22,6 +22,7 @@ class ActivityEndpoint {
  private:
   ClusterActivity MakeClusterActivity();
   Result<HttpResponse> ReportUsage(const HttpExchange& exchange, const std::string& database_name);
+  Result<HttpResponse> ReportTop(const HttpExchange& exchange);
   Result<HttpResponse> ListQueries();
   Result<HttpResponse> CancelQuery(std::string_view query_id);
   std::optional<HttpResponse> HandleLocalRequest(std::string_view path);

@@ -43,43 +43,55 @@ Result<nlohmann::ordered_json> ClusterActivity::CallNode(const Member& member,
   }
   auto body = nlohmann::ordered_json::parse(response->body, nullptr, /*allow_exceptions=*/false);
   if (response->status_code == 200 && body.is_object()) return body;
+  if (response->status_code == 404) {
+    return Status(StatusCode::kUnsupported, "its release lacks this endpoint; upgrade the node");
+  }
   return MakeError(StatusCode::kUnavailable, "HTTP status {}: {:.200}", response->status_code,
                    response->body);
 }
 
-Result<std::vector<nlohmann::ordered_json>> ClusterActivity::CallAllNodes(std::string_view path) {
+Status ClusterActivity::CallAllNodes(
+    std::string_view path, const std::function<Status(nlohmann::ordered_json&)>& consume_reply) {
   Mutex mutex;
-  std::vector<nlohmann::ordered_json> replies;
   const auto call_node = [&](size_t index) {
     Result<nlohmann::ordered_json> reply = CallNode(members_[index], path);
     const MutexLock lock(mutex);
-    if (reply.ok()) {
-      replies.push_back(*std::move(reply));
-    } else {
-      node_errors_[members_[index].node_id] = reply.status().message();
-    }
+    const Status status = reply.ok() ? consume_reply(*reply) : reply.status();
+    if (!status.ok()) node_errors_[members_[index].node_id] = status.message();
     return Status();
   };
-  RETURN_IF_ERROR(
-      RunInParallel(GetSystemRuntime(), members_.size(), kBroadcastConcurrency, call_node));
-  return replies;
+  return RunInParallel(GetSystemRuntime(), members_.size(), kBroadcastConcurrency, call_node);
 }
 
 Result<std::map<std::string, RowCounts>> ClusterActivity::CollectUsage(
     FetchScheduler& scheduler, const std::string& database_name, const UsageRange& range) {
-  RETURN_IF_ERROR(CallAllNodes(fmt::format("{}{}", kStoreUsagePrefix, database_name)));
+  RETURN_IF_ERROR(CallAllNodes(fmt::format("{}{}", kStoreUsagePrefix, database_name),
+                               [](nlohmann::ordered_json&) { return Status(); }));
   return ReadUsageTotals(scheduler, database_name, range);
 }
 
 Result<nlohmann::ordered_json> ClusterActivity::ListQueries() {
-  ASSIGN_OR_RETURN(auto replies, CallAllNodes(kLocalQueriesPath));
   std::vector<nlohmann::ordered_json> queries;
-  for (nlohmann::ordered_json& reply : replies) {
+  RETURN_IF_ERROR(CallAllNodes(kLocalQueriesPath, [&](nlohmann::ordered_json& reply) {
     for (nlohmann::ordered_json& query : reply["queries"]) queries.push_back(std::move(query));
-  }
+    return Status();
+  }));
   std::ranges::sort(queries, std::greater(),
                     [](const nlohmann::ordered_json& query) { return query.value("age_ms", 0.0); });
   return nlohmann::ordered_json(std::move(queries));
+}
+
+Result<nlohmann::ordered_json> ClusterActivity::CollectTopReport(TopMetric metric,
+                                                                 size_t row_count) {
+  LoadSummary summary;
+  const std::string path =
+      fmt::format("{}{}", kLocalTopPrefix, kTopMetricNames[static_cast<size_t>(metric)]);
+  RETURN_IF_ERROR(CallAllNodes(
+      path, [&](const nlohmann::ordered_json& reply) { return MergeLoadSummary(reply, summary); }));
+  nlohmann::ordered_json report = MakeTopReport(summary, metric, row_count);
+  report["node_count"] = members_.size() - node_errors_.size();
+  report["node_errors"] = node_errors_;
+  return report;
 }
 
 Status ClusterActivity::CancelQuery(std::string_view query_id) {

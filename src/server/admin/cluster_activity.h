@@ -1,11 +1,12 @@
 #pragma once
 
-// The usage and the running queries of a whole cluster, for the admin API and the CLI.
+// The usage, the load and the running queries of a whole cluster, for the admin API and the CLI.
 
 #include <nlohmann/json.hpp>
 
 #include "cluster/peer_transport.h"
 #include "db/engine/engine.h"
+#include "server/admin/top_report.h"
 #include "server/usage/usage_object.h"
 
 namespace coldpage {
@@ -13,6 +14,7 @@ namespace coldpage {
 // The requests that one node answers for itself.
 inline constexpr std::string_view kLocalQueriesPath = "/internal/activity/queries";
 inline constexpr std::string_view kLocalCancelPrefix = "/internal/activity/cancel/";  // A number.
+inline constexpr std::string_view kLocalTopPrefix = "/internal/activity/top/";        // A metric.
 inline constexpr std::string_view kStoreUsagePrefix =
     "/internal/activity/usage/";  // A name, or "".
 
@@ -43,14 +45,16 @@ class ClusterActivity {
   // Returns an array, oldest first.
   Result<nlohmann::ordered_json> ListQueries();
   Status CancelQuery(std::string_view query_id);
+  Result<nlohmann::ordered_json> CollectTopReport(TopMetric metric, size_t row_count);
 
   // The nodes that an earlier result omits, by id, each with the text of its error.
   const std::map<std::string, std::string>& GetNodeErrors() const { return node_errors_; }
 
  private:
   Result<nlohmann::ordered_json> CallNode(const Member& member, std::string_view path);
-  // Returns the successful replies.
-  Result<std::vector<nlohmann::ordered_json>> CallAllNodes(std::string_view path);
+  // Passes the successful replies to `consume_reply`, one at a time. Its error is that of the node.
+  Status CallAllNodes(std::string_view path,
+                      const std::function<Status(nlohmann::ordered_json&)>& consume_reply);
 
   PeerTransport& transport_;
   const std::vector<Member> members_;

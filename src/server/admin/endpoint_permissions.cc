@@ -30,8 +30,8 @@ std::string_view FindRequiredScope(const HttpExchange& exchange, std::string_vie
   if (IsCreation(exchange, route)) return "create";
   if (is_one_of({"GET /metrics", "GET /admin/members", "GET /admin/queries", "GET /admin/preload",
                  "GET /admin/databases", "GET /admin/changes", "GET NAME", "GET NAME/deletions",
-                 "GET NAME/versions", "GET NAME/settings", "GET NAME/usage",
-                 "GET NAME/placement"})) {
+                 "GET NAME/versions", "GET NAME/settings", "GET NAME/usage", "GET NAME/placement",
+                 "GET /admin/top"})) {
     return "read";
   }
   if (is_one_of({"PUT NAME/file", "POST NAME/fork", "POST NAME/restore", "POST NAME/undelete",

@@ -44,6 +44,8 @@ nlohmann::ordered_json ConvertToJson(const DatabaseInfo& info) {
 nlohmann::ordered_json ConvertToJson(const DatabaseSettings& settings) {
   return {{"max_bytes", settings.max_bytes()},
           {"blocks_writes", settings.blocks_writes()},
+          {"max_request_rate", settings.max_request_rate()},
+          {"max_query_time_ms", settings.max_query_milliseconds()},
           {"token_revocation_time_ms", settings.token_revocation_time()}};
 }
 

@@ -3,16 +3,26 @@
 #include "util/text.h"
 
 namespace coldpage {
+namespace {
+
+template <typename Number>
+Status ParseLimit(const HttpExchange& exchange, std::string_view name,
+                  std::optional<Number>& limit) {
+  const std::string text = exchange.GetQueryParameter(name);
+  limit = ParseNumber<Number>(text);
+  if (text.empty() || limit) return {};
+  return MakeError(StatusCode::kInvalidArgument, "{} is {:?}, not a whole number up to {}", name,
+                   text, std::numeric_limits<Number>::max());
+}
+
+}  // namespace
 
 Result<SettingsChange> ParseSettingsChange(const HttpExchange& exchange) {
-  const std::string max_bytes = exchange.GetQueryParameter("max_bytes");
-  const std::string blocks_writes = exchange.GetQueryParameter("blocks_writes");
-  SettingsChange change{.max_bytes = ParseUnsigned(max_bytes)};
-  if (!max_bytes.empty() && !change.max_bytes) {
-    return MakeError(StatusCode::kInvalidArgument, "max_bytes is {:?}, not a whole number",
-                     max_bytes);
-  }
-  if (blocks_writes.empty()) return change;
+  SettingsChange change;
+  RETURN_IF_ERROR(ParseLimit(exchange, "max_bytes", change.max_bytes));
+  RETURN_IF_ERROR(ParseLimit(exchange, "max_request_rate", change.max_request_rate));
+  RETURN_IF_ERROR(ParseLimit(exchange, "max_query_time_ms", change.max_query_milliseconds));
+  if (exchange.GetQueryParameter("blocks_writes").empty()) return change;
   ASSIGN_OR_RETURN(change.blocks_writes, exchange.GetQueryFlag("blocks_writes"));
   return change;
 }

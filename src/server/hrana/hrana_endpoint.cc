@@ -11,6 +11,7 @@
 #include "server/api/pipeline_parser.h"
 #include "server/hrana/expired_baton.h"
 #include "server/hrana/implicit_close.h"
+#include "server/hrana/request_span.h"
 #include "server/hrana/sql_dump.h"
 #include "server/http/serverless_client.h"
 #include "server/query/pipeline_encoder.h"
@@ -157,6 +158,7 @@ class RoutedQuery {
         exchange_(exchange),
         query_(MakeQuery(exchange, access)),
         is_forwarded_(history.is_forwarded),
+        span_(node.span_exporter, exchange.GetHead(), is_forwarded_),
         request_{.database_name = query_.database_name,
                  .target = exchange.GetHead().target,
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
@@ -180,6 +182,7 @@ class RoutedQuery {
   }
 
   const PipelineRequest& GetQuery() const { return query_; }
+  const RequestSpan& GetSpan() const { return span_; }
   // If the last call of Run has suspended the query, returns the wait that precedes the next one.
   std::optional<InputWait> GetWait() const {
     return request_.pending_copy ? request_.pending_copy->request.GetWait() : std::nullopt;
@@ -426,6 +429,10 @@ class RoutedQuery {
   Result<HttpResponse> RunLocally() {
     was_dispatched_ = true;
     request_.can_suspend = false;
+    if (auto refusal = node_.runner.GetThrottle().CheckRequest(query_)) {
+      was_last_copy_sent_ = false;
+      return *std::move(refusal);
+    }
     const DatabaseTraffic::QueryDescription description = DescribeTraffic();
     if (description.read_hash) {
       if (auto response = node_.rebalancer.OffloadRead(request_, *description.read_hash)) {
@@ -474,6 +481,7 @@ class RoutedQuery {
                       EncodeBase64Url(query_.context.permissions.token_subject));
     }
     if (query_.identity) AddIdentityField(*query_.identity, copy.fields);
+    span_.AddTraceParentField(copy.fields);
     copy.get_cancellation_target = [this] {
       if (!query_.identity) return std::string();
       const uint64_t nonce = query_.identity->id.nonce;
@@ -495,6 +503,7 @@ class RoutedQuery {
   HttpExchange& exchange_;
   PipelineRequest query_;
   const bool is_forwarded_;
+  const RequestSpan span_;
   RoutedRequest request_;
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
   std::string entry_process_name_;           // See kEntryProcessField.
@@ -577,6 +586,7 @@ HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& ac
       response = MakeQueryErrorResponse(response.status());
     }
     if (routed_query->IsResendSettled()) response->fields.Add(kSettledField, "true");
+    routed_query->GetSpan().FinishSpan(query, *response);
     return *std::move(response);
   } catch (const std::exception& exception) {
     // An allocation can fail after a commit, and every other code promises that nothing was saved.

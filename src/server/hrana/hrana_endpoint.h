@@ -9,6 +9,8 @@
 
 namespace coldpage {
 
+class SpanExporter;
+
 // Handles the paths below /db/: decides which node runs a request, and runs or forwards it.
 // Thread-safe.
 class HranaEndpoint {
@@ -23,6 +25,7 @@ class HranaEndpoint {
     StreamCloser& stream_closer;
     MemoryBudget& budget;
     Metrics& metrics;
+    SpanExporter* span_exporter = nullptr;  // Optional.
   };
 
   explicit HranaEndpoint(Dependencies dependencies) : node_(dependencies) {}

@@ -3,6 +3,7 @@
 #include "server/api/json_writer.h"
 #include "server/api/pipeline_parser.h"
 #include "server/hrana/hrana_endpoint.h"
+#include "server/monitoring/trace_context.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -37,7 +38,8 @@ HttpHead MakePipelineHead(std::string_view database_name, std::string_view endpo
   HttpHead head{.method = "POST", .target = fmt::format("/db/{}/{}", database_name, endpoint)};
   for (const auto& field : client_head.fields) {
     const std::string name = ConvertToLowerCase(field.first);
-    if (name == "authorization" || name == "idempotency-key" || name == "x-libsql-client-version") {
+    if (name == "authorization" || name == "idempotency-key" || name == "x-libsql-client-version" ||
+        name == kTraceParentField) {
       head.fields.push_back(field);
     }
   }

@@ -1,10 +1,10 @@
 #include "server/http/http_exchange.h"
 
-#include <curl/curl.h>
 #include <poll.h>
 
 #include <algorithm>
 
+#include "net/percent_escapes.h"
 #include "server/admission/limits.h"
 #include "server/api/pipeline_parser.h"
 
@@ -13,14 +13,6 @@ namespace {
 
 constexpr size_t kChunkBytes = 64 * kKiB;
 constexpr Duration kMalformedInputTimeout = std::chrono::seconds(1);
-
-std::string DecodePercentEscapes(const std::string& text) {
-  int size = 0;
-  const std::unique_ptr<char, void (*)(void*)> decoded(
-      curl_easy_unescape(nullptr, text.c_str(), 0, &size), curl_free);
-  COLDPAGE_CHECK(decoded != nullptr);
-  return {decoded.get(), static_cast<size_t>(size)};
-}
 
 }  // namespace
 

@@ -21,7 +21,9 @@ std::vector<std::string_view> GetDatabaseRouteParameters(std::string_view route)
   if (route == "GET NAME/versions") return {"from", "limit"};
   if (route == "GET NAME/usage") return {"from", "to"};
   if (route == "POST NAME/gc") return {"dry_run"};
-  if (route == "POST NAME/settings") return {"max_bytes", "blocks_writes"};
+  if (route == "POST NAME/settings") {
+    return {"max_bytes", "blocks_writes", "max_request_rate", "max_query_time_ms"};
+  }
   if (route.ends_with(" NAME/snapshot")) return {"label"};
   return {};
 }
@@ -42,6 +44,7 @@ std::vector<std::string_view> GetParameterNames(const HttpExchange& exchange) {
   if (path.starts_with("/db/") && path.ends_with("/changes")) return {"since", "tables", "follow"};
   if (path.starts_with("/db/") && ReadsVersions(path)) return {"version"};
   if (path == "/admin/databases") return {"prefix"};
+  if (path == "/admin/top") return {"by", "limit"};
   if (path == "/admin/changes") return {"cursor"};
   if (path.starts_with("/admin/jobs/") && path.ends_with("/resume")) return {"max_failures"};
   if (path == "/admin/caches/drop") return {"keep"};

@@ -27,6 +27,8 @@ struct NodeGauges {
   uint64_t resident_bytes = 0;
   uint64_t request_memory_bytes = 0;
   uint64_t temporary_file_bytes = 0;
+  uint64_t exported_span_count = 0;
+  uint64_t dropped_span_count = 0;
   NodeLoad load;
   RebalancerStats rebalancer;
 };

@@ -5,10 +5,10 @@
 #include <spdlog/formatter.h>
 
 #include <cstring>
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "server/api/json_writer.h"
+#include "server/monitoring/fetch_rounds.h"
 #include "sql/analysis.h"
 #include "util/file_descriptor.h"
 #include "util/log.h"
@@ -53,24 +53,14 @@ class JsonFormatter final : public spdlog::formatter {
 };
 
 nlohmann::ordered_json DescribeRounds(const QueryTrace& trace, TimePoint end_time) {
-  std::map<int, FetchEvent> rounds;
-  for (const FetchEvent& event : trace.GetEvents()) {
-    const auto [entry, is_first] = rounds.try_emplace(event.round, event);
-    if (is_first) continue;
-    entry->second.request_count += event.request_count;
-    entry->second.byte_count += event.byte_count;
-    entry->second.end_time = std::max(entry->second.end_time, event.end_time);
-  }
   auto described = nlohmann::ordered_json::array();
-  for (const auto& [number, round] : rounds) {
-    if (described.size() == kMaxLoggedRoundCount) break;
-    described.push_back(
-        {{"round", number},
-         {"start_ms", ToMilliseconds(round.start_time - trace.GetStartTime())},
-         {"end_ms", ToMilliseconds(std::min(round.end_time, end_time) - trace.GetStartTime())},
-         {"requests", round.request_count},
-         {"bytes", round.byte_count},
-         {"first_reason", round.reason}});
+  for (const FetchEvent& round : SummarizeRounds(trace, end_time, kMaxLoggedRoundCount)) {
+    described.push_back({{"round", round.round},
+                         {"start_ms", ToMilliseconds(round.start_time - trace.GetStartTime())},
+                         {"end_ms", ToMilliseconds(round.end_time - trace.GetStartTime())},
+                         {"requests", round.request_count},
+                         {"bytes", round.byte_count},
+                         {"first_reason", round.reason}});
   }
   return described;
 }

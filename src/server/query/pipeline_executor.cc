@@ -176,6 +176,7 @@ class PipelineRun {
     StatementOutcome& outcome = outcome_.statements[index];
     outcome.is_skipped = false;
     if (options_.running_statement_index != nullptr) *options_.running_statement_index = index;
+    if (options_.meter != nullptr) options_.meter->BeginStatement(index);
     const TimePoint start_time = GetSystemRuntime().GetTime();
     const uint64_t earlier_result_bytes = result_bytes_;
     StatementCall call{.index = index,

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "server/audit/audit_log.h"
+#include "server/query/request_meter.h"
 #include "server/sessions/sql_session.h"
 
 namespace coldpage {
@@ -36,6 +37,7 @@ struct ExecutionOptions {
   TrackedRequest* tracked_request = nullptr;               // Optional.
   RowConsumer consume_row;                                 // If set, the outcome has no rows.
   std::atomic<size_t>* running_statement_index = nullptr;  // Optional. An output.
+  RequestMeter* meter = nullptr;                           // Optional.
 };
 
 // Runs the requests of a resolved pipeline. A commit that another write follows is deferred, so

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "db/manifest/request_records.h"
+#include "server/admission/request_rate_limiter.h"
 #include "server/query/pipeline_executor.h"
 
 namespace coldpage {
@@ -34,6 +35,9 @@ struct PipelineRequest {
   Duration upgrade_lock_timeout{0};  // Set by RunQuery. See RequestOptions.
   TimePoint start_time;
   Duration start_cpu_time{0};
+  RequestRateLimiter::Decision rate_decision;  // See RequestThrottle.
+  std::shared_ptr<QueryTrace> trace;  // Set by RunQuery, unless it refuses the query at once.
+  std::string first_error_code;       // Set by RunQuery if a statement has failed.
   MemoryAccount* account = nullptr;
   std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
   std::function<bool()> is_owner_draining;  // Optional. See Router::IsOwnerDraining.

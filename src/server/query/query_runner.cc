@@ -105,10 +105,22 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
 
 Result<HttpResponse> QueryRunner::RunQuery(PipelineRequest& query) {
   query.context.BeginAttempt();
-  if (!query.identity) return RunPipeline(query, nullptr);
-  RequestAttempt copy(engine_, replies_, GetStreams(), quarantine_.GetDatabaseQuarantine(), query,
-                      options_.session.connection.writer_lock_timeout);
-  return copy.RunOnce([&] { return RunPipeline(query, &copy); });
+  query.trace.reset();
+  query.first_error_code.clear();
+  RequestMeter meter(load_profile_, query);
+  Result<HttpResponse> response = [&] {
+    if (!query.identity) return RunPipeline(query, meter, nullptr);
+    RequestAttempt copy(engine_, replies_, GetStreams(), quarantine_.GetDatabaseQuarantine(), query,
+                        options_.session.connection.writer_lock_timeout);
+    return copy.RunOnce([&] { return RunPipeline(query, meter, &copy); });
+  }();
+  // After these errors, the request counts on the node that runs it next.
+  const StatusCode code = response.status().code();
+  const bool is_routed_again = code == StatusCode::kFenced ||
+                               code == StatusCode::kCommitNotAllowed ||
+                               (query.is_offloaded && !response.ok());
+  if (!is_routed_again) meter.FinishRequest();
+  return response;
 }
 
 Result<HttpResponse> QueryRunner::WaitForCachedReply(const PipelineRequest& query) {
@@ -117,7 +129,8 @@ Result<HttpResponse> QueryRunner::WaitForCachedReply(const PipelineRequest& quer
       .WaitForCachedReply();
 }
 
-Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestAttempt* copy) {
+Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMeter& meter,
+                                              RequestAttempt* copy) {
   const bool is_new_stream = !query.pipeline.baton && !query.is_detached_stream;
   if (is_new_stream && has_memory_pressure_ && budget_.IsMajorConsumer(query.database_name)) {
     return Status(
@@ -133,7 +146,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestAtt
   RETURN_IF_ERROR(CheckTokenIsNotRevoked(
       engine_, query.database_name, query.context.permissions.token_issue_time,
       holds_stream_without_statement || !query.version_selector.empty()));
-  const auto trace = std::make_shared<QueryTrace>(query.start_time);
+  const auto& trace = query.trace = std::make_shared<QueryTrace>(query.start_time);
   const bool is_cold = is_new_stream && !GetSessions().HasIdleSession(query.database_name);
   AdmissionController::Ticket ticket(
       admission_,
@@ -147,6 +160,11 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestAtt
        }});
   RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, stream_manager_.OpenStream(query));
+  // The stream is taken, so it cannot reach its idle timeout meanwhile.
+  if (const Duration delay = std::exchange(query.rate_decision.delay, {});
+      delay > Duration::zero()) {
+    engine_.GetRuntime().SleepFor(delay);
+  }
   const bool is_read_with_key = copy != nullptr && query.identity->key &&
                                 ClassifyPipeline(query.pipeline) == PipelineEffect::kReads &&
                                 !MayCommitChanges(query.pipeline, *stream.session);
@@ -167,8 +185,11 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestAtt
   std::optional<StreamRegistry::LockWaiter> lock_waiter;
   if (MayNeedWriterLock(query)) lock_waiter.emplace(GetStreams(), query.database_name);
   RETURN_IF_ERROR(stream_manager_.WaitInTransactionQueue(query, stream));
+  const ManifestTracker& tracker = database->GetReader().GetTracker();
+  throttle_.UpdateLimit(query, tracker);
   Result<PipelineOutcome> result =
-      RunStatements(query, *stream.session, ownership, ticket, trace, copy);
+      RunStatements(query, *stream.session, *database, ticket, meter, copy);
+  if (!trace->IsEmpty()) throttle_.UpdateLimit(query, tracker);  // It can have read the manifest.
   // An error closes the stream, and a query with a baton cannot be routed again.
   if (query.pipeline.baton && result.status().code() == StatusCode::kFenced) {
     return MakeDatabaseMovedError();
@@ -189,6 +210,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestAtt
   for (const StatementOutcome& statement : outcome.statements) {
     if (!statement.error) continue;
     metrics_.RecordStatementError(statement.error->code);
+    if (query.first_error_code.empty()) query.first_error_code = statement.error->code;
     if (query.consume_row) return statement.error->ToStatus();
   }
 
@@ -205,23 +227,23 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestAtt
 }
 
 Result<PipelineOutcome> QueryRunner::RunStatements(PipelineRequest& query, SqlSession& session,
-                                                   const Ownership& ownership,
+                                                   DatabaseHandle& database,
                                                    AdmissionController::Ticket& ticket,
-                                                   const std::shared_ptr<QueryTrace>& trace,
-                                                   RequestAttempt* copy) {
+                                                   RequestMeter& meter, RequestAttempt* copy) {
   RunningQueries::Entry entry(running_queries_, query.database_name, query.pipeline,
                               query.start_time);
-  QueryWatch watch(
-      {query, session, ownership, ticket, entry, copy, options_.query_timeout, min_start_time_});
+  QueryWatch watch({query, session, database.GetOwnership(), database.GetReader().GetTracker(),
+                    ticket, entry, meter, copy, options_.query_timeout, min_start_time_});
   // The client may have given up while the request waited.
   RETURN_IF_ERROR(watch.CheckProgress(ProgressMonitor::Phase::kWaiting));
   return ExecutePipeline(query.pipeline, session, query.context,
                          {.upgrade_lock_timeout = query.upgrade_lock_timeout,
-                          .trace = trace,
+                          .trace = query.trace,
                           .result_account = query.account,
                           .tracked_request = copy ? &copy->GetTrackedRequest() : nullptr,
                           .consume_row = query.consume_row,
-                          .running_statement_index = &entry.GetStatementIndex()});
+                          .running_statement_index = &entry.GetStatementIndex(),
+                          .meter = &meter});
 }
 
 void QueryRunner::RecordUsage(const PipelineRequest& query, const PipelineOutcome& outcome,

@@ -7,6 +7,7 @@
 #include "server/monitoring/metrics.h"
 #include "server/query/moved_stream_tracker.h"
 #include "server/query/query_watch.h"
+#include "server/query/request_throttle.h"
 #include "server/query/stream_manager.h"
 #include "server/usage/usage_meter.h"
 
@@ -40,16 +41,18 @@ class QueryRunner {
   ReplyCache& GetReplies() { return replies_; }
   RunningQueries& GetRunningQueries() { return running_queries_; }
   UsageMeter& GetUsageMeter() { return usage_meter_; }
+  LoadProfile& GetLoadProfile() { return load_profile_; }
+  RequestThrottle& GetThrottle() { return throttle_; }
   AdmissionController& GetAdmission() { return admission_; }
   AdmissionStats GetAdmissionStats() const { return admission_.GetStats(); }
 
  private:
   // `copy` is null for a query without an identity.
-  Result<HttpResponse> RunPipeline(PipelineRequest& query, RequestAttempt* copy);
+  Result<HttpResponse> RunPipeline(PipelineRequest& query, RequestMeter& meter,
+                                   RequestAttempt* copy);
   Result<PipelineOutcome> RunStatements(PipelineRequest& query, SqlSession& session,
-                                        const Ownership& ownership,
-                                        AdmissionController::Ticket& ticket,
-                                        const std::shared_ptr<QueryTrace>& trace,
+                                        DatabaseHandle& database,
+                                        AdmissionController::Ticket& ticket, RequestMeter& meter,
                                         RequestAttempt* copy);
   // Counts the rows of `outcome`, unless the client will get the reply of another execution.
   void RecordUsage(const PipelineRequest& query, const PipelineOutcome& outcome,
@@ -69,6 +72,8 @@ class QueryRunner {
   ReplyCache replies_{GetSystemRuntime()};
   RunningQueries running_queries_;
   UsageMeter usage_meter_;
+  LoadProfile load_profile_{GetSystemRuntime().GetTime()};
+  RequestThrottle throttle_{engine_, load_profile_};
   std::atomic<bool> has_memory_pressure_ = false;
   std::atomic<TimePoint> min_start_time_ = TimePoint::min();
 };

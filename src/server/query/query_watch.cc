@@ -1,5 +1,7 @@
 #include "server/query/query_watch.h"
 
+#include "util/process_limits.h"
+
 namespace coldpage {
 namespace {
 
@@ -16,10 +18,11 @@ Status MakeQueryTimeoutError(Duration timeout) {
 
 QueryWatch::QueryWatch(const Dependencies& dependencies)
     : run_(dependencies),
+      limit_start_cpu_time_(run_.query.start_cpu_time),
       next_check_time_(run_.query.start_time + kYieldInterval),
       statement_watch_([this] {
         return HasTimedOut() || run_.entry.IsCancelled() || IsCancelled() || IsPreempted() ||
-               HasOutlastedDrain() || IsStalled();
+               HasOutlastedDrain() || IsStalled() || HasExceededCpuLimit();
       }) {
   run_.query.context.SetProgressMonitor(this);
 }
@@ -42,6 +45,16 @@ Status QueryWatch::CheckProgress(Phase phase) {
                                 : Status(StatusCode::kCancelled, "the client disconnected");
   }
   if (HasTimedOut()) return MakeQueryTimeoutError(run_.timeout);
+  // An index check is the node's work, and a request that waits for its commit has done its own.
+  if (phase == Phase::kCheckingIndexes) limit_start_cpu_time_ = GetThreadCpuTime();
+  if (exceeded_limit_milliseconds_ != 0 || (phase == Phase::kStepping && HasExceededCpuLimit())) {
+    return MakeError(StatusCode::kLimitExceeded,
+                     "the request used more than the database's limit of {} ms of CPU time; add an "
+                     "index, divide the work among requests, or ask an operator to raise "
+                     "--max-query-time",
+                     exceeded_limit_milliseconds_.load());
+  }
+  run_.meter.RecordProgress(runtime_.GetTime());
   if (phase == Phase::kWaiting) return {};
   run_.ticket.AcquireSlot();
   next_check_time_ = runtime_.GetTime() + kYieldInterval;
@@ -58,6 +71,20 @@ bool QueryWatch::IsCancelled() const {
 bool QueryWatch::IsPreempted() {
   if (run_.ownership.IsPreempted() && run_.session.HoldsWriterLock()) was_preempted_ = true;
   return was_preempted_;
+}
+
+bool QueryWatch::HasExceededCpuLimit() {
+  if (exceeded_limit_milliseconds_ != 0) return true;
+  if (is_checking_indexes_ || run_.query.consume_row) return false;
+  // A cold query has no manifest at its start, so each check reads the limit.
+  const ManifestPointer latest = run_.tracker.GetLatest();
+  const uint32_t limit = latest ? latest->manifest.settings().max_query_milliseconds() : 0;
+  if (limit == 0 || GetCpuTimeOfThread(thread_) - limit_start_cpu_time_.load() <=
+                        std::chrono::milliseconds(limit)) {
+    return false;
+  }
+  exceeded_limit_milliseconds_ = limit;
+  return true;
 }
 
 bool QueryWatch::IsStalled() {

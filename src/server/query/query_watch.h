@@ -1,8 +1,11 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <atomic>
 
 #include "db/commit/ownership.h"
+#include "db/manifest/manifest_tracker.h"
 #include "server/admission/admission_controller.h"
 #include "server/query/pipeline_request.h"
 #include "server/query/request_attempt.h"
@@ -21,8 +24,10 @@ class QueryWatch final : public ProgressMonitor {
     PipelineRequest& query;
     const SqlSession& session;
     const Ownership& ownership;
+    const ManifestTracker& tracker;
     AdmissionController::Ticket& ticket;
     const RunningQueries::Entry& entry;
+    RequestMeter& meter;
     RequestAttempt* copy;  // Null for a query without an identity.
     Duration timeout;
     const std::atomic<TimePoint>& min_start_time;  // See QueryRunner::StopQueriesBefore.
@@ -38,16 +43,21 @@ class QueryWatch final : public ProgressMonitor {
   bool IsCancelled() const;
   bool IsPreempted();
   bool IsStalled();
+  // Applies the database's setting max_query_milliseconds.
+  bool HasExceededCpuLimit();
   bool HasOutlastedDrain() const { return run_.query.start_time < run_.min_start_time.load(); }
   bool HasTimedOut() const { return runtime_.GetTime() > run_.query.start_time + run_.timeout; }
 
   const Dependencies run_;
   Runtime& runtime_ = GetSystemRuntime();
+  const pthread_t thread_ = pthread_self();
+  std::atomic<Duration> limit_start_cpu_time_;
   std::atomic<TimePoint> next_check_time_;
   std::atomic<bool> is_checking_indexes_ = false;
   // StatementWatch can stop the statement, so these reasons must outlast their causes.
   std::atomic<bool> was_preempted_ = false;
   std::atomic<bool> was_stalled_ = false;
+  std::atomic<uint32_t> exceeded_limit_milliseconds_ = 0;
   const StatementWatch statement_watch_;  // It uses all other members.
 };
 
