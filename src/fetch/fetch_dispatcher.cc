@@ -14,6 +14,9 @@ constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
 constexpr Duration kCpuSlowdownWindow = std::chrono::milliseconds(20);
 constexpr double kMaxCpuSlowdown = 8;
 constexpr int kRetryCopyCount = 3;
+// A wide round would empty the bucket of a throttling store, which all nodes share. Without load,
+// this is the cost of a gap of about 500 KiB.
+constexpr Duration kThrottledRequestSurcharge = std::chrono::milliseconds(2);
 
 uint64_t EstimateBytes(const StoreRequest& request, const FetchOptions& options) {
   if (request.method != StoreMethod::kGet) return request.body.size();
@@ -171,6 +174,13 @@ int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
 CostModel FetchDispatcher::GetCostModel() {
   const MutexLock lock(mutex_);
   return MeasureCostModel();
+}
+
+Duration FetchDispatcher::GetRequestSurcharge() {
+  const MutexLock lock(mutex_);
+  const bool is_limited =
+      !options_.fixed_cost_inputs && request_budget_.HasThrottledReads(runtime_.GetTime());
+  return is_limited ? kThrottledRequestSurcharge : Duration::zero();
 }
 
 CostModel FetchDispatcher::MeasureCostModel() {
@@ -588,8 +598,16 @@ void FetchDispatcher::StartStallTimeout(Fetch& fetch, uint64_t byte_count) {
 void FetchDispatcher::StartBackoff(const FetchPointer& fetch, Status error) {
   LeaveState(*fetch);
   fetch->state = Fetch::State::kBackoff;
+  const TimePoint now = runtime_.GetTime();
+  const uint64_t random_value = runtime_.GenerateRandom();
+  ++fetch->failure_count;
+  const bool is_throttled_query = error.code() == StatusCode::kThrottled && !fetch->IsWrite() &&
+                                  fetch->options.context.priority == Priority::kInteractive;
   fetch->state_end_time =
-      runtime_.GetTime() + ComputeBackoff(++fetch->failure_count, runtime_.GenerateRandom());
+      now + (is_throttled_query
+                 ? ComputeThrottledQueryBackoff(
+                       fetch->failure_count, now - fetch->attempts.front().start_time, random_value)
+                 : ComputeBackoff(fetch->failure_count, random_value));
   fetch->last_error = std::move(error);
   if (!store_.GetTraits().has_replied) {
     fetch->deadline = std::min(fetch->deadline,

@@ -24,6 +24,8 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   void Cancel(FetchId fetch_id);
   int ChooseCopyCount(const RoundDescription& round);
   CostModel GetCostModel();
+  // Returns what a request costs beyond its price, because the store limits the request rate.
+  Duration GetRequestSurcharge();
   void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
   LoadMonitor& GetLoadMonitor() { return load_monitor_; }
   Duration GetUnresponsiveDuration();

@@ -69,7 +69,8 @@ int FetchScheduler::ChooseCopyCount(const RoundDescription& round) const {
 
 std::vector<ObjectRange> FetchScheduler::MergeRanges(std::vector<ObjectRange> ranges,
                                                      Priority priority) const {
-  return MergeRangesByCost(std::move(ranges), GetCostModel(), priority);
+  return MergeRangesByCost(std::move(ranges), GetCostModel(), priority,
+                           dispatcher_->GetRequestSurcharge());
 }
 
 CostModel FetchScheduler::GetCostModel() const { return dispatcher_->GetCostModel(); }

@@ -45,7 +45,8 @@ std::vector<ObjectRange> MergeSortedRanges(const std::vector<ObjectRange>& range
 }  // namespace
 
 std::vector<ObjectRange> MergeRangesByCost(std::vector<ObjectRange> ranges,
-                                           const CostModel& cost_model, Priority priority) {
+                                           const CostModel& cost_model, Priority priority,
+                                           Duration request_surcharge) {
   const auto get_sort_key = [](const ObjectRange& entry) {
     return std::tuple(entry.object_id, entry.range.offset, entry.range.length);
   };
@@ -56,8 +57,9 @@ std::vector<ObjectRange> MergeRangesByCost(std::vector<ObjectRange> ranges,
   // Nothing waits for a single round of background work.
   const auto get_cost = [&](const std::vector<ObjectRange>& requests) {
     const FetchSize size = GetFetchSize(requests);
-    return priority >= Priority::kBackground ? cost_model.GetPrice(size)
-                                             : cost_model.EstimateFetchCost(size);
+    return std::ssize(requests) * request_surcharge + (priority >= Priority::kBackground
+                                                           ? cost_model.GetPrice(size)
+                                                           : cost_model.EstimateFetchCost(size));
   };
   std::vector<ObjectRange> best_requests = ranges;
   Duration best_cost = get_cost(ranges);

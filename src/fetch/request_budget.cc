@@ -10,25 +10,32 @@ namespace {
 // Lowered by 20 throttled replies in a row, or by a lasting share above 60%, which the retries of
 // any lasting overload reach. If 40% of the replies are throttled at random, that happens about
 // once in 10^6 requests. An effective limit is lowered again by a share above a third. The minimum
-// is a third of a node's share of one S3 partition in a fleet of 200.
+// is a third of a node's share of one S3 partition in a fleet of 200. The retries of a herd end
+// within a second. Until then, the accepted rate is far below the rate that the store allows.
 constexpr AdaptiveRateLimit::Options kLimitOptions{.throttled_weight = 2.0 / 3,
                                                    .effective_limit_weight = 2,
                                                    .max_score = 13,
                                                    .needs_several_tenants = true,
+                                                   .max_burst_time = std::chrono::seconds(1),
+                                                   .pause_time = Duration::zero(),
                                                    .accepted_rate_share = 0.85,
                                                    .min_rate = 10,
                                                    .doubling_time = std::chrono::seconds(2),
                                                    .hold_time = Duration::zero(),
                                                    .recovery_step = std::chrono::milliseconds(200)};
-// Lowered by 3 throttled replies in about 35.
+// Lowered by 3 throttled replies in about 35, and an effective limit by one. The accepted rate
+// includes the burst that has emptied the store's bucket, and queries need about half of the limit.
+// The rate rises quickly after its hold, because few nodes notice a slight overload.
 constexpr AdaptiveRateLimit::Options kDeferrableLimitOptions{
     .throttled_weight = 32,
-    .effective_limit_weight = 32,
+    .effective_limit_weight = 65,
     .max_score = 65,
     .needs_several_tenants = false,
-    .accepted_rate_share = 0.5,
+    .max_burst_time = Duration::zero(),
+    .pause_time = std::chrono::seconds(3),
+    .accepted_rate_share = 0.375,
     .min_rate = 4,
-    .doubling_time = std::chrono::seconds(15),
+    .doubling_time = std::chrono::seconds(5),
     .hold_time = std::chrono::minutes(2),
     .recovery_step = std::chrono::milliseconds(750)};
 
@@ -43,6 +50,8 @@ constexpr double kMinBucketTokenCount = 8;
 constexpr double kQueryTokenShare = 0.5;
 // A commit can wait for a flush, and an admin request for background reads.
 constexpr double kGuaranteedRateShare = 1.0 / 6;
+// A store that accepts no request for this long is not merely throttling a burst.
+constexpr Duration kMaxBurstAcceptanceGap = std::chrono::milliseconds(250);
 constexpr Duration kMinOutageDuration = std::chrono::seconds(2);
 // A running preload sends requests with Priority::kDeferrable at least this often.
 constexpr Duration kMaxPreloadGap = std::chrono::seconds(5);
@@ -89,6 +98,7 @@ double AdaptiveRateLimit::CountTokens(double rate, TimePoint now) const {
 Duration AdaptiveRateLimit::ComputeDelay(double reserved_share, TimePoint now) const {
   const double rate = GetRate(now);
   if (rate == kUnlimitedRate) return Duration::zero();
+  if (now < pause_end_time_) return pause_end_time_ - now;
   const double missing_count =
       1 + reserved_share * GetBucketTokenCount(rate) - CountTokens(rate, now);
   if (missing_count <= 0) return Duration::zero();
@@ -121,6 +131,11 @@ bool AdaptiveRateLimit::IsLimitEffective(TimePoint now) const {
          GetRate(now) != kUnlimitedRate;
 }
 
+bool AdaptiveRateLimit::IsThrottledBurst(TimePoint now) const {
+  return GetRate(now) == kUnlimitedRate && now < first_throttled_time_ + options_.max_burst_time &&
+         now < std::max(accepted_time_, first_throttled_time_) + kMaxBurstAcceptanceGap;
+}
+
 bool AdaptiveRateLimit::RecordReply(const std::string& tenant, bool is_throttled,
                                     TimePoint send_time, TimePoint now, bool may_be_outage) {
   // The reply to an earlier request says nothing about the current rate.
@@ -135,19 +150,25 @@ bool AdaptiveRateLimit::RecordReply(const std::string& tenant, bool is_throttled
   }
   if (score_ == 0) {
     first_throttled_tenant_ = tenant;
+    first_throttled_time_ = now;
     has_several_throttled_tenants_ = false;
   }
   has_several_throttled_tenants_ |= tenant != first_throttled_tenant_;
   score_ += IsLimitEffective(now) ? options_.effective_limit_weight : options_.throttled_weight;
   score_ = std::min(score_, options_.max_score);
-  if (score_ < options_.max_score ||
+  if (score_ < options_.max_score || IsThrottledBurst(now) ||
       (options_.needs_several_tenants && !has_several_throttled_tenants_)) {
     return false;
   }
-  const double accepted_rate = std::min(GetAcceptedRate(now), GetRate(now));
+  const double previous_rate = GetRate(now);
+  const double accepted_rate = std::min(GetAcceptedRate(now), previous_rate);
   lowered_rate_ = std::max(options_.min_rate, options_.accepted_rate_share * accepted_rate);
   is_outage_limit_ = may_be_outage && lowered_rate_ == options_.min_rate;
   growth_start_time_ = now + (is_outage_limit_ ? Duration::zero() : options_.hold_time);
+  // Under random throttling, pauses at the minimum rate would follow each other without a gap.
+  if (!is_outage_limit_ && previous_rate > options_.min_rate) {
+    pause_end_time_ = now + options_.pause_time;
+  }
   probe_reply_count_ = throttled_probe_reply_count_ = 0;
   lowering_time_ = token_time_ = now;
   token_count_ = 0;

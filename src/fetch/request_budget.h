@@ -31,6 +31,10 @@ class AdaptiveRateLimit {
     double effective_limit_weight;
     double max_score;            // Reaching it lowers the rate.
     bool needs_several_tenants;  // Whether the throttled replies of one tenant never lower it.
+    // While the store accepts some requests, throttling that is shorter than this starts no limit.
+    Duration max_burst_time;
+    // No token is available for this long after the rate falls, so that the store's bucket refills.
+    Duration pause_time;
     double accepted_rate_share;  // The lowered rate, divided by the rate that the store accepted.
     double min_rate;             // Requests a second.
     // After `n` times this, the rate is 2^(n * n) times the lowered rate. The limit ends at n = 3.
@@ -61,13 +65,16 @@ class AdaptiveRateLimit {
   double GetAcceptedRate(TimePoint now) const;
 
   bool IsLimitEffective(TimePoint now) const;
+  bool IsThrottledBurst(TimePoint now) const;
 
   const Options options_;
   double score_ = 0;
   // Of the first replies since `lowering_time_`.
   int probe_reply_count_ = 0;
   int throttled_probe_reply_count_ = 0;
-  std::string first_throttled_tenant_;  // Since `score_` was zero.
+  // Of the first throttled reply since `score_` was zero.
+  std::string first_throttled_tenant_;
+  TimePoint first_throttled_time_;
   bool has_several_throttled_tenants_ = false;
   double accepted_rate_ = 0;  // A moving average, as of `accepted_time_`.
   TimePoint accepted_time_;
@@ -75,6 +82,7 @@ class AdaptiveRateLimit {
   bool is_outage_limit_ = false;
   TimePoint growth_start_time_ = TimePoint::min();  // The age of the limit counts from it.
   TimePoint lowering_time_ = TimePoint::min();
+  TimePoint pause_end_time_ = TimePoint::min();
   double token_count_ = 0;  // As of `token_time_`.
   TimePoint token_time_;
 };

@@ -179,6 +179,37 @@ TEST_F(RequestBudgetTest, PreloadReturnsToItsRateAfterAnOutage) {
   EXPECT_EQ(outcomes_[Priority::kDeferrable].slow_count, 0);
 }
 
+TEST_F(RequestBudgetTest, RandomThrottlingDoesNotStopPreload) {
+  ThrottleRequests([this](const StoreRequest&) { return random_() % 100 < 10; });
+  const std::vector<Traffic> mix = {{Priority::kControl, 10}, {Priority::kDeferrable, 4}};
+  SendTraffic(10s, mix);
+  SendTraffic(60s, mix);
+  EXPECT_GT(outcomes_[Priority::kDeferrable].success_count, 150);
+}
+
+TEST_F(RequestBudgetTest, ThrottlingStoreGetsFewerRequestsWithLargerGaps) {
+  std::vector<ObjectRange> ranges;
+  for (uint64_t index = 0; index < 40; ++index) ranges.push_back({1, {index * 400 * kKiB, kKiB}});
+  EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 40);
+  LimitStoreRate(100);
+  SendTraffic(2s, {{Priority::kDeferrable, 200}});
+  EXPECT_LE(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 20);
+  store_->SetFaultHook(nullptr);
+  runtime_.SleepFor(3min);
+  EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 40);
+}
+
+TEST_F(RequestBudgetTest, ThrottledReadOfAQueryIsRetriedSoonAfterABurstAndRarelyLater) {
+  const TimePoint end_time = runtime_.GetTime() + 1s;
+  ThrottleRequests([&](const StoreRequest&) { return runtime_.GetTime() < end_time; });
+  EXPECT_TRUE(scheduler_.Execute({.key = "key"}, {}).ok());
+  EXPECT_LE(runtime_.GetTime(), end_time + 125ms + 2 * kLatency);
+  ThrottleRequests([](const StoreRequest&) { return true; });
+  throttled_count_ = 0;
+  EXPECT_FALSE(scheduler_.Execute({.key = "key"}, {}).ok());
+  EXPECT_LT(throttled_count_, 60);
+}
+
 TEST_F(RequestBudgetTest, OneThrottledReplyDoesNotSlowOptionalWork) {
   ThrottleRequests([this](const StoreRequest&) { return throttled_count_ == 0; });
   SendTraffic(2s, {{Priority::kOptional, 200}});

@@ -10,6 +10,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Backoff kErrorBackoff{milliseconds(10), milliseconds(1000)};
+constexpr Duration kMinQueryBackoffLimit = milliseconds(80);
+constexpr int kElapsedTimePerQueryBackoff = 8;
 constexpr int kMaxDoublingCount = 10;
 
 constexpr Duration kMinReadStallTimeout = milliseconds(1000);
@@ -26,6 +28,13 @@ Duration ComputeTransferTime(uint64_t byte_count, uint64_t bytes_per_second) {
 
 Duration ComputeBackoff(int failure_count, uint64_t random_value) {
   return kErrorBackoff.ComputeDelay(failure_count, random_value);
+}
+
+Duration ComputeThrottledQueryBackoff(int failure_count, Duration elapsed_time,
+                                      uint64_t random_value) {
+  const Duration max_limit = std::clamp(elapsed_time / kElapsedTimePerQueryBackoff,
+                                        kMinQueryBackoffLimit, kErrorBackoff.max_limit);
+  return Backoff{kErrorBackoff.initial_limit, max_limit}.ComputeDelay(failure_count, random_value);
 }
 
 Duration ComputeStallTimeout(const LatencyModel& latency_model, StoreMethod method,

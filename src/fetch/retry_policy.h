@@ -12,6 +12,10 @@ inline bool IsTransientError(StatusCode code) {
 
 // Returns the jittered pause after the `failure_count`th transient error of a request.
 Duration ComputeBackoff(int failure_count, uint64_t random_value);
+// The same for a throttled read that a query waits for. A wide round ends with its unluckiest
+// request, so the pause is at most a fraction of `elapsed_time`, the time since the first attempt.
+Duration ComputeThrottledQueryBackoff(int failure_count, Duration elapsed_time,
+                                      uint64_t random_value);
 
 // Returns the time after which an attempt that transfers `byte_count` bytes is taken to be stalled.
 // It doubles with each stall, so that a slow store or link eventually succeeds.
