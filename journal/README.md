@@ -55,6 +55,7 @@ describes the present.
 - [idle-connections.md](idle-connections.md): Ready connections on an idle node
 - [connection-pool.md](connection-pool.md): The HTTP client and its connection pool
 - [s3-review.md](s3-review.md): Review of S3Store against the AWS documentation
+- [azure.md](azure.md): Azure Blob Storage
 - [embedded-store.md](embedded-store.md): ETags in the embedded store
 
 ## Storage

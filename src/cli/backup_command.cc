@@ -11,7 +11,7 @@ namespace {
 
 struct BackupArguments {
   std::string destination_url;
-  std::string aws_profile;
+  std::string profile_name;
   std::vector<std::string> database_names;
   BackupOptions options;
   BulkOptions bulk{.job_count = 128, .max_items_per_second = 1000};
@@ -19,7 +19,7 @@ struct BackupArguments {
 
 Status RunBackup(Engine& engine, const BackupArguments& arguments) {
   StoreOptions store_options = GetUnpooledStoreOptions();
-  store_options.aws_profile = arguments.aws_profile;
+  store_options.profile_name = arguments.profile_name;
   ASSIGN_OR_RETURN(auto store, OpenObjectStore(arguments.destination_url, store_options));
   std::shared_ptr<KeyStore> keys;
   if (const std::shared_ptr<KeyStore>& source_keys = engine.GetContext().options.keys) {
@@ -69,12 +69,14 @@ void AddBackupCommand(CommandLine& command_line) {
       });
   command
       .add_option("DESTINATION", arguments->destination_url,
-                  "s3://BUCKET/PREFIX or file:///DIRECTORY")
+                  "s3://BUCKET/PREFIX, az://CONTAINER/PREFIX or file:///DIRECTORY")
       ->required()
       ->check(RefuseEmptyValue);
   command
-      .add_option("--profile", arguments->aws_profile,
-                  "The AWS profile with the destination's credentials, region and endpoint")
+      .add_option(
+          "--profile", arguments->profile_name,
+          "The AWS profile with the destination's credentials, region and endpoint. For az://, "
+          "the suffix of its variables: DR selects AZURE_STORAGE_ACCOUNT_DR")
       ->check(RefuseEmptyValue);
   CLI::Option* force = command.add_flag(
       "--force", arguments->options.is_forced,

@@ -25,7 +25,8 @@ constexpr int kExitCommitUnknown = 5;
 constexpr int kExitPartiallySaved = 6;
 
 constexpr const char* kStoreHelp =
-    "s3://BUCKET/PREFIX or file:///DIRECTORY. Default: COLDPAGE_STORE, or else the embedded store";
+    "s3://BUCKET/PREFIX, az://CONTAINER/PREFIX or file:///DIRECTORY. Default: COLDPAGE_STORE, or "
+    "else the embedded store";
 
 int GetExitCode(StatusCode code) {
   switch (code) {

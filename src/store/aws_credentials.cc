@@ -2,12 +2,12 @@
 
 #include <arpa/inet.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <pugixml.hpp>
 
 #include "store/aws_endpoint.h"
 #include "store/text_formats.h"
+#include "store/token_file.h"
 
 namespace coldpage {
 namespace {
@@ -17,17 +17,6 @@ constexpr std::chrono::seconds kStsTimeout(10);
 constexpr std::string_view kEcsAgentHost = "169.254.170.2";
 constexpr std::string_view kInstanceMetadataUrl = "http://169.254.169.254";
 constexpr std::string_view kIpv6InstanceMetadataUrl = "http://[fd00:ec2::254]";
-
-// Token files are rotated, so they are read for each request.
-Result<std::string> ReadTokenFile(const std::string& path) {
-  std::ifstream file(path);
-  std::string content;
-  if (!std::getline(file, content, '\0')) {
-    return MakeError(StatusCode::kPermissionDenied, "the token file {} is unreadable or empty",
-                     path);
-  }
-  return std::string(TrimWhitespace(content));
-}
 
 Result<std::string> FetchText(const HttpExecutor& execute, HttpClientRequest request) {
   const std::string url = request.url;

@@ -6,6 +6,8 @@
 namespace coldpage {
 
 struct AwsCredentials {
+  static constexpr std::string_view kProviderName = "AWS";
+
   std::string access_key_id;  // Empty: requests are not signed.
   std::string secret_access_key;
   std::string session_token;

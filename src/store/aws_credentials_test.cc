@@ -1,5 +1,7 @@
 // The services here are functions: no test opens a socket.
 
+#include "store/aws_credentials.h"
+
 #include <gmock/gmock.h>
 
 #include "store/credential_cache.h"
@@ -155,7 +157,8 @@ TEST_F(AwsCredentialsTest, ReadsInstanceRoleWithSessionToken) {
 TEST(CredentialCacheTest, KeepsExpiredInstanceRoleCredentials) {
   ManualRuntime runtime;
   AwsCredentials credentials{"A", "s", "t", runtime.GetWallTime() + 1h, true};
-  const auto cache = GetValueOrThrow(CredentialCache::Create(runtime, [&] { return credentials; }));
+  const auto cache = GetValueOrThrow(
+      CredentialCache<AwsCredentials>::Create(runtime, [&] { return credentials; }));
   runtime.SleepFor(2h);
   EXPECT_OK(cache->GetCredentials());
 }
@@ -164,8 +167,8 @@ TEST(CredentialCacheTest, RefreshesEarlyAndKeepsValidCredentialsThroughFailures)
   ManualRuntime runtime;
   int load_count = 0;
   bool should_fail = false;
-  const auto cache =
-      GetValueOrThrow(CredentialCache::Create(runtime, [&]() -> Result<AwsCredentials> {
+  const auto cache = GetValueOrThrow(
+      CredentialCache<AwsCredentials>::Create(runtime, [&]() -> Result<AwsCredentials> {
         if (should_fail) return Status(StatusCode::kUnavailable, "outage");
         return AwsCredentials{std::to_string(++load_count), "s", "", runtime.GetWallTime() + 1h};
       }));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/aws_credentials.h"
+#include "store/azure_credentials.h"
 #include "util/backoff.h"
 #include "util/cancellation.h"
 #include "util/log.h"
@@ -18,47 +20,54 @@ constexpr Backoff kInitialLoadBackoff{std::chrono::milliseconds(200)};
 
 }  // namespace
 
-Result<std::shared_ptr<CredentialCache>> CredentialCache::Create(Runtime& runtime,
-                                                                 Loader load_credentials) {
+template <typename Credentials>
+Result<std::shared_ptr<CredentialCache<Credentials>>> CredentialCache<Credentials>::Create(
+    Runtime& runtime, Loader load_credentials) {
   std::shared_ptr<CredentialCache> cache(new CredentialCache(runtime, std::move(load_credentials)));
   for (int attempt_count = 1;; ++attempt_count) {
     const Status status = cache->RefreshCredentials();
     if (status.ok()) return cache;
     if (status.code() != StatusCode::kUnavailable || attempt_count == kMaxInitialAttemptCount) {
-      return status.AddContext("cannot obtain AWS credentials");
+      return status.AddContext(
+          fmt::format("cannot obtain {} credentials", Credentials::kProviderName));
     }
     runtime.SleepFor(kInitialLoadBackoff.ComputeDelay(attempt_count, runtime.GenerateRandom()));
   }
 }
 
-Result<std::shared_ptr<const AwsCredentials>> CredentialCache::GetCredentials() {
+template <typename Credentials>
+Result<std::shared_ptr<const Credentials>> CredentialCache<Credentials>::GetCredentials() {
   const WallTime now = runtime_.GetWallTime();
   const MutexLock lock(mutex_);
   if (now >= refresh_time_ && runtime_.GetTime() >= earliest_refresh_time_ && !is_stopped_) {
     earliest_refresh_time_ = kNoDeadline;
-    runtime_.Spawn([self = shared_from_this()] {
+    runtime_.Spawn([self = this->shared_from_this()] {
       const CancellationCheck is_stopped = [&] { return self->is_stopped_.load(); };
       const CancellationScope scope(&is_stopped);
       const Status status = self->RefreshCredentials();
       if (status.ok() || is_stopped()) return;
-      GetLogger().warn("cannot refresh AWS credentials: {}", status.message());
+      GetLogger().warn("cannot refresh {} credentials: {}", Credentials::kProviderName,
+                       status.message());
     });
   }
   if (now < credentials_->expiration_time || credentials_->is_usable_after_expiration) {
     return credentials_;
   }
-  return MakeError(StatusCode::kUnavailable, "the AWS credentials have expired: {}",
+  return MakeError(StatusCode::kUnavailable, "the {} credentials have expired: {}",
+                   Credentials::kProviderName,
                    refresh_status_.ok() ? "a refresh is pending" : refresh_status_.message());
 }
 
-bool CredentialCache::RequestRefresh() {
+template <typename Credentials>
+bool CredentialCache<Credentials>::RequestRefresh() {
   const MutexLock lock(mutex_);
   if (credentials_->expiration_time == WallTime::max()) return false;
   refresh_time_ = WallTime::min();
   return true;
 }
 
-void CredentialCache::StopRefreshes() {
+template <typename Credentials>
+void CredentialCache<Credentials>::StopRefreshes() {
   MutexLock lock(mutex_);
   is_stopped_ = true;
   refresh_ended_->WaitUntil(lock, runtime_.GetTime() + kRefreshStopTimeout, [&]() REQUIRES(mutex_) {
@@ -66,8 +75,9 @@ void CredentialCache::StopRefreshes() {
   });
 }
 
-Status CredentialCache::RefreshCredentials() {
-  Result<AwsCredentials> loaded = load_credentials_();
+template <typename Credentials>
+Status CredentialCache<Credentials>::RefreshCredentials() {
+  Result<Credentials> loaded = load_credentials_();
   const MutexLock lock(mutex_);
   refresh_status_ = loaded.status();
   earliest_refresh_time_ = runtime_.GetTime() + kMinRefreshInterval;
@@ -76,8 +86,11 @@ Status CredentialCache::RefreshCredentials() {
   const Duration lifetime = loaded->expiration_time - runtime_.GetWallTime();
   refresh_time_ =
       loaded->expiration_time - std::clamp(lifetime / 2, Duration::zero(), kRefreshLeadTime);
-  credentials_ = std::make_shared<const AwsCredentials>(*std::move(loaded));
+  credentials_ = std::make_shared<const Credentials>(*std::move(loaded));
   return {};
 }
+
+template class CredentialCache<AwsCredentials>;
+template class CredentialCache<AzureCredentials>;
 
 }  // namespace coldpage

@@ -132,7 +132,7 @@ struct StoreOptions {
   // Threads for the transfers that queries wait for.
   size_t transfer_thread_count = 1;
   // If set, this profile replaces the variables for credentials, the region and the endpoint.
-  std::string aws_profile;
+  std::string profile_name;
 };
 
 // Returns the options of a process that keeps no connection pool, such as the CLI or the extension.
@@ -142,8 +142,8 @@ StoreOptions GetUnpooledStoreOptions();
 // XDG data directory.
 Result<std::string> ResolveStoreUrl(const std::string& url);
 
-// Opens ResolveStoreUrl(url): s3://BUCKET/PREFIX or file:///DIRECTORY. Sends no store request, but
-// blocks while it obtains temporary credentials.
+// Opens ResolveStoreUrl(url): s3://BUCKET/PREFIX, az://CONTAINER/PREFIX or file:///DIRECTORY. Sends
+// no store request, but blocks while it obtains temporary credentials.
 Result<std::shared_ptr<ObjectStore>> OpenObjectStore(const std::string& url,
                                                      const StoreOptions& options = {});
 

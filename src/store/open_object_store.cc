@@ -1,3 +1,4 @@
+#include "store/azure_store.h"
 #include "store/file_store.h"
 #include "store/object_store.h"
 #include "store/s3_store.h"
@@ -21,7 +22,8 @@ Result<std::string> ValidateStoreUrl(const std::string& url) {
   for (const std::string_view comment_start : {" #", "# ", " ;", "; ", " //", " /*", " --"}) {
     if (url.find(comment_start) != std::string::npos) return make_error("has a comment");
   }
-  if (url.starts_with("s3://") && url.find_first_of("#?") != std::string::npos) {
+  if ((url.starts_with("s3://") || url.starts_with("az://")) &&
+      url.find_first_of("#?") != std::string::npos) {
     return make_error("has a '#' or '?', but takes no comment or query");
   }
   if (url.find("${") != std::string::npos) return make_error("has an unexpanded variable");
@@ -70,7 +72,7 @@ Result<std::shared_ptr<ObjectStore>> OpenObjectStore(const std::string& url,
     return OpenFileStore(store_url.substr(std::string_view("file://").size()));
   }
   if (store_url.starts_with("s3://")) {
-    return OpenS3Store(store_url, options, [profile = options.aws_profile](const char* name) {
+    return OpenS3Store(store_url, options, [profile = options.profile_name](const char* name) {
       constexpr std::array<std::string_view, 9> kReplacedNames = {
           "AWS_ACCESS_KEY_ID",           "AWS_SECRET_ACCESS_KEY",
           "AWS_SESSION_TOKEN",           "AWS_ROLE_ARN",
@@ -83,12 +85,17 @@ Result<std::shared_ptr<ObjectStore>> OpenObjectStore(const std::string& url,
                                                           : GetProcessVariable(name);
     });
   }
-  // What precedes an '@' may be a secret key.
+  if (store_url.starts_with("az://")) {
+    return OpenAzureStore(store_url, options, GetProcessVariable);
+  }
+  // What precedes an '@' may be a secret key, and what follows a '?' a shared access signature.
   const size_t secret_end = store_url.rfind('@');
+  const std::string shown_url =
+      secret_end == std::string::npos ? store_url : "..." + store_url.substr(secret_end);
   return MakeError(
       StatusCode::kInvalidArgument,
-      "the store URL {:?} is neither s3://BUCKET/PREFIX nor file:///DIRECTORY",
-      secret_end == std::string::npos ? store_url : "..." + store_url.substr(secret_end));
+      "the store URL {:?} is not s3://BUCKET/PREFIX, az://CONTAINER/PREFIX or file:///DIRECTORY",
+      shown_url.substr(0, shown_url.find('?')));
 }
 
 }  // namespace coldpage

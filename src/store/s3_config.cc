@@ -1,8 +1,7 @@
 #include "store/s3_config.h"
 
-#include <algorithm>
-
 #include "store/aws_endpoint.h"
+#include "store/http_messages.h"
 #include "store/text_formats.h"
 
 namespace coldpage {
@@ -11,7 +10,7 @@ namespace {
 bool IsUnreservedText(std::string_view text) { return EncodeUriComponent(text) == text; }
 
 Status ParseStoreUrl(std::string_view url, S3Config& config) {
-  std::string_view path = url.substr(std::string_view("s3://").size());
+  const std::string_view path = url.substr(std::string_view("s3://").size());
   config.bucket = path.substr(0, path.find('/'));
   if (config.bucket.size() < 3 || !IsUnreservedText(config.bucket)) {
     // The URL is not repeated, because a user may have put a secret key into it.
@@ -24,12 +23,8 @@ Status ParseStoreUrl(std::string_view url, S3Config& config) {
     return MakeError(StatusCode::kUnsupported,
                      "{} is a directory bucket; use a general purpose bucket", config.bucket);
   }
-  path.remove_prefix(std::min(config.bucket.size() + 1, path.size()));
-  if (path.ends_with('/')) path.remove_suffix(1);
-  if (path.empty()) return {};
-  const Status status = ValidateRequest({.key = std::string(path)});
-  config.key_prefix = fmt::format("{}/", path);
-  return status.ok() ? status : status.AddContext("the prefix of the store URL");
+  ASSIGN_OR_RETURN(config.key_prefix, ParseKeyPrefix(path));
+  return {};
 }
 
 Status SetBucketUrl(const Environment& environment, const AwsProfile& profile, S3Config& config) {

@@ -7,8 +7,6 @@
 namespace coldpage {
 
 struct S3Config {
-  bool UsesTls() const { return bucket_url.starts_with("https://"); }
-
   std::string bucket;
   std::string key_prefix;  // Empty, or ends with "/".
   std::string region;

@@ -2,16 +2,9 @@
 
 #include "net/http_client_message.h"
 #include "store/aws_credentials.h"
+#include "store/digests.h"
 
 namespace coldpage {
-
-// The state of HMAC-SHA256 after its key. It is copied for each message.
-using HmacKey = std::shared_ptr<EVP_MAC_CTX>;
-
-// Returns the SHA-256 of `bytes` in lower-case hexadecimal.
-std::string ComputeSha256Hex(std::string_view bytes);
-// Returns the value of Content-MD5, which protects the body of a request without a signature.
-std::string ComputeMd5Base64(std::string_view bytes);
 
 // Signs requests with AWS Signature Version 4. Thread-safe.
 class RequestSigner {

@@ -1,5 +1,5 @@
 // The behavior that every ObjectStore shares. Set COLDPAGE_TEST_STORE to a store URL to include
-// that store; tests/support/with_minio.sh does so.
+// that store; tests/support/with_minio.sh and with_azurite.sh do so.
 
 #include <gmock/gmock.h>
 
@@ -112,7 +112,7 @@ TEST_P(StoreContractTest, EnforcesConditions) {
 }
 
 TEST_P(StoreContractTest, RefusesIfMatchOnMissingKey) {
-  if (GetParam() == "External") {
+  if (GetParam() == "External" && GetProcessVariable("COLDPAGE_TEST_STORE").starts_with("s3://")) {
     GTEST_SKIP() << "MinIO creates the object; see docs/reference/stores.md";
   }
   EXPECT_STATUS(Execute(MakePutRequest("missing", "1", PutObject("other", "1"))),
@@ -170,6 +170,15 @@ TEST_P(StoreContractTest, KeepsSpecialCharactersInKeys) {
   EXPECT_OK(Execute({.method = StoreMethod::kCopy, .key = key + "2", .source_key = key}));
   EXPECT_EQ(GetBody(key + "2"), "body");
   EXPECT_THAT(ListEntries({.key = "a b/+=&"}), ElementsAre(key, key + "2"));
+}
+
+TEST_P(StoreContractTest, KeepsFinalDotsInKeys) {
+  for (const char* key : {"a/b", "a./b", "a./b.", "a./b.!"}) PutObject(key, key);
+  EXPECT_EQ(GetBody("a/b"), "a/b");
+  EXPECT_EQ(GetBody("a./b."), "a./b.");
+  EXPECT_THAT(ListEntries({.delimiter = "/"}), ElementsAre("a./", "a/"));
+  EXPECT_THAT(ListEntries({.key = "a./"}), ElementsAre("a./b", "a./b.", "a./b.!"));
+  EXPECT_THAT(ListEntries({.key = "a./b.!"}), ElementsAre("a./b.!"));
 }
 
 TEST_P(StoreContractTest, RefusesInvalidRequests) {

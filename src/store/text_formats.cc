@@ -7,8 +7,6 @@
 #include <cstring>
 #include <ctime>
 
-#include "util/checksum.h"
-
 namespace coldpage {
 namespace {
 
@@ -40,7 +38,8 @@ std::optional<WallTime> ParseUtcTime(const std::string& text) {
 std::optional<WallTime> ParseHttpDate(const std::string& text) {
   // Every reply of one second has the same date. Those of Last-Modified rarely replace its entry.
   thread_local std::array<std::pair<uint64_t, time_t>, 16> parsed_dates{};
-  const uint64_t checksum = ComputeChecksum(text);
+  // In the fuzzing programs, ComputeChecksum is constant, so all dates would be equal.
+  const uint64_t checksum = std::hash<std::string>()(text);
   auto& [parsed_checksum, seconds] = parsed_dates[checksum % parsed_dates.size()];
   if (std::exchange(parsed_checksum, checksum) != checksum)
     seconds = curl_getdate(text.c_str(), nullptr);

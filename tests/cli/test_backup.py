@@ -134,6 +134,8 @@ def test_refuses_wrong_source(source: Store, backup: Store) -> None:
 
 def test_profile_selects_destination(source: Store, build_directory: Path, tmp_path: Path,
                                      store_environment: dict[str, str]) -> None:
+    if store_environment["COLDPAGE_STORE"].startswith("az://"):
+        pytest.skip("tests/azure has the profiles of Azure")
     destination = Programs(build_directory, store_environment)
     variables = destination.environment
     (tmp_path / "config").write_text(

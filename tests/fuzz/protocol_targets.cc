@@ -1,4 +1,4 @@
-// The parsers of what other processes send: leases, Hrana requests, tokens, S3 replies and frames.
+// The parsers of what other processes send: leases, Hrana requests, tokens, store replies, frames.
 
 #include <boost/endian/conversion.hpp>
 #include <map>
@@ -14,6 +14,7 @@
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
+#include "store/azure_protocol.h"
 #include "store/s3_protocol.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "util/future.h"
@@ -142,18 +143,21 @@ Inputs CreateS3Replies() {
           listing};
 }
 
-bool FuzzS3Reply(std::string_view input) {
+HttpClientResponse DecodeReply(std::string_view input,
+                               std::initializer_list<const char*> header_names) {
   const auto read_line = [&] {
     std::string line(input.substr(0, input.find('\n')));
     input.remove_prefix(std::min(line.size() + 1, input.size()));
     return line;
   };
   HttpClientResponse response{.status_code = std::atoi(read_line().substr(0, 3).c_str())};
-  for (const char* name : {"etag", "content-range"}) {
-    response.headers.emplace_back(name, read_line());
-  }
+  for (const char* name : header_names) response.headers.emplace_back(name, read_line());
   response.body = Bytes(std::string(input));
-  std::ignore = IsExpiredTokenResponse(response);
+  return response;
+}
+
+bool ParseForEachMethod(
+    const std::function<Result<StoreResponse>(const StoreRequest&)>& parse_reply) {
   const StoreRequest requests[] = {{.key = "k", .if_none_match = "e"},
                                    {.key = "k", .range = ByteRange{2, 4}},
                                    {.method = StoreMethod::kPut, .key = "k", .if_match = "e"},
@@ -162,11 +166,56 @@ bool FuzzS3Reply(std::string_view input) {
                                    {.method = StoreMethod::kList, .key = "k", .delimiter = "/"}};
   bool is_accepted = false;
   for (const StoreRequest& request : requests) {
-    const Result<StoreResponse> parsed = ParseS3Response({.key_prefix = "p/"}, request, response);
+    const Result<StoreResponse> parsed = parse_reply(request);
     COLDPAGE_CHECK(!parsed.ok() || !request.range || parsed->body.size() <= request.range->length);
     is_accepted |= parsed.ok();
   }
   return is_accepted;
+}
+
+bool FuzzS3Reply(std::string_view input) {
+  const HttpClientResponse response = DecodeReply(input, {"etag", "content-range"});
+  std::ignore = IsExpiredTokenResponse(response);
+  return ParseForEachMethod([&](const StoreRequest& request) {
+    return ParseS3Response({.key_prefix = "p/"}, request, response);
+  });
+}
+
+// As for S3, with the further lines x-ms-error-code and x-ms-copy-status.
+Inputs CreateAzureReplies() {
+  const std::string listing =
+      "200\n\n\n\n\n<EnumerationResults><Blobs><Blob><Name>p.!/k.!</Name><Properties><Etag>e</Etag>"
+      "<Last-Modified>Wed, 01 May 2024 12:00:00 GMT</Last-Modified><Content-Length>1"
+      "</Content-Length></Properties></Blob><BlobPrefix><Name>p.!/k/</Name></BlobPrefix></Blobs>"
+      "<NextMarker>m</NextMarker></EnumerationResults>";
+  return {"206\n\"e\"\nbytes 2-5/10\n\n\nbody", "202\n\n\n\nsuccess\n",
+          "404\n\n\nBlobNotFound\n\n<Error><Message>m</Message></Error>",
+          "200\n\n\n\n\n{\"access_token\":\"t\",\"expires_in\":3599}", listing};
+}
+
+bool FuzzAzureReply(std::string_view input) {
+  const HttpClientResponse response =
+      DecodeReply(input, {"etag", "content-range", "x-ms-error-code", "x-ms-copy-status"});
+  const bool is_store_reply = ParseForEachMethod([&](const StoreRequest& request) {
+    return ParseAzureResponse({.key_prefix = "p./"}, request, response);
+  });
+  return ParseTokenResponse(response, WallTime()).ok() || is_store_reply;
+}
+
+Inputs CreateConnectionStrings() {
+  return {"DefaultEndpointsProtocol=https;AccountName=a;AccountKey=a2V5;EndpointSuffix=test",
+          "BlobEndpoint=https://[::1]:1/a;SharedAccessSignature=sv=1&sig=%3D"};
+}
+
+bool FuzzConnectionString(std::string_view input) {
+  const Result<AzureConfig> config = LoadAzureConfig("az://box", [&](std::string_view name) {
+    return std::string(name == "AZURE_STORAGE_CONNECTION_STRING" ? input : "");
+  });
+  if (!config.ok()) return false;
+  // These are parts of the request line and of a header.
+  const std::string sent_text = config->container_url + config->sas_token + config->account_name;
+  COLDPAGE_CHECK(sent_text.find_first_of(" \r\n?#") == std::string::npos);
+  return true;
 }
 
 Inputs CreateTokenTexts() {
@@ -318,6 +367,8 @@ std::vector<FuzzTarget> ListProtocolTargets() {
           {"token", CreateTokenTexts, FuzzToken},
           {"key_file", CreateKeyFiles, FuzzKeyFile},
           {"s3_reply", CreateS3Replies, FuzzS3Reply},
+          {"azure_reply", CreateAzureReplies, FuzzAzureReply},
+          {"azure_connection_string", CreateConnectionStrings, FuzzConnectionString},
           {"channel_frames", CreateChannelFrames, FuzzChannelFrames}};
 }
 
