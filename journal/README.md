@@ -56,6 +56,7 @@ describes the present.
 - [connection-pool.md](connection-pool.md): The HTTP client and its connection pool
 - [s3-review.md](s3-review.md): Review of S3Store against the AWS documentation
 - [azure.md](azure.md): Azure Blob Storage
+- [conditional-object.md](conditional-object.md): One class for conditional writes
 - [embedded-store.md](embedded-store.md): ETags in the embedded store
 
 ## Storage

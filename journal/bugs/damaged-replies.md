@@ -11,7 +11,7 @@ written, a pending deletion was dropped, and `verify` reported an intact databas
 **Cause:** a listing has no checksum, and a failed checksum was not attributed to either the reply or the
 object. `verify` repeated a whole pass instead of one read.
 
-**Fix:** `src/db/base/confirmed_read.cc` repeats a page until each key has a valid hash or has appeared twice, and
+**Fix:** `src/fetch/confirmed_read.cc` repeats a page until each key has a valid hash or has appeared twice, and
 likewise its continuation token. An object counts as damaged after five equal replies. `verify` repeats each
 read.
 

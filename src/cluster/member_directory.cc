@@ -46,19 +46,14 @@ std::string ReadNodeUrl(FetchScheduler& scheduler, const std::string& node_id) {
   return record.state == LeaseState::kLive && ParseNodeUrl(record.url).ok() ? record.url : "";
 }
 
+MemberDirectory::MemberDirectory(FetchScheduler& scheduler)
+    : object_(scheduler, kMemberDirectoryKey, MakeMembershipFetchOptions()) {}
+
 Result<bool> MemberDirectory::Read() {
-  const Result<StoreResponse> response =
-      scheduler_.Execute({.key = kMemberDirectoryKey, .if_none_match = is_intact_ ? etag_ : ""},
-                         MakeMembershipFetchOptions());
-  if (response.status().code() == StatusCode::kNotFound) {
-    etag_.clear();
-    is_intact_ = false;
-    return false;
-  }
-  RETURN_IF_ERROR(response);
-  if (response->is_not_modified) return false;
-  etag_ = response->etag;
-  std::optional<HolderUrls> holders = DecodeHolders(response->body.view());
+  ASSIGN_OR_RETURN(const StoreResponse response, object_.ReadObject(is_intact_ ? etag_ : ""));
+  if (response.is_not_modified) return false;
+  etag_ = response.etag;
+  std::optional<HolderUrls> holders = DecodeHolders(response.body.view());
   is_intact_ = holders.has_value();
   if (holders) holders_ = *std::move(holders);
   return is_intact_;
@@ -66,15 +61,7 @@ Result<bool> MemberDirectory::Read() {
 
 Status MemberDirectory::Publish(const HolderUrls& holders) {
   if (is_intact_ && holders == holders_) return {};
-  const Status status = scheduler_
-                            .Execute({.method = StoreMethod::kPut,
-                                      .key = kMemberDirectoryKey,
-                                      .if_match = etag_,
-                                      .if_none_match = etag_.empty() ? "*" : "",
-                                      .body = EncodeHolders(holders)},
-                                     MakeMembershipFetchOptions())
-                            .status();
-  return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
+  return object_.WriteUnlessChanged(etag_, EncodeHolders(holders));
 }
 
 }  // namespace coldpage

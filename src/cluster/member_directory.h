@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "fetch/fetch_scheduler.h"
+#include "fetch/conditional_object.h"
 
 namespace coldpage {
 
@@ -13,7 +13,7 @@ using HolderUrls = std::map<std::string, std::string>;
 // is a hint, which any node rebuilds. Not thread-safe.
 class MemberDirectory {
  public:
-  explicit MemberDirectory(FetchScheduler& scheduler) : scheduler_(scheduler) {}
+  explicit MemberDirectory(FetchScheduler& scheduler);
 
   // Returns whether the object is intact and differs from the last one that was read. Blocks.
   Result<bool> Read();
@@ -23,7 +23,7 @@ class MemberDirectory {
   Status Publish(const HolderUrls& holders);
 
  private:
-  FetchScheduler& scheduler_;
+  const ConditionalObject object_;
   std::string etag_;  // Empty if the object is missing.
   bool is_intact_ = false;
   HolderUrls holders_;

@@ -1,8 +1,7 @@
 #include "fleet/fleet_objects.h"
 
-#include "util/backoff.h"
-#include "util/checksum.h"
-#include "util/coding.h"
+#include "fetch/conditional_object.h"
+#include "util/checksummed_payload.h"
 
 namespace coldpage {
 namespace {
@@ -12,13 +11,22 @@ const std::string kChangeMarkerName = "changed";
 // Seeds the checksum, so that an object of another format reads as empty.
 constexpr uint64_t kFleetFormatVersion = 1;
 constexpr size_t kLoadConcurrency = 32;
-constexpr int kMaxUpdateAttemptCount = 40;
-constexpr Backoff kConflictBackoff{.initial_limit = std::chrono::milliseconds(500),
-                                   .has_full_jitter = true};
+constexpr ConflictPolicy kConflictPolicy{
+    40, Backoff{.initial_limit = std::chrono::milliseconds(500), .has_full_jitter = true},
+    StatusCode::kUnavailable};
 
 FetchOptions MakeFetchOptions() {
   return {.context = {.priority = Priority::kBackground, .reason = "fleet state"},
           .tenant = kFleetPrefix};
+}
+
+std::string_view DecodePayload(const StoreResponse& stored) {
+  const ByteReader reader = OpenChecksummedPayload(stored.body.view(), kFleetFormatVersion);
+  return reader.ok() ? reader.GetRemaining() : "";
+}
+
+ConditionalObject GetFleetObject(FetchScheduler& scheduler, const std::string& name) {
+  return {scheduler, kFleetPrefix + name, MakeFetchOptions()};
 }
 
 }  // namespace
@@ -27,12 +35,10 @@ Status FleetObjects::LoadChangedObjects(const PayloadVisitor& visit) {
   MutexLock lock(mutex_);
   std::map<std::string, std::string> etags = etags_by_name_;
   lock.unlock();
-  const Result<StoreResponse> marker = scheduler_.Execute(
-      {.key = kFleetPrefix + kChangeMarkerName, .if_none_match = etags[kChangeMarkerName]},
-      MakeFetchOptions());
-  if (marker.status().code() == StatusCode::kNotFound) return {};
-  RETURN_IF_ERROR(marker);
-  if (marker->is_not_modified) return {};
+  ASSIGN_OR_RETURN(
+      const StoreResponse marker,
+      GetFleetObject(scheduler_, kChangeMarkerName).ReadObject(etags[kChangeMarkerName]));
+  if (marker.etag.empty() || marker.is_not_modified) return {};
 
   std::vector<std::string> changed_names;
   RETURN_IF_ERROR(scheduler_.ListAll(
@@ -47,39 +53,28 @@ Status FleetObjects::LoadChangedObjects(const PayloadVisitor& visit) {
       }));
   RETURN_IF_ERROR(RunInParallel(
       scheduler_.GetRuntime(), changed_names.size(), kLoadConcurrency, [&](size_t index) -> Status {
-        ASSIGN_OR_RETURN(const StoredPayload stored, ReadObject(changed_names[index]));
-        visit(changed_names[index], stored.payload);
+        ASSIGN_OR_RETURN(const StoreResponse stored,
+                         GetFleetObject(scheduler_, changed_names[index]).ReadObject());
+        visit(changed_names[index], DecodePayload(stored));
         return {};
       }));
-  etags[kChangeMarkerName] = marker->etag;
+  etags[kChangeMarkerName] = marker.etag;
   lock.lock();
   etags_by_name_ = std::move(etags);
   return {};
 }
 
 Result<bool> FleetObjects::UpdateObject(const std::string& name, const PayloadUpdater& update) {
-  Runtime& runtime = scheduler_.GetRuntime();
-  for (int attempt = 0; attempt < kMaxUpdateAttemptCount; ++attempt) {
-    ASSIGN_OR_RETURN(const StoredPayload stored, ReadObject(name));
-    const std::optional<std::string> payload = update(stored.payload);
-    // After a conflict, the change can be this process's own write, whose reply was lost.
-    if (!payload) return attempt > 0;
-    std::string body;
-    AppendFixed(body, ComputeChecksum(*payload, kFleetFormatVersion));
-    const Status status = scheduler_
-                              .Execute({.method = StoreMethod::kPut,
-                                        .key = kFleetPrefix + name,
-                                        .if_match = stored.etag,
-                                        .if_none_match = stored.etag.empty() ? "*" : "",
-                                        .body = Bytes(body + *payload)},
-                                       MakeFetchOptions())
-                              .status();
-    if (status.ok()) return true;
-    if (status.code() != StatusCode::kPreconditionFailed) return status;
-    runtime.SleepFor(kConflictBackoff.ComputeDelay(1, runtime.GenerateRandom()));
-  }
-  return MakeError(StatusCode::kUnavailable, "{} conflicts while updating {}{}",
-                   kMaxUpdateAttemptCount, kFleetPrefix, name);
+  // After a conflict, the change can be this process's own write, whose reply was lost.
+  bool has_sent_write = false;
+  const auto edit = [&](const StoreResponse& stored) -> std::optional<Bytes> {
+    const std::optional<std::string> payload = update(DecodePayload(stored));
+    if (!payload) return std::nullopt;
+    has_sent_write = true;
+    return Bytes(PrependChecksum(*payload, kFleetFormatVersion));
+  };
+  RETURN_IF_ERROR(GetFleetObject(scheduler_, name).UpdateObject(edit, kConflictPolicy));
+  return has_sent_write;
 }
 
 Status FleetObjects::AnnounceChanges() {
@@ -89,17 +84,6 @@ Status FleetObjects::AnnounceChanges() {
                 .body = Bytes(std::to_string(scheduler_.GetRuntime().GenerateRandom()))},
                MakeFetchOptions())
       .status();
-}
-
-Result<FleetObjects::StoredPayload> FleetObjects::ReadObject(const std::string& name) {
-  const Result<StoreResponse> response =
-      scheduler_.Execute({.key = kFleetPrefix + name}, MakeFetchOptions());
-  if (response.status().code() == StatusCode::kNotFound) return StoredPayload();
-  RETURN_IF_ERROR(response);
-  ByteReader reader(response->body.view());
-  const auto checksum = reader.ReadFixed<uint64_t>();
-  const bool is_intact = checksum == ComputeChecksum(reader.GetRemaining(), kFleetFormatVersion);
-  return StoredPayload{is_intact ? std::string(reader.GetRemaining()) : "", response->etag};
 }
 
 }  // namespace coldpage

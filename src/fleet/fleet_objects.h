@@ -26,13 +26,6 @@ class FleetObjects {
   Status AnnounceChanges();
 
  private:
-  struct StoredPayload {
-    std::string payload;
-    std::string etag;  // Empty if the object does not exist.
-  };
-
-  Result<StoredPayload> ReadObject(const std::string& name);
-
   FetchScheduler& scheduler_;
   Mutex mutex_;
   std::map<std::string, std::string> etags_by_name_ GUARDED_BY(mutex_);

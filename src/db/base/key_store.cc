@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "db/base/confirmed_read.h"
 #include "db/base/store_id.h"
+#include "fetch/confirmed_read.h"
 #include "format/keys.h"
 #include "keys/encrypted_store.h"
 #include "util/checksum.h"
@@ -21,7 +21,7 @@ constexpr const char* kBindingKey = "key-store-id";
 constexpr std::string_view kBoundSuffix = " bound";
 constexpr std::string_view kBranchKeyPrefix = "keys/branch/";
 constexpr uint64_t kBranchKeyLayoutVersion = 1;
-constexpr int kMaxRingUpdateCount = 32;
+constexpr ConflictPolicy kRingConflictPolicy{.max_attempt_count = 32};
 
 FetchOptions MakeKeyFetchOptions() {
   return {.context = {.priority = Priority::kLarge, .reason = "keys"}};
@@ -71,14 +71,11 @@ Result<std::optional<BranchKey>> CreateBranchKey(FetchScheduler& scheduler, Mast
   std::string payload;
   AppendLengthPrefixed(payload, master_key.GetIdentifier());
   payload += GenerateRandomBytes(sizeof(BranchKey::id)) + wrapped_key;
-  const Result<StoreResponse> response =
-      scheduler.Execute({.method = StoreMethod::kPut,
-                         .key = GetBranchObjectKey(master_key),
-                         .if_none_match = "*",
-                         .body = Bytes(PrependChecksum(payload, kBranchKeyLayoutVersion))},
-                        MakeKeyFetchOptions());
-  if (response.status().code() == StatusCode::kPermissionDenied) return std::nullopt;
-  if (response.status().code() != StatusCode::kPreconditionFailed) RETURN_IF_ERROR(response);
+  const ConditionalObject object(scheduler, GetBranchObjectKey(master_key), MakeKeyFetchOptions());
+  const Status status =
+      object.WriteUnlessChanged("", Bytes(PrependChecksum(payload, kBranchKeyLayoutVersion)));
+  if (status.code() == StatusCode::kPermissionDenied) return std::nullopt;
+  RETURN_IF_ERROR(status);
   ASSIGN_OR_RETURN(const BranchKey branch_key, ReadBranchKey(scheduler, master_key));
   return branch_key;
 }
@@ -218,22 +215,21 @@ Status KeyStore::CheckHasNoOtherMasterKey() {
       master_keys_.front()->GetIdentifier(), fmt::join(identifiers, " or "));
 }
 
-Result<KeyStore::StoredRing> KeyStore::ReadStoredRing(const std::string& ring_name) {
-  const auto decode_ring = [&](std::string_view bytes) {
-    return DecodeKeyRing(bytes, ring_name, ListPresentKeys(branch_keys_));
-  };
-  const Result<StoreResponse> response =
-      ReadConfirmedObject(scheduler_, GetKeyRingKey(ring_name), MakeKeyFetchOptions(),
-                          [&](std::string_view bytes) { return decode_ring(bytes).ok(); });
-  if (response.status().code() == StatusCode::kNotFound) return StoredRing();
-  RETURN_IF_ERROR(response);
-  ASSIGN_OR_RETURN(KeyRing ring, decode_ring(response->body.view()));
-  return StoredRing{std::move(ring), response->etag};
+ConditionalObject KeyStore::GetRingObject(const std::string& ring_name) {
+  return {scheduler_, GetKeyRingKey(ring_name), MakeKeyFetchOptions(),
+          [this, ring_name](std::string_view bytes) {
+            return DecodeKeyRing(bytes, ring_name, ListPresentKeys(branch_keys_)).ok();
+          }};
+}
+
+Result<KeyRing> KeyStore::DecodeRing(const std::string& ring_name, const StoreResponse& stored) {
+  if (stored.etag.empty()) return KeyRing();
+  return DecodeKeyRing(stored.body.view(), ring_name, ListPresentKeys(branch_keys_));
 }
 
 Result<KeyRing> KeyStore::ReadRing(const std::string& ring_name) {
-  ASSIGN_OR_RETURN(StoredRing stored, ReadStoredRing(ring_name));
-  return std::move(stored.ring);
+  ASSIGN_OR_RETURN(const StoreResponse stored, GetRingObject(ring_name).ReadObject());
+  return DecodeRing(ring_name, stored);
 }
 
 Result<KeyRing> KeyStore::UpdateRing(const std::string& ring_name, const RingEdit& edit) {
@@ -241,33 +237,25 @@ Result<KeyRing> KeyStore::UpdateRing(const std::string& ring_name, const RingEdi
   if (!branch_key) {
     return Status(StatusCode::kPermissionDenied, "the key store refused to store a branch key");
   }
-  Runtime& runtime = scheduler_.GetRuntime();
-  for (int attempt_count = 0; attempt_count < kMaxRingUpdateCount; ++attempt_count) {
-    ASSIGN_OR_RETURN(const StoredRing stored, ReadStoredRing(ring_name));
-    KeyRing ring = stored.ring;
+  KeyRing ring;
+  const auto edit_object = [&](const StoreResponse& stored) -> Result<std::optional<Bytes>> {
+    ASSIGN_OR_RETURN(const KeyRing stored_ring, DecodeRing(ring_name, stored));
+    ring = stored_ring;
     RETURN_IF_ERROR(edit(ring));
-    if (!ring.IsEncrypted()) return ring;
+    if (!ring.IsEncrypted()) return std::nullopt;
     ring.branch_key_id = branch_key->id;
-    if (ring != stored.ring) {
-      if (!is_probed_) RETURN_IF_ERROR(ProbeConditionalWrites(scheduler_));
-      is_probed_ = true;
-      ++ring.version;
-      const Result<StoreResponse> response =
-          scheduler_.Execute({.method = StoreMethod::kPut,
-                              .key = GetKeyRingKey(ring_name),
-                              .if_match = stored.etag,
-                              .if_none_match = stored.etag.empty() ? "*" : "",
-                              .body = Bytes(EncodeKeyRing(ring, ring_name, *branch_key))},
-                             MakeKeyFetchOptions());
-      if (response.status().code() == StatusCode::kPreconditionFailed) continue;
-      RETURN_IF_ERROR(response);
-    }
-    rings_->EraseRing(ring_name);
-    rings_->InsertRing({ring_name, ring, runtime.GetTime()}, runtime.GetTime());
-    return ring;
-  }
-  return MakeError(StatusCode::kBusy, "other processes keep changing the keys of database {:?}",
-                   ring_name);
+    if (ring == stored_ring) return std::nullopt;
+    if (!is_probed_) RETURN_IF_ERROR(ProbeConditionalWrites(scheduler_));
+    is_probed_ = true;
+    ++ring.version;
+    return Bytes(EncodeKeyRing(ring, ring_name, *branch_key));
+  };
+  RETURN_IF_ERROR(GetRingObject(ring_name).UpdateObject(edit_object, kRingConflictPolicy));
+  if (!ring.IsEncrypted()) return ring;
+  const TimePoint now = scheduler_.GetRuntime().GetTime();
+  rings_->EraseRing(ring_name);
+  rings_->InsertRing({ring_name, ring, now}, now);
+  return ring;
 }
 
 Status KeyStore::CreateRing(const std::string& database_name, bool has_plain_objects) {

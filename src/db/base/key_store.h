@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/fetch_scheduler.h"
+#include "fetch/conditional_object.h"
 #include "keys/key_ring_cache.h"
 #include "keys/master_key.h"
 #include "util/environment.h"
@@ -36,11 +36,6 @@ class KeyStore {
   Status RewrapRings(const std::function<bool(const std::string&)>& is_selected);
 
  private:
-  struct StoredRing {
-    KeyRing ring;
-    std::string etag;
-  };
-
   KeyStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
            std::shared_ptr<ObjectStore> key_store,
            std::vector<std::shared_ptr<MasterKey>> master_keys);
@@ -48,7 +43,8 @@ class KeyStore {
   Status BindKeyStore();
   Status OpenBranchKeys();
   Status CheckHasNoOtherMasterKey();
-  Result<StoredRing> ReadStoredRing(const std::string& ring_name);
+  ConditionalObject GetRingObject(const std::string& ring_name);
+  Result<KeyRing> DecodeRing(const std::string& ring_name, const StoreResponse& stored);
 
   const std::shared_ptr<ObjectStore> raw_store_;
   const std::shared_ptr<ObjectStore> key_store_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "db/base/confirmed_read.h"
+#include "fetch/confirmed_read.h"
 #include "format/keys.h"
 #include "util/checksum.h"
 

@@ -1,6 +1,7 @@
 #include "db/base/name_log.h"
 
-#include "db/base/confirmed_read.h"
+#include "fetch/conditional_object.h"
+#include "fetch/confirmed_read.h"
 #include "util/backoff.h"
 #include "util/checksum.h"
 #include "util/checksummed_payload.h"
@@ -140,30 +141,21 @@ Status NameLog::TryAppendNames(const std::vector<std::string>& database_names, b
   list.first_sequence += removed_count;
   FetchOptions options = MakeNameLogFetchOptions();
   options.should_retry = should_retry;
-  return scheduler_
-      .Execute({.method = StoreMethod::kPut,
-                .key = key_,
-                .if_match = list.etag,
-                .if_none_match = list.etag.empty() ? "*" : "",
-                .body = EncodeNameList(list)},
-               options)
-      .status();
+  const ConditionalObject object(scheduler_, key_, options);
+  return object.WriteObject(list.etag, EncodeNameList(list)).status();
 }
 
 Status NameLog::RefreshList(NameList& list) {
+  const ConditionalObject object(scheduler_, key_, MakeNameLogFetchOptions());
   // A damaged object makes every node clear its caches, so damage in transit is ruled out first.
   for (int read_count = 1;; ++read_count) {
-    const Result<StoreResponse> response =
-        scheduler_.Execute({.key = key_, .if_none_match = list.etag}, MakeNameLogFetchOptions());
-    if (response.status().code() == StatusCode::kNotFound) {
-      list = {};
-      return {};
-    }
-    if (!response.ok() || response->is_not_modified) return response.status();
-    std::optional<NameList> decoded = DecodeNameList(response->body.view());
+    ASSIGN_OR_RETURN(const StoreResponse response, object.ReadObject(list.etag));
+    if (response.is_not_modified) return {};
+    std::optional<NameList> decoded =
+        response.etag.empty() ? NameList() : DecodeNameList(response.body.view());
     if (!decoded && read_count < kMaxNameLogReadCount) continue;
-    list = std::move(decoded).value_or(NameList{ComputeChecksum(response->etag) / 2});
-    list.etag = response->etag;
+    list = std::move(decoded).value_or(NameList{ComputeChecksum(response.etag) / 2});
+    list.etag = response.etag;
     return {};
   }
 }

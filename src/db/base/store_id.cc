@@ -1,6 +1,6 @@
 #include "db/base/store_id.h"
 
-#include "db/base/confirmed_read.h"
+#include "fetch/conditional_object.h"
 
 namespace coldpage {
 namespace {
@@ -15,22 +15,15 @@ FetchOptions MakeStoreIdFetchOptions() {
 
 Result<std::string> ReadOrCreateValue(FetchScheduler& scheduler, const std::string& key,
                                       const std::string& initial_value) {
-  const auto read_object = [&] {
-    return ReadConfirmedObject(scheduler, key, MakeStoreIdFetchOptions(),
-                               [&](std::string_view value) { return value == initial_value; });
-  };
-  Result<StoreResponse> response = read_object();
-  if (response.status().code() == StatusCode::kNotFound) {
-    response = scheduler.Execute({.method = StoreMethod::kPut,
-                                  .key = key,
-                                  .if_none_match = "*",
-                                  .body = Bytes(initial_value)},
-                                 MakeStoreIdFetchOptions());
-    if (response.status().code() != StatusCode::kPreconditionFailed) RETURN_IF_ERROR(response);
-    response = read_object();
+  const ConditionalObject object(scheduler, key, MakeStoreIdFetchOptions(),
+                                 [&](std::string_view value) { return value == initial_value; });
+  ASSIGN_OR_RETURN(StoreResponse stored, object.ReadObject());
+  if (stored.etag.empty()) {
+    RETURN_IF_ERROR(object.WriteUnlessChanged("", Bytes(initial_value)));
+    ASSIGN_OR_RETURN(stored, object.ReadObject());
   }
-  RETURN_IF_ERROR(response);
-  return std::string(response->body.view());
+  if (!stored.etag.empty()) return std::string(stored.body.view());
+  return MakeError(StatusCode::kNotFound, "the object {:?} is missing after its creation", key);
 }
 
 Result<std::string> ReadOrCreateStoreId(FetchScheduler& scheduler) {

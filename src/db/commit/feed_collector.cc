@@ -4,9 +4,10 @@
 #include <map>
 #include <set>
 
-#include "db/base/confirmed_read.h"
 #include "db/commit/time_barrier.h"
 #include "db/manifest/manifest_times.h"
+#include "fetch/conditional_object.h"
+#include "fetch/confirmed_read.h"
 #include "util/checksum.h"
 #include "util/log.h"
 
@@ -51,14 +52,9 @@ Result<Object> ReadFeedObject(FetchScheduler& scheduler, const std::string& key,
 }
 
 Status WriteFeedHead(FetchScheduler& scheduler, StoredFeedHead& stored) {
-  ASSIGN_OR_RETURN(const StoreResponse response,
-                   scheduler.Execute({.method = StoreMethod::kPut,
-                                      .key = std::string(kFeedHeadKey),
-                                      .if_match = stored.etag,
-                                      .if_none_match = stored.etag.empty() ? "*" : "",
-                                      .body = Bytes(EncodeFeedHead(stored.head))},
-                                     MakeFeedFetchOptions()));
-  stored.etag = response.etag;
+  const ConditionalObject object(scheduler, std::string(kFeedHeadKey), MakeFeedFetchOptions());
+  ASSIGN_OR_RETURN(stored.etag,
+                   object.WriteObject(stored.etag, Bytes(EncodeFeedHead(stored.head))));
   stored.is_stored = true;
   return {};
 }

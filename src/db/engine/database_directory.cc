@@ -1,6 +1,7 @@
 #include "db/engine/database_directory.h"
 
 #include "db/manifest/retention.h"
+#include "fetch/conditional_object.h"
 #include "util/checksummed_payload.h"
 #include "util/compression.h"
 
@@ -62,23 +63,21 @@ Result<bool> DirectoryScan::VisitNames(const NameVisitor& visit) {
 }
 
 Result<bool> DirectoryScan::VisitShard(char digit, const NameVisitor& visit) {
-  const Result<StoreResponse> response =
-      scheduler_.Execute({.key = GetShardKey(digit)}, MakeDirectoryFetchOptions());
-  if (response.status().code() == StatusCode::kNotFound) return ListShard(digit, "", visit);
-  RETURN_IF_ERROR(response);
-  if (response->body.view().starts_with(kShardClaimPrefix)) {
+  const ConditionalObject object(scheduler_, GetShardKey(digit), MakeDirectoryFetchOptions());
+  ASSIGN_OR_RETURN(const StoreResponse response, object.ReadObject());
+  if (response.body.view().starts_with(kShardClaimPrefix)) {
     const TimePoint now = scheduler_.GetRuntime().GetTime();
     Shard& shard = remaining_shards_.at(digit);
-    if (shard.claim_etag != response->etag) shard = {response->etag, now + kShardClaimTimeout};
+    if (shard.claim_etag != response.etag) shard = {response.etag, now + kShardClaimTimeout};
     if (now < shard.claim_deadline) return false;
   }
-  ByteReader reader = OpenChecksummedPayload(response->body.view(), kDirectoryFormatVersion);
+  ByteReader reader = OpenChecksummedPayload(response.body.view(), kDirectoryFormatVersion);
   const uint64_t sequence = reader.ReadVarint();
   const WallTime listing_time = ToWallTime(reader.ReadVarint());
   const Result<std::string> names = Decompress(reader.GetRemaining(), kMaxShardBytes);
   if (!reader.ok() || !names.ok() || sequence < first_sequence_ ||
       std::chrono::abs(scheduler_.GetClock().GetTime() - listing_time) >= kDirectoryLifetime) {
-    return ListShard(digit, response->etag, visit);
+    return ListShard(digit, response.etag, visit);
   }
   for (ByteReader name_reader(*names); !name_reader.IsAtEnd();) {
     visit(name_reader.ReadLengthPrefixed());
@@ -89,13 +88,9 @@ Result<bool> DirectoryScan::VisitShard(char digit, const NameVisitor& visit) {
 Result<bool> DirectoryScan::ListShard(char digit, const std::string& etag,
                                       const NameVisitor& visit) {
   const uint64_t claim_id = scheduler_.GetRuntime().GenerateRandom();
-  const Result<StoreResponse> claim =
-      scheduler_.Execute({.method = StoreMethod::kPut,
-                          .key = GetShardKey(digit),
-                          .if_match = etag,
-                          .if_none_match = etag.empty() ? "*" : "",
-                          .body = Bytes(fmt::format("{}{:016x}", kShardClaimPrefix, claim_id))},
-                         MakeDirectoryFetchOptions());
+  const ConditionalObject object(scheduler_, GetShardKey(digit), MakeDirectoryFetchOptions());
+  const Result<std::string> claim =
+      object.WriteObject(etag, Bytes(fmt::format("{}{:016x}", kShardClaimPrefix, claim_id)));
   if (claim.status().code() == StatusCode::kPreconditionFailed) return false;
   RETURN_IF_ERROR(claim);
 

@@ -1,6 +1,6 @@
 #include "db/lease/lease_store.h"
 
-#include "db/base/confirmed_read.h"
+#include "fetch/confirmed_read.h"
 
 namespace coldpage {
 namespace {

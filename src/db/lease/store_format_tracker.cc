@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "db/base/confirmed_read.h"
 #include "db/lease/old_holders.h"
 #include "db/manifest/retention.h"
+#include "fetch/conditional_object.h"
 #include "format/keys.h"
 #include "util/checksummed_payload.h"
 #include "util/log.h"
@@ -33,23 +33,25 @@ FetchOptions MakeFormatFetchOptions() {
   return {.context = {.priority = Priority::kControl, .reason = "format"}};
 }
 
+ConditionalObject GetStoredFormat(FetchScheduler& scheduler) {
+  return {scheduler, kFormatKey, MakeFormatFetchOptions(), [](std::string_view bytes) {
+            return OpenChecksummedPayload(bytes, kFormatChecksumSeed).ok();
+          }};
+}
+
 Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
-  const Result<StoreResponse> response = ReadConfirmedObject(
-      scheduler, kFormatKey, MakeFormatFetchOptions(), [](std::string_view bytes) {
-        return OpenChecksummedPayload(bytes, kFormatChecksumSeed).ok();
-      });
-  if (response.status().code() == StatusCode::kNotFound) return FormatObject();
-  RETURN_IF_ERROR(response);
-  ByteReader reader = OpenChecksummedPayload(response->body.view(), kFormatChecksumSeed);
+  ASSIGN_OR_RETURN(const StoreResponse response, GetStoredFormat(scheduler).ReadObject());
+  if (response.etag.empty()) return FormatObject();
+  ByteReader reader = OpenChecksummedPayload(response.body.view(), kFormatChecksumSeed);
   const auto number = reader.ReadFixed<uint32_t>();
   const StoreFlags flags = (number >> kStoreFlagsShift) & kKnownStoreFlags;
   const StoreFormat format = number ^ (flags << kStoreFlagsShift);
   const uint64_t restore_window = reader.IsAtEnd() ? 0 : reader.ReadFixed<uint64_t>();
-  if (reader.ok()) return FormatObject{response->etag, format, restore_window, flags};
+  if (reader.ok()) return FormatObject{response.etag, format, restore_window, flags};
   GetLogger().warn("the object \"{}\" is damaged; assuming store format {}", kFormatKey,
                    kOldestWritableStoreFormat);
   return FormatObject{
-      .etag = response->etag, .format = kOldestWritableStoreFormat, .is_damaged = true};
+      .etag = response.etag, .format = kOldestWritableStoreFormat, .is_damaged = true};
 }
 
 // Replaces the object with the ETag of `object`, or creates it if that is empty. Returns the stored
@@ -58,17 +60,10 @@ Result<FormatObject> WriteFormatObject(FetchScheduler& scheduler, FormatObject o
   std::string payload;
   AppendFixed<uint32_t>(payload, object.format | (object.flags << kStoreFlagsShift));
   if (object.restore_window != 0) AppendFixed(payload, object.restore_window);
-  const Result<StoreResponse> response =
-      scheduler.Execute({.method = StoreMethod::kPut,
-                         .key = kFormatKey,
-                         .if_match = object.etag,
-                         .if_none_match = object.etag.empty() ? "*" : "",
-                         .body = Bytes(PrependChecksum(payload, kFormatChecksumSeed))},
-                        MakeFormatFetchOptions());
-  if (response.status().code() == StatusCode::kPreconditionFailed)
-    return ReadFormatObject(scheduler);
-  RETURN_IF_ERROR(response);
-  object.etag = response->etag;
+  const Result<std::string> etag = GetStoredFormat(scheduler).WriteObject(
+      object.etag, Bytes(PrependChecksum(payload, kFormatChecksumSeed)));
+  if (etag.status().code() == StatusCode::kPreconditionFailed) return ReadFormatObject(scheduler);
+  ASSIGN_OR_RETURN(object.etag, etag);
   return object;
 }
 

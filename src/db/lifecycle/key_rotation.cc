@@ -9,10 +9,11 @@
 
 #include <algorithm>
 
-#include "db/base/confirmed_read.h"
 #include "db/commit/key_creation.h"
 #include "db/commit/time_barrier.h"
 #include "db/manifest/manifest_store.h"
+#include "fetch/conditional_object.h"
+#include "fetch/confirmed_read.h"
 #include "fetch/retry_policy.h"
 #include "format/keys.h"
 #include "keys/block_codec.h"
@@ -137,13 +138,9 @@ class Reencryptor {
                        key_id ? "fails authentication"
                               : "is not encrypted, so only a rotation with --force accepts it");
     }
-    return raw_store_
-        .Execute({.method = StoreMethod::kPut,
-                  .key = object.key,
-                  .if_match = stored.etag,
-                  .body = EncryptObject(ring_.keys.back(), object.key, blocks.plaintext.view())},
-                 MakeRotationFetchOptions())
-        .status();
+    const Bytes body = EncryptObject(ring_.keys.back(), object.key, blocks.plaintext.view());
+    const ConditionalObject target(raw_store_, object.key, MakeRotationFetchOptions());
+    return target.WriteObject(stored.etag, body).status();
   }
 
   EngineContext& engine_;

@@ -1,5 +1,6 @@
 #include "db/manifest/import_record.h"
 
+#include "fetch/conditional_object.h"
 #include "format/keys.h"
 #include "util/checksummed_payload.h"
 
@@ -45,17 +46,11 @@ Status ReplaceImportRecord(FetchScheduler& scheduler, const std::string& databas
   AppendVarint(payload, record.has_changes ? 1 : 0);
   AppendFixed(payload, record.metadata_hash);
   AppendFixed(payload, scheduler.GetRuntime().GenerateRandom());  // No ETag repeats.
-  const Result<StoreResponse> response =
-      scheduler.Execute({.method = StoreMethod::kPut,
-                         .key = GetImportRecordKey(database_name),
-                         .if_match = record.etag,
-                         .if_none_match = record.etag.empty() ? "*" : "",
-                         .body = Bytes(PrependChecksum(payload, 0))},
-                        MakeImportRecordOptions(database_name));
-  const StatusCode code = response.status().code();
-  if (code != StatusCode::kPreconditionFailed && code != StatusCode::kNotFound) {
-    return response.status();
-  }
+  const ConditionalObject object(scheduler, GetImportRecordKey(database_name),
+                                 MakeImportRecordOptions(database_name));
+  Status status = object.WriteObject(record.etag, Bytes(PrependChecksum(payload, 0))).status();
+  const StatusCode code = status.code();
+  if (code != StatusCode::kPreconditionFailed && code != StatusCode::kNotFound) return status;
   return {StatusCode::kStaleSnapshot, "another update has read the file"};
 }
 

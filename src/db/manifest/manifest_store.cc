@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "db/base/confirmed_read.h"
 #include "db/manifest/retention.h"
+#include "fetch/confirmed_read.h"
 #include "format/keys.h"
 #include "util/cancellable_wait.h"
 #include "util/coding.h"

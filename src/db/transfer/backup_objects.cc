@@ -1,10 +1,10 @@
 #include "db/transfer/backup_objects.h"
 
-#include "db/base/confirmed_read.h"
 #include "db/manifest/archive_reader.h"
 #include "db/manifest/backup_exclusion.h"
 #include "db/manifest/references.h"
 #include "db/transfer/backup_history.h"
+#include "fetch/confirmed_read.h"
 #include "format/keys.h"
 #include "util/checksum.h"
 

@@ -3,14 +3,14 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "db/base/confirmed_read.h"
 #include "db/engine/settings.h"
 #include "db/manifest/version_selector.h"
+#include "fetch/conditional_object.h"
+#include "fetch/confirmed_read.h"
 #include "keys/block_codec.h"
 #include "server/jobs/cbor_decoder.h"
 #include "server/jobs/job_operation.h"
 #include "sql/analysis.h"
-#include "util/backoff.h"
 #include "util/checksum.h"
 #include "util/log.h"
 
@@ -40,8 +40,8 @@ constexpr const char* kActiveJobsKey = "jobs/active";
 constexpr size_t kJobChecksumBytes = 16;
 constexpr size_t kRetainedJobCount = 100;
 constexpr size_t kJobReadConcurrency = 32;
-constexpr int kMaxJobWriteAttemptCount = 30;
-constexpr Backoff kJobWriteBackoff{std::chrono::milliseconds(50), std::chrono::seconds(1), true};
+constexpr ConflictPolicy kJobConflictPolicy{
+    30, Backoff{std::chrono::milliseconds(50), std::chrono::seconds(1), true}};
 constexpr std::array<std::string_view, 5> kJobStateNames = {"running", "paused", "failed",
                                                             "cancelled", "done"};
 
@@ -85,46 +85,47 @@ Result<Value> DecodeJobPayload(std::string_view payload) try {
 }
 
 // An object is the checksum of its key and payload, and then the payload in CBOR.
+Bytes EncodeJobObject(const std::string& key, const nlohmann::json& value) {
+  std::string payload;
+  nlohmann::json::to_cbor(value, payload);
+  return Bytes(FormatJobChecksum(payload, key) + payload);
+}
+
+bool IsJobObjectIntact(const std::string& key, std::string_view bytes) {
+  return bytes.size() > kJobChecksumBytes &&
+         bytes.starts_with(FormatJobChecksum(bytes.substr(kJobChecksumBytes), key));
+}
+
+ConditionalObject GetJobObject(Engine& engine, const std::string& key) {
+  return {engine.GetScheduler(), key, MakeJobFetchOptions(),
+          std::bind_front(IsJobObjectIntact, key)};
+}
+
 template <typename Value>
-Result<StoredJobObject<Value>> ReadJobObject(Engine& engine, const std::string& key) {
-  const auto is_intact = [&key](std::string_view bytes) {
-    return bytes.size() > kJobChecksumBytes &&
-           bytes.starts_with(FormatJobChecksum(bytes.substr(kJobChecksumBytes), key));
-  };
-  const Result<StoreResponse> response =
-      ReadConfirmedObject(engine.GetScheduler(), key, MakeJobFetchOptions(), is_intact);
-  if (response.status().code() == StatusCode::kNotFound) return StoredJobObject<Value>();
-  RETURN_IF_ERROR(response);
-  const std::string_view bytes = response->body.view();
+Result<StoredJobObject<Value>> DecodeJobObject(const std::string& key,
+                                               const StoreResponse& response) {
+  if (response.etag.empty()) return StoredJobObject<Value>();
+  const std::string_view bytes = response.body.view();
   if (ParseKeyId(bytes)) {
     return MakeError(StatusCode::kUnsupported,
                      "{} is encrypted; check COLDPAGE_MASTER_KEY and COLDPAGE_KEY_STORE", key);
   }
-  if (!is_intact(bytes)) return MakeError(StatusCode::kCorrupt, "{} is damaged; delete it", key);
+  if (!IsJobObjectIntact(key, bytes))
+    return MakeError(StatusCode::kCorrupt, "{} is damaged; delete it", key);
   Result<Value> value = DecodeJobPayload<Value>(bytes.substr(kJobChecksumBytes));
   if (!value.ok()) return value.status().AddContext("cannot decode " + key);
-  return StoredJobObject<Value>{*std::move(value), response->etag};
+  return StoredJobObject<Value>{*std::move(value), response.etag};
 }
 
-// Returns kPreconditionFailed unless the object has `etag`, or is missing if that is empty.
-Status WriteJobObject(Engine& engine, const std::string& key, const nlohmann::json& value,
-                      const std::string& etag) {
-  std::string payload;
-  nlohmann::json::to_cbor(value, payload);
-  return engine.GetScheduler()
-      .Execute({.method = StoreMethod::kPut,
-                .key = key,
-                .if_match = etag,
-                .if_none_match = etag.empty() ? "*" : "",
-                .body = Bytes(FormatJobChecksum(payload, key) + payload)},
-               MakeJobFetchOptions())
-      .status();
+template <typename Value>
+Result<StoredJobObject<Value>> ReadJobObject(Engine& engine, const std::string& key) {
+  ASSIGN_OR_RETURN(const StoreResponse response, GetJobObject(engine, key).ReadObject());
+  return DecodeJobObject<Value>(key, response);
 }
 
 // For a key that is written once. An existing object stays, as after a retry of this write.
 Status CreateJobObject(Engine& engine, const std::string& key, const nlohmann::json& value) {
-  const Status status = WriteJobObject(engine, key, value, "");
-  return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
+  return GetJobObject(engine, key).WriteUnlessChanged("", EncodeJobObject(key, value));
 }
 
 Status DeleteJobObject(Engine& engine, std::string_view prefix, uint64_t id) {
@@ -137,17 +138,14 @@ Status DeleteJobObject(Engine& engine, std::string_view prefix, uint64_t id) {
 // `edit` receives a StoredJobObject, and returns whether it has changed the value.
 template <typename Value>
 Result<Value> UpdateJobObject(Engine& engine, const std::string& key, const auto& edit) {
-  for (int attempt_count = 1; attempt_count <= kMaxJobWriteAttemptCount; ++attempt_count) {
-    ASSIGN_OR_RETURN(auto stored, ReadJobObject<Value>(engine, key));
+  StoredJobObject<Value> stored;
+  const auto edit_object = [&](const StoreResponse& response) -> Result<std::optional<Bytes>> {
+    ASSIGN_OR_RETURN(stored, DecodeJobObject<Value>(key, response));
     ASSIGN_OR_RETURN(const bool is_changed, edit(stored));
-    const Status status =
-        is_changed ? WriteJobObject(engine, key, stored.value, stored.etag) : Status();
-    if (status.ok()) return std::move(stored.value);
-    if (status.code() != StatusCode::kPreconditionFailed) return status;
-    Runtime& runtime = engine.GetRuntime();
-    runtime.SleepFor(kJobWriteBackoff.ComputeDelay(attempt_count, runtime.GenerateRandom()));
-  }
-  return MakeError(StatusCode::kBusy, "other processes keep replacing {}", key);
+    return is_changed ? std::optional(EncodeJobObject(key, stored.value)) : std::nullopt;
+  };
+  RETURN_IF_ERROR(GetJobObject(engine, key).UpdateObject(edit_object, kJobConflictPolicy));
+  return std::move(stored.value);
 }
 
 Status MakeNoSuchJobError(uint64_t id) {

@@ -1,5 +1,6 @@
 #include "server/usage/usage_meter.h"
 
+#include "fetch/conditional_object.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -52,25 +53,18 @@ Status UsageMeter::WriteObject(Segment& segment, const Bytes& body) {
   if (segment.key.empty()) {
     segment.key = MakeUsageKey(segment.day, node_id_, scheduler_.GetRuntime().GenerateRandom());
   }
+  const ConditionalObject object(scheduler_, segment.key, MakeUsageWriteOptions());
   for (int attempt_count = 1;; ++attempt_count) {
-    const Result<StoreResponse> written =
-        scheduler_.Execute({.method = StoreMethod::kPut,
-                            .key = segment.key,
-                            .if_match = segment.etag,
-                            .if_none_match = segment.etag.empty() ? "*" : "",
-                            .body = body},
-                           MakeUsageWriteOptions());
-    if (written.ok()) segment.etag = written->etag;
+    const Result<std::string> written = object.WriteObject(segment.etag, body);
+    if (written.ok()) segment.etag = *written;
     if (written.status().code() != StatusCode::kPreconditionFailed ||
         attempt_count == kMaxAttemptCount) {
       return written.status();
     }
     // A write without a reply has applied, or the object was deleted.
-    const Result<StoreResponse> stored =
-        scheduler_.Execute({.key = segment.key}, MakeUsageWriteOptions());
-    if (stored.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(stored);
-    segment.etag = stored.ok() ? stored->etag : "";
-    if (stored.ok() && stored->body.view() == body.view()) return {};
+    ASSIGN_OR_RETURN(const StoreResponse stored, object.ReadObject());
+    segment.etag = stored.etag;
+    if (!stored.etag.empty() && stored.body.view() == body.view()) return {};
   }
 }
 

@@ -1,4 +1,4 @@
-#include "db/base/confirmed_read.h"
+#include "fetch/confirmed_read.h"
 
 #include <set>
 
