@@ -172,3 +172,14 @@ def test_limits_need_finalized_store(deployment: Deployment, previous_release: P
         assert "upgrade --finalize" in deployment.try_command("configure", "tenant", *option).stderr
     deployment.run_command("upgrade", "--finalize")
     deployment.run_command("configure", "tenant", "--max-request-rate", "1")
+
+
+def test_time_limit_reports_earlier_commit_as_saved(deployment: Deployment) -> None:
+    deployment.create_database("tenant", "CREATE TABLE items(name)")
+    deployment.run_command("configure", "tenant", "--max-query-time", "50ms")
+    node = deployment.start_node()
+    with deployment.rig.inject_fault("delay", method="PUT", key="*/tenant/*", delay_ms=400):
+        reply = node.send_sql("tenant", INSERT, ENDLESS_QUERY, INSERT)
+    assert [result.get("error", {}).get("code") for result in reply.body["results"][:3]] == [
+        None, "LIMIT_EXCEEDED", "LIMIT_EXCEEDED"]
+    assert count_new_rows(deployment) == 1
