@@ -113,6 +113,8 @@ describes the present.
 - [caches.md](caches.md): Memory and disk caches
 - [fetch-memory.md](fetch-memory.md): Memory of fetches and of idle databases
 - [node-limits.md](node-limits.md): Node limits
+- [top.md](top.md): Finding the tenant that uses the CPUs, and traces
+- [tenant-limits.md](tenant-limits.md): Limits on a tenant's request rate and query time
 - [idle-streams.md](idle-streams.md): Idle streams
 - [sqlite-guard.md](sqlite-guard.md): Bounding SQLite's stack and CPU time
 - [crash-containment.md](crash-containment.md): Containing a request that crashes nodes
