@@ -248,6 +248,7 @@ Result<Content> FlushContent(const std::shared_ptr<Snapshot>& snapshot,
 
 Result<Content> WriteOverlay(const std::shared_ptr<Snapshot>& snapshot, const ContentView& base,
                              const ChangeSummary& changes, const PackContext& context) {
+  COLDPAGE_CHECK(changes.inherited_page_count > 0);
   const ContentView& view = snapshot->GetView();
   Content result = CreateEmptyContent(view.GetContent());
   *result.mutable_boot() = base.GetContent().boot();
@@ -297,11 +298,14 @@ Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, Rewrit
   const Content& content = snapshot->GetContent();
   if (content.page_count() == 0) return CreateEmptyContent(content);
   if (kind != RewriteKind::kCompaction && content.log().empty()) return content;
-  if (kind == RewriteKind::kCompaction || !content.has_boot() ||
-      snapshot->GetView().GetValidBootPageCount() == 0) {
-    return CompactContent(snapshot, context);
-  }
-  return FlushContent(snapshot, context);
+  const bool is_compaction = kind == RewriteKind::kCompaction || !content.has_boot() ||
+                             snapshot->GetView().GetValidBootPageCount() == 0;
+  ASSIGN_OR_RETURN(Content result, is_compaction ? CompactContent(snapshot, context)
+                                                 : FlushContent(snapshot, context));
+  COLDPAGE_CHECK(result.log().empty() && result.commit_number() == content.commit_number());
+  COLDPAGE_CHECK(result.page_size() == content.page_size() &&
+                 result.page_count() == content.page_count());
+  return result;
 }
 
 void AppendLaterCommits(const Content& later, Content& content) {

@@ -271,6 +271,8 @@ Status TransactionManager::CheckCommitIsAllowed() {
 
 Status TransactionManager::Commit(PageChanges& changes) {
   RETURN_IF_ERROR(CheckCommitIsAllowed());
+  COLDPAGE_CHECK(writer_ && version_);
+  COLDPAGE_CHECK(writer_->GetBase().state_id == version_->state_id);  // Invariant 1.
   RunningRequest running_request = request_ ? database_->RegisterRunningRequest() : nullptr;
   Result<DatabaseVersion> committed = PublishChanges(changes);
   if (!committed.ok()) {
@@ -295,6 +297,7 @@ Result<DatabaseVersion> TransactionManager::PublishChanges(PageChanges& changes)
   ASSIGN_OR_RETURN(QueuedCommit commit, writer_->QueueCommit(changes, context_));
   // A commit that the queue refuses at once is no prerequisite of later ones, so it must fail here.
   if (std::exchange(defers_next_commit_, false) && !commit.pending->IsResolved()) {
+    COLDPAGE_CHECK(request_.has_value());  // Invariant 3.
     deferred_commits_.push_back(std::move(commit.pending));
     // The next commit then gets a later time, so that a time can select this one.
     engine_.GetRuntime().SleepFor(std::chrono::milliseconds(1));

@@ -270,6 +270,7 @@ void CommitQueue::Close(const Status& reason) {
 }
 
 void CommitQueue::CloseLocked(const Status& reason) {
+  COLDPAGE_CHECK(!reason.ok());  // Invariant 3.
   if (close_reason_.ok()) close_reason_ = reason;
   if (next_group_) next_group_->outcome.SetValue(reason);
   next_group_.reset();
@@ -298,6 +299,7 @@ void CommitQueue::RunPublisher() {
     const Group group = std::move(*next_group_);
     next_group_.reset();
     const uint64_t commit_id = engine_.runtime.GenerateRandom() | 1;
+    COLDPAGE_CHECK(is_publishing_ && !in_flight_outcome_);  // Invariant 1.
     in_flight_commit_id_ = commit_id;
     in_flight_outcome_ = group.outcome;
     in_flight_pages_ = std::exchange(queued_pages_, {});

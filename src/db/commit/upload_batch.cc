@@ -36,6 +36,8 @@ ObjectName UploadBatch::AllocateName() {
   name.set_epoch(sequencer_->epoch_);
   name.set_nonce(engine_.runtime.GenerateRandom());
   const MutexLock lock(sequencer_->mutex_);
+  // Invariant 2: cleanup could delete an upload of a closed batch before a manifest references it.
+  COLDPAGE_CHECK(first_sequence_ == 0 || sequencer_->open_batches_.contains(first_sequence_));
   name.set_sequence(++sequencer_->last_sequence_);
   if (first_sequence_ == 0) {
     first_sequence_ = name.sequence();

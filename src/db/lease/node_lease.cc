@@ -134,6 +134,8 @@ Result<uint64_t> NodeLease::WaitForIncarnation(TimePoint deadline) {
 
 void NodeLease::SetIncarnation(uint64_t incarnation) {
   const MutexLock lock(mutex_);
+  // Invariant 1.
+  COLDPAGE_CHECK(incarnation == 0 || (incarnation_ == 0 && known_lease_.IsHeldBy(incarnation)));
   incarnation_ = incarnation;
   state_changed_->NotifyAll();
 }

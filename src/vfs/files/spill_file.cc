@@ -40,6 +40,7 @@ std::string GetDefaultDirectory() {
 }  // namespace
 
 Status SpillFile::Read(uint64_t offset, std::span<char> output) const {
+  COLDPAGE_CHECK(offset + output.size() <= size_);
   if (!file_) {
     memory_.copy(output.data(), output.size(), offset);
     return {};
