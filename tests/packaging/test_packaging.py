@@ -64,8 +64,8 @@ def test_installed_tree_does_main_job(prefix: Path, store_environment: dict[str,
 
 
 def test_examples_build_with_find_package(prefix: Path, store_url: str, tmp_path: Path) -> None:
-    capture_output("cmake", "-S", prefix / "share/doc/coldpage/examples/embedding", "-B", "examples",
-                "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
+    capture_output("cmake", "-S", prefix / "share/doc/coldpage/examples/embedding",
+                   "-B", "examples", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
     capture_output("cmake", "--build", "examples")
     programs = Programs(prefix, {"COLDPAGE_STORE": store_url})
     outputs = [programs.run_process([tmp_path / "examples" / name, "tenant"]).stdout
