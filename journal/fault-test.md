@@ -727,6 +727,21 @@ Each ran on 8 cores of one machine, beside three other runs or tests. None had a
 | Upgrade and rollback, a23bdae | 684,057 | 377,762 | 335 | 30.6 s |
 | Upgrade and rollback, 68d8f78 | 899,936 | 514,602 | 335 | 46.9 s |
 
+## Expired streams behind the proxies
+
+Two encrypted runs of seed 2 beside CI, on 3886284d and ba469883, had 10 and 18 availability violations. Most were `STREAM_EXPIRED` in the phase `terminate_new_url`, after peers
+had timed out on healthy nodes. The multiplexed peer connections were new, and so were the first suspect. That guess was wrong.
+
+The proxies run on a thread of the harness. After each isolated fault, the same process read every manifest on a thread of its own, and with `--encrypt` also decrypted it. A timer on
+the proxies' event loop showed a stall after most of those reads, of up to 0.39 s at a load average of 90, and nodes declare a peer unreachable after 0.45 s. So the harness injected a partition of all
+nodes into a phase that allows no error. That short run had no violation, so the stalls of the two failed runs are inferred, not measured.
+
+The reads now run in another process, and the harness prints the longest stall. No limit, workload or schedule changed. The next full encrypted run of seed 2, at load averages of 34 to 88, stalled
+for at most 0.03 s, and had 737,848 commits, 331 faults and no violation.
+
+One violation of the first run had another cause, and remains a known issue: a deferred transaction read on a node while the database had no owner, and another node then took it over.
+That cause is from reading the code. Avoiding it needs a published takeover before a read that may never write.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and
