@@ -19,6 +19,9 @@ constexpr int kMaxSettlementAttemptCount = 3;
 // A node can have 10,000 open names. Their recovery must not delay a reader's other entries.
 constexpr Duration kMaxRecoveryDuration = std::chrono::milliseconds(1500);
 constexpr size_t kRecoveryConcurrency = 2 * kFeedRequestConcurrency;
+// A backlog of records must not empty the bucket of a store that limits requests. At the lowest
+// rate of Priority::kDeferrable, a retry behind this many reads is still within its timeout.
+constexpr size_t kDeferrableReadConcurrency = 16;
 constexpr uint32_t kMaxNeglectedRecordCount = 128;
 constexpr Duration kNeglectedRecordAge = std::chrono::minutes(1);
 constexpr Duration kNeglectCheckTimeout = std::chrono::seconds(1);
@@ -39,13 +42,13 @@ FeedHead MakeFeedHead(EngineContext& engine, uint64_t start_time) {
 template <typename Object>
 Result<Object> ReadFeedObject(FetchScheduler& scheduler, const std::string& key,
                               std::optional<Object> (*decode)(std::string_view),
-                              std::string* etag = nullptr) {
+                              std::string* etag = nullptr,
+                              const FetchOptions& options = MakeFeedFetchOptions()) {
   std::optional<Object> object;
-  ASSIGN_OR_RETURN(
-      const StoreResponse response,
-      ReadConfirmedObject(scheduler, key, MakeFeedFetchOptions(), [&](std::string_view bytes) {
-        return (object = decode(bytes)).has_value();
-      }));
+  ASSIGN_OR_RETURN(const StoreResponse response,
+                   ReadConfirmedObject(scheduler, key, options, [&](std::string_view bytes) {
+                     return (object = decode(bytes)).has_value();
+                   }));
   if (etag != nullptr) *etag = response.etag;
   if (object) return *std::move(object);
   return MakeError(StatusCode::kCorrupt, "the object {:?} is damaged", key);
@@ -102,7 +105,7 @@ void RecordFeedGap(EngineContext& engine, FeedHead& head, const Status& cause) {
 
 // Returns kPreconditionFailed if another collector has changed the head.
 Status AppendRecords(EngineContext& engine, StoredFeedHead& stored,
-                     const std::vector<ListedFeedRecord>& records) {
+                     const std::vector<ListedFeedRecord>& records, bool is_deferrable) {
   FeedHead& head = stored.head;
   const std::set<uint64_t> collected_ids(head.collected_ids.begin(), head.collected_ids.end());
   std::vector<uint64_t> listed_ids;
@@ -114,14 +117,20 @@ Status AppendRecords(EngineContext& engine, StoredFeedHead& stored,
   }
   if (new_keys.empty() && stored.is_stored) return {};
   std::vector<Result<FeedRecord>> bodies(new_keys.size(), FeedRecord());
-  RETURN_IF_ERROR(
-      RunInParallel(engine.runtime, new_keys.size(), kFeedRequestConcurrency, [&](size_t index) {
-        bodies[index] = ReadFeedRecord(engine.scheduler, new_keys[index]);
-        const Status& status = bodies[index].status();
-        return status.code() == StatusCode::kCorrupt || status.code() == StatusCode::kNotFound
-                   ? Status()
-                   : status;
-      }));
+  FetchOptions options = MakeFeedFetchOptions();
+  if (is_deferrable) options.context.priority = Priority::kDeferrable;
+  const size_t concurrency = is_deferrable ? kDeferrableReadConcurrency : kFeedRequestConcurrency;
+  RETURN_IF_ERROR(RunInParallel(engine.runtime, new_keys.size(), concurrency, [&](size_t index) {
+    if (is_deferrable && engine.shutdown.IsSet()) {
+      return Status(StatusCode::kCancelled, "the engine is shutting down");
+    }
+    bodies[index] =
+        ReadFeedObject(engine.scheduler, new_keys[index], DecodeFeedRecord, nullptr, options);
+    const Status& status = bodies[index].status();
+    return status.code() == StatusCode::kCorrupt || status.code() == StatusCode::kNotFound
+               ? Status()
+               : status;
+  }));
   RETURN_IF_ERROR(MoveTailToSegments(engine.scheduler, head));
   std::vector<DatabaseChange> changes;
   for (const Result<FeedRecord>& body : bodies) {
@@ -230,10 +239,11 @@ Status RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
 // Returns whether any record was due. With `should_recover`, it has then stored records that are
 // not collected yet.
 Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored,
-                                  bool should_recover) {
+                                  bool should_recover, bool is_deferrable) {
   ASSIGN_OR_RETURN(const auto records, ListFeedRecords(engine.scheduler));
-  RETURN_IF_ERROR(AppendRecords(engine, stored, records));
+  // Writers renew their records while a backlog is read, so only this time tells which are due.
   const uint64_t now = engine.GetUnixMilliseconds();
+  RETURN_IF_ERROR(AppendRecords(engine, stored, records, is_deferrable));
   std::vector<std::string> unneeded_keys;
   std::vector<std::string> final_keys;
   std::vector<std::string> due_keys;
@@ -365,10 +375,12 @@ Result<FeedSegment> ReadFeedSegment(FetchScheduler& scheduler, uint64_t feed_id,
   return MakeError(StatusCode::kCorrupt, "the object {:?} has the bytes of another one", key);
 }
 
-Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored) {
+Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored,
+                                     bool is_deferrable) {
   bool has_recovered = false;
   for (int attempt_count = 1;; ++attempt_count) {
-    const Result<bool> has_due_records = CollectListedRecords(engine, stored, !has_recovered);
+    const Result<bool> has_due_records =
+        CollectListedRecords(engine, stored, !has_recovered, is_deferrable);
     if (has_due_records.status().code() == StatusCode::kPreconditionFailed) {
       ASSIGN_OR_RETURN(stored, ReadFeedHead(engine));
     } else {
@@ -383,10 +395,11 @@ Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead store
   }
 }
 
-Status MaintainChangeFeed(EngineContext& engine) {
+Status MaintainChangeFeed(EngineContext& engine, bool is_deferrable) {
   if (!engine.store_format.GetFeatures().has_change_feed) return {};
   ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
-  ASSIGN_OR_RETURN(const CollectedFeed feed, CollectChanges(engine, std::move(stored)));
+  ASSIGN_OR_RETURN(const CollectedFeed feed,
+                   CollectChanges(engine, std::move(stored), is_deferrable));
   if (feed.head.first_position == feed.head.tail.start_position) return {};
   const Status status = ExpireFeedEntries(engine);
   return status.code() == StatusCode::kPreconditionFailed ? Status() : status;

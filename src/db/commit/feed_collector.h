@@ -45,10 +45,12 @@ Result<FeedSegment> ReadFeedSegment(FetchScheduler& scheduler, uint64_t feed_id,
                                     uint64_t start_position);
 
 // Returns a stored head. Unless other collectors kept replacing it, it has the changes of every
-// record that was stored before `stored` was read.
-Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored);
+// record that was stored before `stored` was read. With `is_deferrable`, its reads of records leave
+// the store's request limit to queries, and a shutdown ends them with kCancelled.
+Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored,
+                                     bool is_deferrable = false);
 // Collects, and deletes the entries that are older than the restore window and than 7 days.
-Status MaintainChangeFeed(EngineContext& engine);
+Status MaintainChangeFeed(EngineContext& engine, bool is_deferrable = false);
 // The same for a store without nodes or readers. Sends one request unless many records are overdue.
 Status MaintainNeglectedFeed(EngineContext& engine);
 // Call it once only builds that store records can write. Has no effect on a started feed.

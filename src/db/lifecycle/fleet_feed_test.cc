@@ -239,6 +239,49 @@ TEST_F(FleetFeedTest, ConcurrentReadersGetTheSameEntriesInPages) {
   EXPECT_EQ(ListChangedNames(start_time)->size(), 3 * kChangeCount);
 }
 
+TEST_F(FleetFeedTest, DeferrableCollectionStaysBelowTheRequestLimitOfTheStore) {
+  constexpr size_t kRecordCount = 600;
+  for (size_t index = 0; index < kRecordCount; ++index) StoreChanges(fmt::format("{}-", index), 1);
+  size_t throttled_count = 0;
+  tool_->store->SetDelay(100ms);
+  // The store accepts 100 GETs a second, and a burst of as many.
+  tool_->store->SetFaultHook(
+      [&, refill_time = runtime_.GetTime()](const StoreRequest& request) mutable {
+        if (request.method != StoreMethod::kGet) return StoreFault();
+        const TimePoint next_time = std::max(refill_time, runtime_.GetTime()) + 10ms;
+        if (next_time > runtime_.GetTime() + 1s) {
+          ++throttled_count;
+          return StoreFault::Fail(StatusCode::kThrottled);
+        }
+        refill_time = next_time;
+        return StoreFault();
+      });
+  EXPECT_OK(MaintainChangeFeed(tool_->engine->GetContext(), /*is_deferrable=*/true));
+  tool_->store->SetFaultHook(nullptr);
+  EXPECT_LT(throttled_count, 32);
+  EXPECT_EQ(CountRecords(), 0);
+  EXPECT_EQ(ReadEntries().size(), kRecordCount);
+}
+
+TEST_F(FleetFeedTest, SlowCollectionRecoversNoRecordThatWasCurrentWhenListed) {
+  ASSERT_OK(StartNode("a").Increment());
+  for (size_t index = 0; index < 1600; ++index) StoreChanges(fmt::format("{}-", index), 1);
+  tool_->store->SetDelay(700ms);
+  tool_->store->ResetCounters();
+  EXPECT_OK(MaintainChangeFeed(tool_->engine->GetContext(), /*is_deferrable=*/true));
+  EXPECT_EQ(std::ranges::count(tool_->store->GetRequestLog(), GetManifestKey(kTenant),
+                               &LoggedRequest::key),
+            0);
+}
+
+TEST_F(FleetFeedTest, ShutdownEndsADeferrableCollectionWithoutLosingChanges) {
+  StoreChanges("database", 3);
+  ASSERT_OK(tool_->engine->Shutdown());
+  EXPECT_EQ(MaintainChangeFeed(tool_->engine->GetContext(), /*is_deferrable=*/true).code(),
+            StatusCode::kCancelled);
+  EXPECT_EQ(ReadEntries().size(), 3);
+}
+
 TEST_F(FleetFeedTest, OldEntriesAreDeletedAndTheirCursorsExpire) {
   const std::string old_cursor = cursor_;
   const WallTime old_time = runtime_.GetWallTime();

@@ -71,7 +71,8 @@ void RelayFleetChanges(Engine& engine, const Membership& membership, PeerTranspo
 
 void MaintainFleetFeed(Engine& engine, const Membership& membership) {
   if (!membership.IsPlacedLocally(kFeedRelayName)) return;
-  if (const Status status = MaintainChangeFeed(engine.GetContext()); !status.ok()) {
+  const Status status = MaintainChangeFeed(engine.GetContext(), /*is_deferrable=*/true);
+  if (!status.ok() && status.code() != StatusCode::kCancelled) {
     GetLogger().warn("cannot maintain the change feed: {}", status.ToString());
   }
 }
