@@ -1,6 +1,8 @@
 #include "net/http_transfer.h"
 
 #include <sys/epoll.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <array>
 
@@ -10,6 +12,15 @@ namespace {
 // A transfer waits for this much input, and then lets the other transfers of its thread run.
 constexpr uint64_t kReceiveBatchBytes = 256 * kKiB;
 constexpr uint64_t kFirstProgressBytes = 32 * kKiB;
+constexpr uint64_t kMinPopulatedBytes = 64 * kKiB;
+
+// One system call maps the pages of `buffer` in about half the time of their page faults. A kernel
+// before 5.14 refuses the call, and then the faults map them.
+void PopulatePages(std::span<char> buffer) {
+  if (buffer.size() < kMinPopulatedBytes) return;
+  const size_t page_offset = reinterpret_cast<uintptr_t>(buffer.data()) % getpagesize();
+  madvise(buffer.data() - page_offset, page_offset + buffer.size(), MADV_POPULATE_WRITE);
+}
 
 }  // namespace
 
@@ -57,6 +68,10 @@ Status HttpTransfer::ReceiveSizedBody(uint64_t body_size, bool should_keep_body)
     has_yielded_ = received_bytes_ >= batch_end;
     if (has_yielded_) return {StatusCode::kUnavailable, ""};
     const uint64_t remaining_bytes = body_size - received_bytes_;
+    if (should_keep_body && received_bytes_ >= populated_bytes_) {
+      populated_bytes_ = received_bytes_ + std::min(remaining_bytes, kReceiveBatchBytes);
+      PopulatePages({sized_body_.get() + received_bytes_, sized_body_.get() + populated_bytes_});
+    }
     const Result<size_t> size = connection_.ReceiveUnparsed(
         should_keep_body
             ? std::span(sized_body_.get() + received_bytes_, remaining_bytes)

@@ -39,6 +39,7 @@ class HttpTransfer {
   std::shared_ptr<char[]> sized_body_;
   std::string unsized_body_;
   uint64_t received_bytes_ = 0;
+  uint64_t populated_bytes_ = 0;  // The prefix of `sized_body_` whose pages are mapped.
   bool is_request_sent_ = false;
   bool is_keep_alive_ = false;
   bool has_yielded_ = false;
