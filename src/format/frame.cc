@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 constexpr uint64_t kEncodedPointersFlag = 256;  // Added to the page count.
 static_assert(kMaxFramePageCount < kEncodedPointersFlag);
+// A frame decodes about 10% faster than with zstd's 4, for the same size (journal/frame-size.md).
+constexpr int kMinMatchBytes = 5;
 
 uint64_t ComputeFrameChecksum(std::string_view payload, uint64_t object_identity, uint64_t offset) {
   const std::string_view offset_bytes(reinterpret_cast<const char*>(&offset), sizeof(offset));
@@ -62,7 +64,7 @@ std::string EncodeFramePayload(std::span<const PageNumber> page_numbers, std::st
     AppendVarint(payload, EncodeZigzag(page_number - previous_page_number));
     previous_page_number = page_number;
   }
-  payload += Compress(encoded_pages, compression_level);
+  payload += CompressWithMinMatch(encoded_pages, compression_level, kMinMatchBytes);
   return payload;
 }
 

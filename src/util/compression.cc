@@ -14,6 +14,7 @@ constexpr size_t kContextSlotCount = 64;
 // Only an input above 16 KiB needs a larger context, and its compression takes much longer than
 // the allocation.
 constexpr size_t kMaxIdleContextBytes = 512 * 1024;
+constexpr int kLevelMinMatchBytes = 0;  // zstd then uses the value of the compression level.
 
 // Borrows the idle context of the current CPU, or creates one. A node has far more threads than
 // CPUs, so a context for each thread would exceed its memory limit. The slots need no lock, so
@@ -51,10 +52,16 @@ class BorrowedContext {
 }  // namespace
 
 std::string Compress(std::string_view input, int level, std::string_view prefix) {
+  return CompressWithMinMatch(input, level, kLevelMinMatchBytes, prefix);
+}
+
+std::string CompressWithMinMatch(std::string_view input, int level, int min_match_bytes,
+                                 std::string_view prefix) {
   const BorrowedContext<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx, ZSTD_sizeof_CCtx> borrowed;
   ZSTD_CCtx* const context = borrowed.GetPointer();
   ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, level);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, min_match_bytes);
   if (!prefix.empty()) ZSTD_CCtx_refPrefix(context, prefix.data(), prefix.size());
   std::string frame(ZSTD_compressBound(input.size()), '\0');
   const size_t frame_size =

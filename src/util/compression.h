@@ -11,6 +11,9 @@ namespace coldpage {
 // Returns one zstd frame that records its content size. The frame can refer to `prefix`, which
 // Decompress then needs unchanged. Both functions reuse one context for each CPU.
 std::string Compress(std::string_view input, int level, std::string_view prefix = {});
+// As Compress, but with matches of at least `min_match_bytes`. Fewer matches decompress faster.
+std::string CompressWithMinMatch(std::string_view input, int level, int min_match_bytes,
+                                 std::string_view prefix = {});
 
 // Returns kCorrupt if `frame` is malformed or its content is larger than `max_bytes`.
 Result<std::string> Decompress(std::string_view frame, size_t max_bytes,
