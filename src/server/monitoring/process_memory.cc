@@ -13,12 +13,6 @@
 extern "C" {
 [[gnu::weak]] size_t __sanitizer_get_current_allocated_bytes();
 [[gnu::weak]] int mallctl(const char* name, void*, size_t*, void*, size_t);
-
-// The options of jemalloc. A node has hundreds of threads, and each thread cache and arena keeps
-// its own free memory. Large replies reuse resident pages too (journal/fetch-memory.md).
-[[gnu::visibility("default")]] const char* malloc_conf =
-    "narenas:4,tcache_max:8192,tcache_nslots_small_min:2,tcache_nslots_small_max:16,"
-    "oversize_threshold:0";
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
