@@ -1,14 +1,17 @@
 #include "fetch/latency_model.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
+#include <span>
 
 namespace coldpage {
 namespace {
 
 constexpr size_t kWindowSampleCount = 512;
 constexpr uint64_t kSamplesPerUpdate = 16;
+static_assert(kWindowSampleCount % kSamplesPerUpdate == 0);
 constexpr uint64_t kMinPairCount = 8;
 constexpr uint64_t kWindowPairCount = 16;
 // A second copy gains half of the mean difference between two copies.
@@ -18,11 +21,26 @@ constexpr double kMinPairDifferenceOfMedian = 0.05;
 }  // namespace
 
 void LatencyModel::AddSample(Duration latency) {
-  if (samples_ms_.size() < kWindowSampleCount) samples_ms_.emplace_back();
-  samples_ms_[sample_count_ % kWindowSampleCount] = ToMilliseconds(latency);
+  const size_t index = sample_count_ % kWindowSampleCount;
+  if (index == samples_ms_.size()) {
+    samples_ms_.emplace_back();
+  } else {
+    replaced_samples_ms_.push_back(samples_ms_[index]);
+  }
+  samples_ms_[index] = ToMilliseconds(latency);
   if (++sample_count_ % kSamplesPerUpdate != 0) return;
-  sorted_samples_ms_ = samples_ms_;
-  std::ranges::sort(sorted_samples_ms_);
+  // A merge takes a fraction of the time of sorting the window again.
+  std::array<double, kSamplesPerUpdate> added_ms{};
+  std::ranges::partial_sort_copy(
+      std::span(samples_ms_).subspan(index + 1 - kSamplesPerUpdate, kSamplesPerUpdate), added_ms);
+  std::ranges::sort(replaced_samples_ms_);
+  std::vector<double> kept_ms;
+  kept_ms.reserve(sorted_samples_ms_.size());
+  std::ranges::set_difference(sorted_samples_ms_, replaced_samples_ms_,
+                              std::back_inserter(kept_ms));
+  replaced_samples_ms_.clear();
+  sorted_samples_ms_.resize(samples_ms_.size());
+  std::ranges::merge(kept_ms, added_ms, sorted_samples_ms_.begin());
 }
 
 void LatencyModel::AddPair(Duration first_latency, Duration second_latency) {

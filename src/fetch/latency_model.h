@@ -25,6 +25,7 @@ class LatencyModel {
  private:
   std::vector<double> samples_ms_;  // A ring buffer.
   std::vector<double> sorted_samples_ms_;
+  std::vector<double> replaced_samples_ms_;  // Since the last update of `sorted_samples_ms_`.
   uint64_t sample_count_ = 0;
   uint64_t pair_count_ = 0;
   double mean_pair_difference_ms_ = 0;
