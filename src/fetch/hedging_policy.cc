@@ -41,6 +41,11 @@ constexpr uint64_t kMaxSaturatedHedgeBytes = 32 * kKiB;
 // duplicates would lengthen (journal/cold-path-cpu.md).
 constexpr double kMinLateStartQuantile = 0.85;
 constexpr double kMaxLateStartHighLatencies = 1.5;
+// No store latency explains a start after this many high latencies. If more than a small share of
+// the recent last rounds start so late, the CPUs have no time for the duplicates of any.
+constexpr double kMinBacklogStartHighLatencies = 1.15;
+constexpr double kMaxBacklogRoundShare = 0.08;
+constexpr double kBacklogWindowRoundCount = 64;
 constexpr size_t kMaxLateRoundRequestCount = 32;
 constexpr uint64_t kMaxLateRoundBytes = 4 * kMiB;
 constexpr size_t kMaxHedgedMissRequestCount = 2;
@@ -52,6 +57,16 @@ constexpr double kMinLateHedgeDelayMs = 20;
 constexpr double kLateHedgesPerRequest = 0.1;
 constexpr double kMaxLateHedgeBurstCount = 16;
 
+// Several times faster than std::pow, which a round would call hundreds of times.
+double ComputePower(double base, size_t exponent) {
+  double power = 1;
+  for (; exponent > 0; exponent /= 2) {
+    if (exponent % 2 == 1) power *= base;
+    base *= base;
+  }
+  return power;
+}
+
 }  // namespace
 
 int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
@@ -61,6 +76,7 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
     return 1;
   }
   const FetchSize size{round.request_count, round.byte_count};
+  RecordRoundStart(round);
   if (budget.saves_requests) {
     const bool is_cheap = size.request_count == 1 && size.byte_count <= kMaxSaturatedHedgeBytes;
     return 1 + (round.is_last_round && (is_cheap || IsLateWithoutBacklog(round)) &&
@@ -137,9 +153,19 @@ bool HedgingPolicy::FillsLink(uint64_t byte_count, const CostModel& cost_model) 
          kMaxLinkShare * latency_model_.GetQuantileMs(kLastRoundQuantile);
 }
 
+void HedgingPolicy::RecordRoundStart(const RoundDescription& round) {
+  if (!round.is_last_round || !latency_model_.HasEstimate()) return;
+  const bool is_after_backlog =
+      ToMilliseconds(round.elapsed_time) >
+      kMinBacklogStartHighLatencies * latency_model_.GetQuantileMs(kLastRoundQuantile);
+  backlog_round_share_ =
+      std::lerp(backlog_round_share_, is_after_backlog ? 1.0 : 0.0, 1 / kBacklogWindowRoundCount);
+}
+
 bool HedgingPolicy::IsLateWithoutBacklog(const RoundDescription& round) const {
   const double elapsed_ms = ToMilliseconds(round.elapsed_time);
-  return latency_model_.HasEstimate() && round.request_count <= kMaxLateRoundRequestCount &&
+  return latency_model_.HasEstimate() && backlog_round_share_ <= kMaxBacklogRoundShare &&
+         round.request_count <= kMaxLateRoundRequestCount &&
          round.byte_count <= kMaxLateRoundBytes &&
          elapsed_ms > latency_model_.GetQuantileMs(kMinLateStartQuantile) &&
          elapsed_ms < kMaxLateStartHighLatencies * latency_model_.GetQuantileMs(kLastRoundQuantile);
@@ -170,8 +196,10 @@ double HedgingPolicy::ComputeDelayCostMs(const DelayWeights& weights, size_t req
   double previous_end_probability = 0;
   for (int step = 1; step <= kIntegrationStepCount; ++step) {
     // Steps become narrower towards the tail.
-    const double step_end = 1 - std::pow(1 - static_cast<double>(step) / kIntegrationStepCount, 2);
-    const double end_probability = std::pow(1 - std::pow(1 - step_end, copy_count), request_count);
+    const double step_end =
+        1 - ComputePower(1 - static_cast<double>(step) / kIntegrationStepCount, 2);
+    const double end_probability =
+        ComputePower(1 - ComputePower(1 - step_end, copy_count), request_count);
     const double time_ms = latency_model_.GetQuantileMs((step_start + step_end) / 2);
     const double excess_ms = std::max(time_ms - weights.slack_ms, 0.0);
     const double tail_ms = std::max(time_ms - weights.tail_slack_ms.value_or(INFINITY), 0.0);

@@ -47,6 +47,7 @@ class HedgingPolicy {
                         const TrafficBudget& budget) const;
   double GetExcessRequestCount() const { return std::max(excess_request_count_, 0.0); }
   bool FillsLink(uint64_t byte_count, const CostModel& cost_model) const;
+  void RecordRoundStart(const RoundDescription& round);
   bool IsLateWithoutBacklog(const RoundDescription& round) const;
   bool IsFirstRound(const RoundDescription& round) const;
   // Returns nullopt unless `round` is the last of several.
@@ -63,6 +64,7 @@ class HedgingPolicy {
   double recent_query_count_ = 0;
   double recent_distinct_request_count_ = 0;
   double late_hedge_excess_count_ = 0;
+  double backlog_round_share_ = 0;  // Of the recent last rounds.
   uint64_t correlated_round_count_ = 0;
 };
 

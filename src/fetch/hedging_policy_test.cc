@@ -252,6 +252,11 @@ TEST(HedgingPolicyTest, FullCpusHedgeOnlyTheLastRoundOfALateQuery) {
   EXPECT_EQ(choose_copy_count(250ms), 1);
   EXPECT_EQ(choose_copy_count(150ms, 8 * kMiB), 1);
   EXPECT_EQ(choose_copy_count(150ms, kMiB, false), 1);
+  // A backlog ends the duplicates of all rounds, until most of them start in time again.
+  for (int count = 0; count < 16; ++count) choose_copy_count(180ms);
+  EXPECT_EQ(choose_copy_count(150ms), 1);
+  for (int count = 0; count < 100; ++count) choose_copy_count(110ms);
+  EXPECT_EQ(choose_copy_count(150ms), 2);
   scheduler.GetLoadMonitor().ReportLoad(LoadState::kSaturated, Bottleneck::kRequestRate);
   EXPECT_EQ(choose_copy_count(150ms), 1);
 }
