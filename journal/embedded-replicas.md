@@ -33,4 +33,6 @@ Partial replicas need a Roaring bitmap decoder and an experimental client option
 - Version 0.7.2 of Turso's client sends `COMMIT` whether or not the push's statements have succeeded. The other rows and the change id were saved, and the next pull removed the
   failed row from the replica. A node now recognizes that batch by its first two statements, and refuses its commit after an error. The client's later source gets the same effect from
   step conditions. It ignores the error of a duplicate column, so the node does too.
+- That fix left two cases. A `COMMIT` that fails on a deferred foreign key leaves the transaction open, and the client sends no `ROLLBACK`, so the next writer waited 2.1 s for the idle
+  timeout. The stream now closes. A trigger's message that began like the error of a duplicate column was ignored too, so only `ALTER TABLE` now has that exception.
 - Open: that client also pushes the rows that a trigger has written. Running a push without triggers would skip a trigger that the replica has not yet pulled.

@@ -60,6 +60,12 @@ bool IsPragmaBeforeClose(const Pipeline& pipeline, size_t index) {
          pipeline.statements[index].sql == "PRAGMA foreign_keys=on";
 }
 
+// @tursodatabase/sync ignores this error, because another replica can have added the column.
+bool AddsExistingColumn(std::string_view sql, const ApiError& error) {
+  return TokenizeFirstStatement(sql).ReadToken().Matches("ALTER") &&
+         error.message.starts_with("duplicate column name");
+}
+
 class PipelineRun {
  public:
   PipelineRun(const Pipeline& pipeline, SqlSession& session, RequestContext& context,
@@ -345,9 +351,8 @@ class PipelineRun {
   void RecordError(const ApiError& error, bool was_autocommit, size_t index) {
     const StatusCode code = error.status_code;
     const bool is_read = pipeline_.settings[index].analysis.is_repeatable;
-    // That client ignores the error of adding a column that another replica has added.
-    const bool fails_transaction =
-        pipeline_.client.CommitsAfterError() && !error.message.starts_with("duplicate column name");
+    const bool fails_transaction = pipeline_.client.CommitsAfterError() &&
+                                   !AddsExistingColumn(pipeline_.statements[index].sql, error);
     // A rollback that the SQL asked for, as with OR ROLLBACK, has SQLite's usual consequences.
     const bool is_rolled_back =
         !was_autocommit && (session_.IsInterrupted() ||
@@ -357,6 +362,8 @@ class PipelineRun {
     // A transaction that could not take the writer lock has no changes, and continues as in SQLite.
     is_transaction_failed_ |=
         is_rolled_back || (!was_autocommit && is_temporary && code != StatusCode::kBusy);
+    // That client sends no ROLLBACK after a failed COMMIT, so its stream must close.
+    is_transaction_failed_ |= fails_transaction && !session_.IsAutocommit();
     if (context_.RecordFailure(error.ToStatus())) session_.RefuseCommits();
   }
 

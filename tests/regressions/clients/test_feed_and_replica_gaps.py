@@ -79,6 +79,25 @@ def test_turso_push_adds_existing_column(deployment: Deployment) -> None:
 
 
 @needs_npm_packages
+def test_turso_push_fails_with_any_trigger_message(deployment: Deployment) -> None:
+    push_users(deployment, USERS_SCHEMA, """
+        CREATE TRIGGER check_user BEFORE INSERT ON users WHEN new.id = 2
+          BEGIN SELECT RAISE(ABORT, 'duplicate column name in a profile'); END""")
+    assert deployment.nodes[0].run_sql("acme", "SELECT count(*) FROM users") == [(0,)]
+
+
+@needs_npm_packages
+@pytest.mark.parametrize("deferral", ["", "DEFERRABLE INITIALLY DEFERRED"])
+def test_failed_turso_push_holds_no_transaction(deployment: Deployment, deferral: str) -> None:
+    push_users(deployment, f"""
+        CREATE TABLE emails(email TEXT PRIMARY KEY); INSERT INTO emails VALUES ('a'), ('b');
+        CREATE TABLE users(id INTEGER PRIMARY KEY, email REFERENCES emails(email) {deferral})""",
+               "DELETE FROM emails WHERE email = 'b'")
+    assert deployment.nodes[0].read_metric("coldpage_open_streams") == 0
+    assert deployment.nodes[0].run_sql("acme", "SELECT count(*) FROM users") == [(0,)]
+
+
+@needs_npm_packages
 def test_turso_push_repeats_trigger(deployment: Deployment) -> None:
     push_users(deployment, f"""{USERS_SCHEMA}; CREATE TABLE log(id INTEGER PRIMARY KEY, email);
         CREATE TRIGGER log_user AFTER INSERT ON users
