@@ -22,6 +22,11 @@ limit from its manifest into a sharded table of buckets, and the check reads one
 price is that requests which arrive before the node knows the limit all run; they are counted afterwards. A refusal first
 confirms the limit against the current manifest, which is free under a lease, so a raised limit applies at once.
 
+The delay first counted toward the 1 s of a [queued transaction](deferred-transactions.md) and toward `--query-timeout`. At
+2 requests a second, one of two read-then-write transactions got `SQLITE_BUSY`, and neither did without the limit. The delay
+now extends both. Not delaying the holder of a permit would shorten the others' waits, but one open transaction would
+then evade the limit.
+
 ## Query time
 
 The limit is on CPU time. With elapsed time, a useful limit such as 100 ms would fail every wake and most commits, and

@@ -183,3 +183,23 @@ def test_time_limit_reports_earlier_commit_as_saved(deployment: Deployment) -> N
     assert [result.get("error", {}).get("code") for result in reply.body["results"][:3]] == [
         None, "LIMIT_EXCEEDED", "LIMIT_EXCEEDED"]
     assert count_new_rows(deployment) == 1
+
+
+@pytest.mark.parametrize("max_rate", [0, 2])
+def test_delay_keeps_position_in_transaction_queue(deployment: Deployment, max_rate: int) -> None:
+    deployment.create_database("tenant", "CREATE TABLE items(name)")
+    node = deployment.start_node()
+    node.run_sql("tenant", INSERT)
+    streams = [node.open_stream("tenant") for _ in range(2)]
+    for stream in streams:
+        stream.run_sql("BEGIN")
+    node.call_admin("POST", f"tenant/settings?max_request_rate={max_rate}")
+    statements = [*["SELECT count(*) FROM items"] * 4, INSERT, "COMMIT"]
+    assert run_concurrently(lambda index: streams[index].run_each(*statements), 2) == [None, None]
+
+
+def test_query_timeout_excludes_delay(deployment: Deployment) -> None:
+    deployment.create_database("tenant", "CREATE TABLE items(name)")
+    deployment.run_command("configure", "tenant", "--max-request-rate", "1")
+    stream = deployment.start_node("--query-timeout", "950ms").open_stream("tenant")
+    assert stream.run_each("BEGIN", *["SELECT * FROM items"] * 2, "COMMIT") is None

@@ -36,6 +36,7 @@ struct PipelineRequest {
   TimePoint start_time;
   Duration start_cpu_time{0};
   RequestRateLimiter::Decision rate_decision;  // See RequestThrottle.
+  Duration throttled_duration{0};              // See StreamManager::WaitForRateLimit.
   std::shared_ptr<QueryTrace> trace;  // Set by RunQuery, unless it refuses the query at once.
   std::string first_error_code;       // Set by RunQuery if a statement has failed.
   MemoryAccount* account = nullptr;

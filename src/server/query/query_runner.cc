@@ -161,10 +161,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
   RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, stream_manager_.OpenStream(query));
   // The stream is taken, so it cannot reach its idle timeout meanwhile.
-  if (const Duration delay = std::exchange(query.rate_decision.delay, {});
-      delay > Duration::zero()) {
-    engine_.GetRuntime().SleepFor(delay);
-  }
+  stream_manager_.WaitForRateLimit(query, stream);
   const bool is_read_with_key = copy != nullptr && query.identity->key &&
                                 ClassifyPipeline(query.pipeline) == PipelineEffect::kReads &&
                                 !MayCommitChanges(query.pipeline, *stream.session);

@@ -46,7 +46,10 @@ class QueryWatch final : public ProgressMonitor {
   // Applies the database's setting max_query_milliseconds.
   bool HasExceededCpuLimit();
   bool HasOutlastedDrain() const { return run_.query.start_time < run_.min_start_time.load(); }
-  bool HasTimedOut() const { return runtime_.GetTime() > run_.query.start_time + run_.timeout; }
+  bool HasTimedOut() const {
+    return runtime_.GetTime() >
+           run_.query.start_time + run_.query.throttled_duration + run_.timeout;
+  }
 
   const Dependencies run_;
   Runtime& runtime_ = GetSystemRuntime();

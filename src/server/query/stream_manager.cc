@@ -86,6 +86,14 @@ Result<Stream> StreamManager::OpenStream(PipelineRequest& query) {
   return Stream{std::move(session)};
 }
 
+void StreamManager::WaitForRateLimit(PipelineRequest& query, const Stream& stream) {
+  const Duration delay = std::exchange(query.rate_decision.delay, {});
+  if (delay == Duration::zero()) return;
+  query.throttled_duration += delay;
+  if (stream.lease) transactions_.ExtendPermit(*stream.lease, delay);
+  engine_.GetRuntime().SleepFor(delay);
+}
+
 Status StreamManager::WaitInTransactionQueue(PipelineRequest& query, Stream& stream) {
   UpdateLease(stream);
   if (!query.context.permissions.allows_writes) return {};

@@ -25,6 +25,9 @@ class StreamManager {
   void DetachStream(PipelineRequest& query, size_t body_bytes);
   // An unknown baton is kNotFound.
   Result<Stream> OpenStream(PipelineRequest& query);
+  // Waits for the delay that the rate limit has set for `query`. The wait counts neither toward the
+  // query's timeout nor toward the stream's time in the transaction queue.
+  void WaitForRateLimit(PipelineRequest& query, const Stream& stream);
   // Call it before the statements. Returns kFenced if another node should queue `query`.
   Status WaitInTransactionQueue(PipelineRequest& query, Stream& stream);
   // Call it after the statements.

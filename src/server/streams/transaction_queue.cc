@@ -140,6 +140,16 @@ void TransactionQueue::RenewWriterPermit(QueuePermit& permit, Duration extra_tim
   }
 }
 
+void TransactionQueue::ExtendPermit(QueuePermit& permit, Duration delay) {
+  const MutexLock lock(mutex_);
+  if (!permit.queue_entry || !permit.expiry_time) return;
+  const TimePoint expiry_time = *permit.expiry_time + delay;
+  for (QueuePermit* const granted : queues_.at(permit.database_name).permits) {
+    if (!granted->expiry_time) break;
+    granted->expiry_time = std::max(*granted->expiry_time, expiry_time);
+  }
+}
+
 void TransactionQueue::RenewSharedPermits(const std::string& database_name) {
   const MutexLock lock(mutex_);
   const auto queue = queues_.find(database_name);

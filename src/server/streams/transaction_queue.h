@@ -37,6 +37,9 @@ class TransactionQueue {
                     bool is_in_transaction, const std::function<bool()>& is_cancelled,
                     PermitPointer& permit, const Task& before_first_query = nullptr);
   void RenewWriterPermit(QueuePermit& permit, Duration extra_time = {});
+  // Postpones the expiry of `permit`, if it is granted, and of the permits that it shares the queue
+  // with. Call it before the node delays the permit's stream by `delay`.
+  void ExtendPermit(QueuePermit& permit, Duration delay);
   // Restarts the permit time of the database's granted permits, unless one is exclusive.
   void RenewSharedPermits(const std::string& database_name);
   // Call it after a request that leaves a deferred transaction open, which has not written. A
