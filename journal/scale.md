@@ -265,3 +265,17 @@ destructions. The three runs of a row are consecutive, on the same machines.
   slow write. docs/scale.md includes the active tenants' writes.
 
 Not repeated on this build: power loss, adding and removing 50 nodes, the rolling restart, density and the soak.
+
+# The third series: a herd, and the loss of a zone
+
+## Questions
+
+Runs on one machine with 32 cores left two questions open.
+
+1. Does the scaled herd hold on 200 nodes? With the fleet's shares, 4 nodes have a p99 of 284 to 286 ms, but 1,500 wakes on 16 nodes
+   of one machine take 620 to 682 ms. In the second series, the fleet took 600 ms cold and 470 ms preloaded, while the scaled herd of 0.3.0 took 459 ms.
+2. Does failure detection hold when 67 of 200 nodes fail at once? One machine fits 45 nodes, which discover a failure four times sooner. The criteria: no
+   healthy node loses its lease; in the first 15 s, the first queries of the lost nodes' tenants have a p99 of 400 ms and those of the others 300 ms;
+   writes resume in 2 s; and no answer is wrong.
+
+Both are about the node count, so the fleet needs 200 nodes. It keeps the second series' 1.5 cores for each node and its share of a gateway.

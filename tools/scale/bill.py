@@ -17,7 +17,8 @@ SECONDS_PER_MONTH = 730 * 3600
 REQUEST_PRICES = {"GET": 0.0004 / 1000, "PUT": 0.005 / 1000, "LIST": 0.005 / 1000}
 DATABASE_KEY_PATTERNS = ["manifest", "objects/*", "boot", "sections/frames", "sections/*", ""]
 FLEET_KEY_PATTERNS = ["nodes/*", "heartbeats/*", "members*", "fleet/*", "preload/*", "deletions",
-                      "cleanup/*", "quarantine/*"]
+                      "cleanup/*", "quarantine/*", "changes/*", "usage/*", "catalog/*", "jobs/*",
+                      "keys/*"]
 
 
 def call_rig(url: str, body: object = None) -> Any:
