@@ -2,7 +2,7 @@
 
 ## Problem
 
-On 200 nodes, the first queries of 20 failed nodes' tenants took 301 to 544 ms at p99 for 15 s ([scale.md](../docs/scale.md#20-nodes-fail)).
+On 200 nodes, the first queries of 20 failed nodes' tenants took 301 to 544 ms at p99 for 15 s ([scale.md](scale.md#20-nodes-fail)).
 The targets are 300 ms for a tenth of the nodes, and 400 ms for a third, whose tenants' writes should take 2 s.
 
 A cold wake takes about 220 ms at p99, so the rest is the timeout of a request to a silent node. That is 50 to 120 ms, or 240 ms from a node under

@@ -1,6 +1,6 @@
 # Running at 2 million tenants and 200 nodes
 
-docs/scale.md has the figures of the second series, below. It had those of this first one until 599f396, of which
+docs/scale.md has the figures of the third series, below. It had those of this first one until 599f396, of which
 only the herd and some membership changes were run three times.
 
 | Run | Build |
@@ -262,9 +262,130 @@ destructions. The three runs of a row are consecutive, on the same machines.
   From 5 s after a fault their p99 was still 268 to 434 ms, so detection is not the only cause. Delaying the preload
   of inherited tenants is the next thing to try.
 - For the visits alone, the p99 of the failed nodes' writes was 1.2 to 3.8 s. A visit's requests queue behind its
-  slow write. docs/scale.md includes the active tenants' writes.
+  slow write. The table below includes the active tenants' writes.
 
 Not repeated on this build: power loss, adding and removing 50 nodes, the rolling restart, density and the soak.
+
+## Figures of the second series
+
+The figures are of commit `d0aa590`, from one fleet that ran for 36 minutes. The store is the
+[sharded rig](../tools/README.md#shards) with the `reference` profile over TLS: 40 to 150 ms a request, and 5,000 MB/s
+for the whole fleet.
+
+| Role | Virtual machines (AMD EPYC) | Each runs |
+|---|---|---|
+| Nodes | 100 with 3 cores | 2 nodes (`--threads 2 --cache-size 14GiB`), and a gateway that holds the bodies that forks share |
+| Shards | 15 with 3 cores, and a bandwidth coordinator | A share of 2.06 million forks of the seven templates: 28 million objects, 85 TB |
+| Load | 3 with 8 cores | `coldpage-bench`, through a random node |
+
+40,000 tenants are active throughout. With 1,500 visits a minute, that is 1,800 requests and 350 commits a second.
+
+The machines are noisy. Their speeds differ by up to a factor of 2, their network is tunnelled, and the hypervisor
+withheld 2 to 14% of the CPU time from over a third of them. The rig sustained 4,960 MB/s for four minutes. During
+the wake runs, 2% of its replies were over 10 ms late and 0.3% over 50 ms. No machine is excluded below.
+
+Of 3.87 million requests, **no answer was wrong and no read failed**. 39 writes failed, each within a second of
+a fault of its node. The 3,916 later answers of those tenants were not compared. The
+[promise checker](../docs/guarantees.md) ran its own clients meanwhile: 576,754 operations, 254,651 commits, no violation.
+
+### First queries
+
+Times are in ms, for three runs. Bold misses the target. At 1,500 a minute, a run has 1,500 visits. At 15,000,
+it has 7,500 single requests. A herd is 1,500 wakes, and its figures omit its scans, which took up to 12 s.
+
+| Wakes | Cold p50 | Cold p99 | Target | [Preloaded](../docs/guides/preload.md) p50 | Preloaded p99 | Target |
+|---|---|---|---|---|---|---|
+| 1,500 a minute | 140 | 246, 235, **258** | 250 | 103 | **191**, 176, **185** | 180 |
+| 15,000 a minute | 148 | 270, 270, 272 | 275 | 103 | **188**, 180, **200** | 180 |
+| A herd at once | 355 | **601, 608, 587** | 450 | 175 | **473, 494, 449** | 300 |
+| A herd within 1 s | 221 | 362, 416, 420 | 450 | 119 | 270, 260, 213 | 300 |
+| A herd within 5 s | 149 | 256, 294, 292 | 450 | 103 | 182, 186, 171 | 300 |
+
+| p99 of the three runs together | 5 MB | 12 | 30 | 80 | 200 | 600 | 2,000 |
+|---|---|---|---|---|---|---|---|
+| Cold, 1,500 a minute (target 300) | 196 | 197 | 198 | 254 | **301** | 261 | **389** |
+| Cold, 15,000 a minute (target 300) | 233 | 238 | 247 | 274 | **317** | **326** | **494** |
+| Preloaded, 15,000 a minute | 155 | 157 | 160 | 202 | 253 | 228 | 270 |
+
+The last column has 40, 158 and 136 wakes. In the cold runs a 201st node, with 0.5% of the tenants, kept its preload.
+On the preloaded fleet, active tenants' reads took 8 ms at p50 and 108 ms at p99, and their writes 107 and 176 ms.
+
+### 20 nodes fail
+
+The traffic has 6,000 visits a minute, and enters through 140 nodes that never fail. Each figure covers the 15 s
+from the fault: about 150 wakes and 800 writes of the failed nodes' tenants.
+
+| Fault | Their first query, p99 ms (target 300) | Other tenants' | Their writes, p99 s (target 1.5) | Slowest write, s |
+|---|---|---|---|---|
+| Paused | **346, 339, 350** | 201 to 213 | 1.47, 1.31, 1.31 | 4.0 |
+| Cut off from peers and store | **413, 333, 333** | 210 to 220 | 1.42, 1.49, 1.34 | 3.5 |
+| Cut off from peers | **415, 366, 436** | 198 to 254 | **1.56, 1.51, 1.51** | 3.7 |
+| Cut off from the store, once | **544** | 201 | 1.31 | 1.5 |
+| Destroyed, on a cold fleet of 201, 181 and 161 | **301, 467, 400** | 274 to 315 | 1.35, 1.36, 1.44 | 3.9 |
+
+Those tenants wake cold on another node, at 165 to 222 ms at p50. A partition took up to 3 s to apply, and a
+destruction up to 5 s, so those windows begin with some healthy time.
+
+A herd within 1 s of a pause had a p99 of 422 ms, and of a partition 454 ms, in one run each. For the failed nodes'
+tenants it was 592 and 566 ms.
+
+### Preload of new nodes
+
+| Start with empty caches, under traffic | Time | Store traffic | Cost |
+|---|---|---|---|
+| The fleet | 632 s for the median node, and 912 s for 198 nodes. The two nodes of the slowest machine had not finished after 21 minutes | 12 million GETs and 1.8 TB, plus 6.5 million and 1.1 TB for the active tenants | $7.40 |
+| One more node, during the faults | 551 s for 10,171 tenants | 124,000 requests and 31 GB, its hydration and the repetitions after each fault included | About $0.05 |
+
+A new fleet fills the store's bandwidth for most of that time. Its 40,000 active tenants, which woke within two
+minutes, took 245 ms at p50 and 478 ms at p99.
+
+### 1,000 nodes
+
+Both fleets ran for 90 s without tenants or clients, with 20 nodes on each machine.
+
+| For each idle node | 200 nodes | 1,000 nodes |
+|---|---|---|
+| Store requests a second | 4.92 | 4.91 |
+| Their cost a month | $5.47 | $5.33 |
+| CPU, ms a second | 8 | 15 |
+| Resident memory, MB | 38 | 44 |
+| Descriptors, at most | 514 | 2,090 |
+
+CPU time and descriptors grow with the fleet; a node keeps a connection to each peer. Both fleets started at once, and
+agreed on their members within 18 s.
+
+### Monthly bill
+
+S3 Standard costs $0.023 a GiB, $0.005 for 1,000 PUTs or LISTs, and $0.0004 for 1,000 GETs. The rates are those
+of all gateways in the three preloaded runs at 1,500 visits a minute, for 730 hours. They omit the promise checker
+and the unfinished preload of idle tenants. Tenants average 65 MB. The active tenants' rates are an assumption.
+
+| Item | Amount | $ a month |
+|---|---|---|
+| Commits | 350 PUTs a second | 4,600 |
+| Storage | 82 TB, or 0.63 times the files | 1,770 |
+| Wakes | 640 GETs and 25 PUTs a second | 1,000 |
+| Leases and membership | 850 GETs, 2.2 PUTs and 2.1 LISTs a second | 950 |
+| Polls of `deletions`, `fleet/` and `preload/` | 180 GETs and 6 LISTs a second | 280 |
+| Flushes, hints and cleanup | Calculated: 3.3 flushes a second. Fresh forks flush less often | 270 |
+| Cache misses of active tenants | 0.06 GETs a request after 30 minutes, with the preload stopped; 0.12 after 16 | 90 to 180 |
+| Total | | 8,960 to 9,050 |
+
+The [change feed](../docs/guides/change-feeds.md#cost) came after these runs, and adds a calculated $409.
+
+Every measured wake needed a takeover, which is $330 of the total. A later wake on the same running node needs none.
+The bill assumes a cache that holds the preload files and the active tenants: [16 GiB a node](../docs/guides/preload.md#disk-space).
+With less, misses can cost thousands of dollars a month.
+
+Traffic between availability zones is extra: about $800 a month with three zones. A request that enters at a random node is forwarded to
+another zone in two thirds of the cases. On three local nodes, a forwarded request of the active tenants took 12.3 kB with its reply, by the
+kernel's socket counters, or about 12.7 kB with packet headers. At 1,800 requests a second that is 40 TB a month, and AWS charges $0.01 a GB on
+each side. The amount is proportional to your results' sizes, and doubles if clients also reach a node of a random zone. Traffic to S3 in the same region is free.
+
+Compute is extra. The 200 nodes together used 17 cores, and 23 at 15,000 wakes a minute, the promise checker's
+load included. Each had 0.8 GB resident. So a node needs its 2 GiB of memory and 16 GiB of disk, and CPUs mainly for bursts.
+These runs did not [keep 256 connections open](../docs/reference/stores.md#idle-nodes) on idle nodes. That adds no request, and at most 5% of a core
+for each node: 10 cores, or $265 a month at an assumed $26.50 a core.
 
 # The third series: a herd, and the loss of a zone
 
@@ -279,3 +400,69 @@ Runs on one machine with 32 cores left two questions open.
    writes resume in 2 s; and no answer is wrong.
 
 Both are about the node count, so the fleet needs 200 nodes. It keeps the second series' 1.5 cores for each node and its share of a gateway.
+
+## Method
+
+The build was c9de40b5. The run took 311 core-hours, and the fleet with active tenants ran for 27 minutes. It differed from the second series:
+
+- The store had 153,108 tenants, all used by a trace. The preload of 2 million takes 15 minutes. So the preload after a failure had a thirteenth of its real size.
+- Most of those tenants woke within 15 minutes, so a node had up to 836 open databases.
+- The promise checker did not run. The benchmark compared the answers with stock SQLite.
+- Each shard fetched its replicas from the others before the forks, in 36 s for all.
+
+The order was: preload, the active tenants' start, the preloaded runs, one pause, the cold runs, six faults 90 s apart, and six new fleets for the comparison
+with 0.3.0. The three runs of a row are consecutive. A run of the peak lasts only 20 s. The same nodes failed each time, so their successors had more and more of the
+active tenants open: they loaded 315 databases a second in the first fault, 221 in the second and 113 in the last. The later faults are therefore easier.
+
+## The herd
+
+The scaled herd predicts the fleet's median within 40 ms, but not its p99. Its runs have four nodes, so no run has one slow machine among a hundred.
+
+| New fleet | p50; p95; p99 ms | Store requests | Of them over 50 ms late | Wakes over 400 ms | On machines |
+|---|---|---|---|---|---|
+| 0.3.0 | 289; 412; 448 | 23,794 | 105 | 110 | 66 |
+| c9de40b5 | 240; 338; 485 | 42,955 | 701 | 32 | 9 |
+| 0.3.0 | 298; 448; 492 | 23,269 | 68 | 197 | 82 |
+| c9de40b5 | 253; 763; 902 | 49,933 | 3,916 | 261 | 92 |
+| 0.3.0 | 292; 429; 483 | 22,446 | 121 | 145 | 74 |
+| c9de40b5 | 242; 349; 511 | 43,347 | 753 | 36 | 8 |
+
+The counts cover the 5 to 10 s around the herd. A wake that is no scan reads 0.4 MB in 22 to 26 requests, against 0.8 MB in 8 for 0.3.0. So the link no longer
+makes the tail, and late replies do. In two runs, three machines had two thirds of the slow wakes or more, and their gateways were late. In the third, 62 gateways were late at
+once, which suggests a stalled shard; the shards were not sampled. A gateway shares three cores with its nodes, so the rig's share and the nodes' were not separated.
+The builds had the same rig, so the comparison stands: the median is better, and the p99 is worse in all three pairs. A run with fewer requests for each wake is the next thing to try.
+
+The bandwidth coordinator used 98 to 99% of its three cores. Its effect on the shared limit was not measured; the fleet read 4,750 MB/s while its tenants woke.
+
+## The loss of a zone
+
+| Fault | Suspicions: median; last, s | Revocations: median; last, s | MB/s read in 15 s | Of that, hydration | Failed writes |
+|---|---|---|---|---|---|
+| Pause, preloaded | 0.31; 0.58 | 1.12; 2.23 | 3,711 | 2,379 | 14 |
+| Pause | 0.29; 0.56 | 1.18; 2.42 | 3,486 | 2,413 | 19 |
+| Partition | 0.71; 7.66 | 1.68; 2.32 | 3,696 | 2,811 | 7 |
+| Pause | 0.30; 0.83 | 1.24; 1.68 | 3,454 | 2,600 | 14 |
+| Partition | 0.82; 6.93 | 1.79; 3.43 | 3,503 | 2,725 | 16 |
+| Pause | 0.30; 0.61 | 1.16; 1.61 | 3,208 | 2,480 | 18 |
+| Partition | 0.76; 6.87 | 1.67; 2.82 | 3,041 | 2,393 | 13 |
+
+A partition's times count from its command, which took 1 to 2 s to reach all machines. Its last suspicions are unexplained. After each pause, all 133 nodes suspected all 67.
+
+- Detection holds. Each failed node lost its lease seven times, and no other node ever did.
+- One stalled machine makes most of the fleet suspect it, through the gossip. That happened many times, also in the first cold herd, and revoked no lease.
+- The latency does not hold, and detection is not the only cause. Without the first 3 s, the lost nodes' tenants still had a p99 of 277 to 412 ms. The
+  others' median rose from 140 ms to as much as 190 ms. The surviving nodes read 1,000 MB/s before a fault, and 3,000 to 3,700 after it, mostly to hydrate the
+  inherited active tenants. Up to 45% of their samples showed saturation. The preload of inherited tenants was 199 MB/s. No run had `--no-hydration`, so this cause is likely, not proven.
+- The rig's replies were over 50 ms late in 1.2 to 2.0% of the cases during the faults. Before the faults, the cold p99 was already 247 to 312 ms.
+- A write that a failed node had accepted gets its reply after about 3.7 s, probably through the 2 s of `kLongInactivityTimeout`. Its tenant's next requests queue behind it.
+
+Not tried: a limit on hydration while many members are suspected. Not run: a kill, a cut from the store alone, and a herd during a fault.
+
+## The bill of the third series
+
+`bill.py` counted the preloaded runs. The active tenants' GETs of objects fell from 672 a second after 4 minutes to 170 after 10, and to 81 after 16. The bill takes the second.
+Closing a database after a preloaded visit sent almost no PUT. A cold wake also stores its learned pages, which the bill omits. The feed's calculated $409 and $1,053 were
+$371 and $1,012 without a reader. Fresh forks flushed 1.2 times a second, so the calculated 3.3 stay.
+
+Encrypted forks share no bytes in the rig, so the fleet was plain. On two preloaded nodes with 200 visits, in three alternating pairs, encryption added 2.8, 3.5 and 2.7 requests
+to a visit, and no more than 0.05 PUTs.
