@@ -152,6 +152,7 @@ describes the present.
 - [fuzzing.md](fuzzing.md): Fuzzing and sanitizers
 - [build-time.md](build-time.md): Build time
 - [deployment.md](deployment.md): The container image, the Helm chart and the alert rules
+- [manual.md](manual.md): The manual, a trial of it, and the facts that its rewrite lost
 
 ## Measurement
 
