@@ -243,3 +243,20 @@ def test_followers_on_any_node_end_with_their_token(cluster: Cluster) -> None:
         assert response.read().strip() == b""
     wait_until(lambda: nodes[1].send_request("GET", "/db/acme/changes?since=0",
                                              token=token).status == 401)
+
+
+def test_drain_ends_only_followers(cluster: Cluster) -> None:
+    node = cluster.start_node("--drain-time", "60s")
+    node.create_database("acme", "CREATE TABLE items(value); INSERT INTO items VALUES ('saved')")
+    with closing(http.client.HTTPConnection(node.url.removeprefix("http://"))) as connection:
+        connection.request("GET", "/db/acme/changes?since=now&follow=true")
+        follower = connection.getresponse()
+        node.process.terminate()
+        assert follower.read() == b""
+    wait_until(lambda: not node.is_healthy())
+    generation = node.send_request("GET", "/db/acme/info").parse_json()["current_generation"]
+    for method, path in [("GET", "changes?since=0"), ("POST", "pull-updates"),
+                         ("GET", f"sync/{generation}/1/129")]:
+        response = node.send_request(method, f"/db/acme/{path}")
+        assert response.status == 200 and b"saved" in response.body, path
+    node.kill()

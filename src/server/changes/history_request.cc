@@ -38,6 +38,8 @@ bool HistoryRequest::WaitForChange(TimePoint deadline) {
   const uint64_t version = GetManifest().state_version();
   while (GetManifest().state_version() == version && runtime_.GetTime() < deadline) {
     runtime_.SleepFor(std::min(GetManifestPollInterval(*database_), deadline - runtime_.GetTime()));
+    // A drain ends only the wait. A request that is reading the history finishes, as a query does.
+    if (node_.engine.GetContext().is_draining) return false;
     if (!CheckRequestCanContinue().ok() || !RefreshManifest().ok()) return false;
   }
   return true;
@@ -86,9 +88,6 @@ Status HistoryRequest::ReserveMemory(uint64_t byte_count) {
 }
 
 Status HistoryRequest::CheckRequestCanContinue() const {
-  if (node_.engine.GetContext().is_draining) {
-    return {StatusCode::kUnavailable, "the node is draining; try another node"};
-  }
   if (!access_.is_admin && std::chrono::system_clock::to_time_t(runtime_.GetWallTime()) >=
                                access_.grant.expiry_seconds) {
     return {StatusCode::kTokenRevoked, "the token has expired"};
