@@ -110,4 +110,81 @@ Two slow starts were built and dropped. Each began with one job, and added one e
 
 A slow start removes the slow wakes of the first 5 s, but most are between 8 and 17 s with or without it, and take up to 2.4 s.
 The probable cause is that the preload has emptied the store's bucket when the trace has a burst of wakes, so that the limit of queries falls too.
-Pausing the preload at the first throttled reply is untried.
+[A later section](#what-emptied-the-bucket) has the causes.
+
+## A herd on a limited store
+
+Four nodes get 30 wakes at once from a store that allows 200 GETs a second, and a burst of as many. The slowest wake took over 2 s. A log of every
+reply showed that the store was nearly idle for 1.7 s of them. One node had lowered its rate to 30 a second within 100 ms, and had a join of many ranges left.
+The accepted rate is a mean over a second, so it means nothing that early.
+
+- A limit now starts only after a second of throttling. An outage still starts one after 250 ms without an accepted request.
+- The backoff of a query's throttled read is at most 80 ms, or an eighth of its elapsed time. That had gained nothing while the limit set the pace.
+
+`shared_request_limit_test.cc` has this herd on virtual time, with a join of 100 ranges. These are 60 seeds; the rows before the last had no floor of 80 ms and no rule for outages.
+
+| Variant | Median wake, ms | Slowest wake: median; p90 |
+|---|---|---|
+| Before | 605 | 2,415; 2,930 |
+| The backoff alone | 604 | 2,423; 2,951 |
+| The later limit alone | 913 | 1,516; 1,967 |
+| **Both** | 931 | 1,364; 1,486 |
+
+The median rises because the join's retries now compete with the other wakes, instead of waiting in one node's fair queue.
+On the rig, with TLS, seed 7741 and a machine whose load average was 40 to 100, each value is the first herd of one run. The runs differ in their wakes.
+
+| Build | Median wake, ms | Slowest wake, ms |
+|---|---|---|
+| 0.3.0 | 246, 310 | 397, 413 |
+| Before | 521, 538, 558, 680, 934, 485 | 991, 2,342, 1,243, 2,425, 2,136, 2,011 |
+| After | 585, 807, 602, 565, 897 | 1,113, 980, 789, 822, 1,163 |
+
+The slowest wakes of later herds took 300 to 1,362 ms before, and 299 to 1,008 ms after, with medians of about 530 and 760. The third herd of a run often followed a
+collection of the change feed, which the next section paces; these runs lack that change.
+
+The store now accepts requests at its full rate until the herd has ended. What remains against 0.3.0 is the duplicates of round 1, which take over half of the burst
+before the first refusal arrives. They are what keeps an unthrottled herd under 300 ms, so they stay. Merging a round's ranges again after a refusal is not built.
+
+## What emptied the bucket
+
+In `new-fleet`, a slow wake had waited for retries, because the store's bucket was empty. The log showed three causes.
+
+1. The first lowering left the preload about 160 GETs a second, since its accepted rate included the burst. With 55 for leases and 100 for wakes, the bucket never refilled.
+2. Joins with 100 ranges or more took much of the bucket at once.
+3. One node collects the change feed every 20 s. After the benchmark's 1,600 forks it sent about 700 GETs, 128 at a time, with the priority of a large fetch.
+   That is probably also why the slow starts above gained nothing between 8 and 17 s.
+
+The first two were tuned on virtual time, with 12 nodes and 20 seeds. Cells are the percentage of wakes above 300 ms, and the preload's GETs a second.
+
+| Variant | First 89 s | Next 400 s | Preload, first 89 s |
+|---|---|---|---|
+| No preload | 0.15 | 0.09 | |
+| Before | 1.89 | 1.70 | 110 |
+| A pause of 3 s after each lowering, alone | 1.78 | 1.51 | 127 |
+| A third of the accepted rate instead of half, alone | 1.38 | 1.48 | 101 |
+| Both | 1.24 | 1.42 | 122 |
+| And the two changes for herds | 1.16 | 1.35 | 122 |
+| And 2 ms for each request when ranges are merged | 0.69 | 0.91 | 153 |
+| And one throttled reply lowers an effective limit | 0.50 | 0.36 | 143 |
+| And a doubling time of 5 s instead of 15 | 0.46 | 0.18 | 154 |
+| **The same with 3/8** | 0.55 | 0.21 | 154 |
+
+A third left a lone preload 37% of a limit, below the 40% that its test requires. A tenth gained nothing over a third, and halved the preload.
+A slow rise is worse than a fast one: under a slight overload the store refuses mostly the bursts of wakes, and each such wake warns only its own node.
+Pauses at the minimum rate cut the preload to a third under 10% of random throttling, so that rate has none.
+
+The periodic collection now reads 16 records at a time, under the preload's limit. Readers of the feed still collect at full speed. Since a collection can now
+outlast a record's lifetime, it takes the time that decides recovery before it reads.
+
+| `new-fleet`, seed 7741, 400 wakes | p99; slowest, ms | Above 300 ms | Preloaded in 90 s |
+|---|---|---|---|
+| Before | 367; 1,725 and 362; 459 | 7 and 11 | 542 and 1,113 |
+| A third, without the change to the collection | 253; 668 | 2 | 135 |
+| **After** | 277; 380 and 248; 430 | 2 and 2 | 877 and 681 |
+| After, 800 wakes in 180 s | 363; 775 | 14 | All, at the end |
+
+The runs before, the first run after and the long run shared six CPUs with another benchmark, at a load average of up to 170. One further run failed in its setup, when a fork timed out.
+All four slow wakes of the third row were in the first 3 s. Eight of the long run's were between 32 and 44 s. It had no log of replies, so their cause is unknown.
+
+Without throttling, one run each, `herd` had a p99 of 300 ms before and 283 after (176 wakes), and `steady` 235 and 243 (400 wakes).
+In `store-errors`, one simultaneous pair had a p99 of 386 ms before and 316 after. After a 3 s outage of a limited store, service was normal within 20 s on both builds.

@@ -152,6 +152,7 @@ But the copies are not the only cause. These are first herds of 30 wakes, one ru
 The slowest wakes are joins with many small requests. With one copy, more second rounds probably choose the small gaps of a full link before any refusal.
 Two of four nodes then lowered their rate in one run, to 10 and 56 requests a second. 0.3.0 sends about 7 requests for a wake, so its whole herd just fits the tokens.
 A remedy probably has to merge a round's remaining ranges again after a refusal. This is not built.
+A later log showed that the lowered rate caused most of that time; see [request-budget.md](request-budget.md#a-herd-on-a-limited-store).
 
 ## The requests of preload
 
