@@ -14,6 +14,7 @@ class DecodeQueue {
  public:
   void AddExtent(const std::shared_ptr<FrameExtent>& extent);
   void SetWindow(uint64_t read_position, uint64_t window_bytes);
+  uint64_t GetReadPosition() const { return read_position_; }
   // Reports that most frames of a speculative extent have been read.
   void RecordDenseRead();
 

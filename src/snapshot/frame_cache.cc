@@ -83,8 +83,9 @@ FrameCache::ReadResult FrameCache::ReadFromExtent(std::shared_ptr<FrameExtent> e
   }
   if (result.frame) {
     access_.cache->CountMemoryHit();
-  } else {
-    result.frame = DecodeAndInsert(*extent, undecoded_indexes);
+  } else if (const auto decoded = DecodeStoredSlots(*extent, undecoded_indexes)) {
+    InsertDecodedFrames(*extent, decoded);
+    result.frame = {decoded, &decoded->frames.front()};
   }
   result.is_first_hydrated_read = read_count == 1 && extent->owned_frames;
   if (read_count == 1 && extent->is_fetched) result.extent = std::move(extent);
@@ -241,7 +242,28 @@ void FrameCache::DecodeAhead(FrameExtent& extent) {
   }
   extent.is_being_decoded = indexes.size() > 1;
   lock.unlock();
-  if (!indexes.empty()) DecodeAndInsert(extent, indexes);
+  const auto decoded = indexes.empty() ? nullptr : DecodeStoredSlots(extent, indexes);
+  if (decoded && !TryPinDecodedFrames(extent, decoded)) InsertDecodedFrames(extent, decoded);
+}
+
+bool FrameCache::TryPinDecodedFrames(FrameExtent& extent,
+                                     const std::shared_ptr<const DecodedFrames>& decoded) {
+  const MutexLock lock(extent.mutex);
+  if (extent.pinned_bytes == 0 || extent.pinned_frames) return false;
+  auto reservation = access_.cache->GetDecodeMemory().Reserve(access_.database_name,
+                                                              decoded->byte_count, false, [] {});
+  if (reservation->WasQueued()) return false;
+  extent.decode_memory = std::move(reservation);
+  extent.pinned_frames = decoded;
+  return true;
+}
+
+void FrameCache::UnpinDecodedFrames(FrameExtent& extent) {
+  MutexLock lock(extent.mutex);
+  const std::shared_ptr<const DecodedFrames> decoded = std::move(extent.pinned_frames);
+  extent.decode_memory.reset();
+  lock.unlock();
+  if (decoded) InsertDecodedFrames(extent, decoded);
 }
 
 std::shared_ptr<DecodedFrames> FrameCache::DecodeSlots(FrameExtent& extent,
@@ -251,6 +273,7 @@ std::shared_ptr<DecodedFrames> FrameCache::DecodeSlots(FrameExtent& extent,
     return stored_bytes.substr(extent.slots[index].stored_offset, extent.slots[index].length);
   };
   auto decoded = std::make_shared<DecodedFrames>();
+  decoded->first_frame_offset = extent.slots[indexes.front()].offset;
   SlotIndexes sizes;
   for (size_t count = 0; count < indexes.size() && decoded->byte_count < kMaxDecodedExtentBytes;
        ++count) {
@@ -278,19 +301,24 @@ std::shared_ptr<DecodedFrames> FrameCache::DecodeSlots(FrameExtent& extent,
   return decoded;
 }
 
-std::shared_ptr<const Frame> FrameCache::DecodeAndInsert(FrameExtent& extent,
-                                                         const SlotIndexes& indexes) {
-  const auto decoded = DecodeSlots(extent, indexes, extent.stored_bytes.view());
+std::shared_ptr<const DecodedFrames> FrameCache::DecodeStoredSlots(FrameExtent& extent,
+                                                                   const SlotIndexes& indexes) {
+  auto decoded = DecodeSlots(extent, indexes, extent.stored_bytes.view());
   if (indexes.size() > 1) {
     const MutexLock lock(extent.mutex);
     extent.is_being_decoded = false;
   }
   if (decoded->frames.front().pages.empty()) return nullptr;
-  CacheKey key = access_.MakeKey(extent.GetLocation(indexes.front()));
+  return decoded;
+}
+
+void FrameCache::InsertDecodedFrames(const FrameExtent& extent,
+                                     const std::shared_ptr<const DecodedFrames>& decoded) {
+  CacheKey key = extent.key;
+  key.position = decoded->first_frame_offset;
   key.kind = EntryKind::kDecodedFrame;
   memory_.Insert(key, decoded, decoded->byte_count + sizeof(Frame) * (decoded->frames.size() - 1),
                  RetentionClass::kDecoded);
-  return {decoded, &decoded->frames.front()};
 }
 
 }  // namespace coldpage

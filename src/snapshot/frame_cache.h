@@ -46,8 +46,11 @@ class FrameCache {
                                            RetentionClass retention);
   // Applies the retention class of `extent`, unless it is pinned.
   void UpdateRetention(const FrameExtent& extent);
-  // Decodes the unread frames of `extent`, which does not count as a read.
+  // Decodes the unread frames of `extent`, which does not count as a read. A pinned extent keeps
+  // them if they fit TieredCache::GetDecodeMemory, since the cache evicts decoded frames first.
   void DecodeAhead(FrameExtent& extent);
+  // Moves the frames that `extent` keeps to the cache. Requires that `extent.pinned_bytes` is zero.
+  void UnpinDecodedFrames(FrameExtent& extent);
   // Returns the whole frames at the start of `range` that are hydrated. A frame must start there.
   HydratedBatch ReadHydratedBatch(const ObjectRange& range);
   // Returns null if the first frame is damaged.
@@ -67,8 +70,14 @@ class FrameCache {
   // `stored_bytes` has the layout of FrameExtent::stored_bytes.
   std::shared_ptr<DecodedFrames> DecodeSlots(FrameExtent& extent, const SlotIndexes& indexes,
                                              std::string_view stored_bytes);
-  // As DecodeSlots, and caches the result. Returns the first frame, or null if it is damaged.
-  std::shared_ptr<const Frame> DecodeAndInsert(FrameExtent& extent, const SlotIndexes& indexes);
+  // As DecodeSlots for the stored bytes of `extent`. Returns null if the first frame is damaged.
+  std::shared_ptr<const DecodedFrames> DecodeStoredSlots(FrameExtent& extent,
+                                                         const SlotIndexes& indexes);
+  // Returns false if `extent` is unpinned or already keeps frames, or if no memory is available.
+  bool TryPinDecodedFrames(FrameExtent& extent,
+                           const std::shared_ptr<const DecodedFrames>& decoded);
+  void InsertDecodedFrames(const FrameExtent& extent,
+                           const std::shared_ptr<const DecodedFrames>& decoded);
   // Queues a frame from read-ahead or hydration for the disk cache unless it is part of a scan, and
   // returns its class. Call it at the first read of the frame.
   RetentionClass ClassifyFirstRead(const FrameLocation& location, const FrameExtent& extent,

@@ -13,6 +13,7 @@ namespace coldpage {
 struct DecodedFrames {
   boost::container::small_vector<Frame, 1> frames;  // Never resized after its creation.
   uint64_t byte_count = 0;                          // Of the buffer.
+  uint64_t first_frame_offset = 0;                  // In the object.
 };
 
 // Frames of one object that SQLite is expected to read at about the same time. It is the unit of
@@ -23,7 +24,7 @@ struct FrameExtent {
     uint32_t length = 0;
     uint32_t stored_offset = 0;  // In `stored_bytes`.
     uint32_t read_count = 0;
-    // Its DecodedFrames is a cache entry of its own, or `owned_frames`.
+    // Its DecodedFrames is a cache entry of its own, `owned_frames` or `pinned_frames`.
     std::weak_ptr<const Frame> decoded;
   };
 
@@ -54,6 +55,9 @@ struct FrameExtent {
   uint32_t read_frame_count GUARDED_BY(mutex) = 0;
   uint32_t next_index GUARDED_BY(mutex) = 0;  // Follows the slot of the last read.
   bool is_being_decoded GUARDED_BY(mutex) = false;
+  // Decoded ahead of the reader, and their reservation. Both are null once it is unpinned.
+  std::shared_ptr<const DecodedFrames> pinned_frames GUARDED_BY(mutex);
+  std::unique_ptr<ReservationQueue::Reservation> decode_memory GUARDED_BY(mutex);
 };
 
 }  // namespace coldpage

@@ -26,7 +26,7 @@ FrameStore::~FrameStore() {
   hydrator_->Stop();
   MutexLock lock(mutex_);
   if (pin_timer_) runtime_.CancelTimer(*pin_timer_);
-  decode_queue_.SetWindow(0, 0);
+  is_closing_ = true;
   hydrated_batches_.clear();
   while (worker_count_ > 0) state_changed_->WaitUntil(lock, kNoDeadline);
   for (const std::shared_ptr<FrameRound>& round : pinning_rounds_) UnpinRound(*round);
@@ -198,8 +198,18 @@ void FrameStore::RecordFirstRead(FrameExtent& extent, size_t read_count) {
   if (read_count > 1 && !is_dense) return;
   const MutexLock lock(mutex_);
   if (read_count > 1) decode_queue_.RecordDenseRead();
-  decode_queue_.SetWindow(extent.position, access_->cache->GetDecodeWindowBytes());
+  SetDecodePosition(extent.position);
   StartWorkerIfDue();
+}
+
+void FrameStore::SetDecodePosition(uint64_t read_position) {
+  const TieredCache& cache = *access_->cache;
+  const bool has_pinned_frames =
+      std::ranges::any_of(pinning_rounds_, [](const std::shared_ptr<FrameRound>& round) {
+        return round->frame_memory != nullptr;
+      });
+  decode_queue_.SetWindow(read_position, has_pinned_frames ? cache.GetPinnedDecodeWindowBytes()
+                                                           : cache.GetDecodeWindowBytes());
 }
 
 void FrameStore::RecordHydratedRead(const FrameLocation& location) {
@@ -292,6 +302,8 @@ bool FrameStore::RunNextJob() {
     }
     return true;
   }
+  if (is_closing_) return false;
+  SetDecodePosition(decode_queue_.GetReadPosition());  // The free memory changes with each job.
   const std::shared_ptr<FrameExtent> extent = decode_queue_.TakeExtent();
   if (!extent) return false;
   StartWorkerIfDue();

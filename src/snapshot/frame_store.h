@@ -122,6 +122,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Result<Bytes> WaitForFrame(const FrameLocation& location, FrameRange& range,
                              const FetchScope* scope);
   void RecordFirstRead(FrameExtent& extent, size_t read_count);
+  // Centers the window of `decode_queue_` on `read_position`, and sizes it for the free memory.
+  void SetDecodePosition(uint64_t read_position) REQUIRES(mutex_);
   // Queues the hydrated frames that follow `location` for the workers, if it belongs to a scan.
   void RecordHydratedRead(const FrameLocation& location);
   // Starts one more worker if there is enough work for it, and an idle CPU.
@@ -154,6 +156,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   std::list<HydratedBatch> hydrated_batches_ GUARDED_BY(mutex_);  // Empty unless a worker runs.
   uint64_t next_position_ GUARDED_BY(mutex_) = 0;
   size_t worker_count_ GUARDED_BY(mutex_) = 0;
+  bool is_closing_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace coldpage

@@ -115,9 +115,7 @@ std::vector<FrameStore::RangePointer> FrameStore::PlanRound(
     const Content& content, std::span<const OrderedFrame> frames, const FetchContext& context,
     std::vector<RangePointer>& spill_ranges) {
   const uint64_t first_position = next_position_;
-  if (in_flight_.empty()) {
-    decode_queue_.SetWindow(first_position, access_->cache->GetDecodeWindowBytes());
-  }
+  if (in_flight_.empty()) SetDecodePosition(first_position);
   std::vector<ObjectRange> frame_ranges;
   uint64_t frame_bytes = 0;
   for (const auto& [location, position] : frames) {

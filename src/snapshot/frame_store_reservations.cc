@@ -76,6 +76,7 @@ void FrameStore::UnpinExtent(FrameExtent& extent) {
   const uint64_t byte_count = extent.pinned_bytes.exchange(0);
   if (byte_count == 0) return;
   cache_.UpdateRetention(extent);
+  cache_.UnpinDecodedFrames(extent);
   if (const auto frame_memory = extent.frame_memory.lock()) frame_memory->ReleaseBytes(byte_count);
 }
 

@@ -267,6 +267,36 @@ TEST_F(SnapshotTest, WideRoundWaitsForMemoryAndEvictsNoUnreadFrame) {
   EXPECT_EQ(cache_->GetStats().miss_count, 2 * frame_count);
 }
 
+TEST_F(SnapshotTest, WideRoundKeepsItsDecodedFramesUntilTheyAreReadOrItsScopeEnds) {
+  if (GetSystemRuntime().GetIdleCpuCount() == 0) GTEST_SKIP() << "a worker needs a second CPU";
+  constexpr uint64_t kCacheBytes = 48 * kMiB;
+  const auto snapshot = Wake({.memory_bytes = kCacheBytes, .hydrates = false});
+  // A full cache has a decode window of a fifth of the database.
+  for (uint64_t position = 0; position < kCacheBytes / kMiB * 32; ++position) {
+    cache_->GetMemory().Insert({.position = position}, nullptr, 32 * kKiB, RetentionClass::kData);
+  }
+  const ReservationQueue& decode_memory = cache_->GetDecodeMemory();
+  const uint64_t capacity_bytes = decode_memory.GetAvailableBytes(false);
+  const auto get_reserved_bytes = [&] {
+    return capacity_bytes - decode_memory.GetAvailableBytes(false);
+  };
+  const FetchContext context = MakeScopedContext();
+  ASSERT_OK(FetchAllPages(*snapshot, context).WaitForValue());
+  ExpectPage(*snapshot, 3);
+  ASSERT_TRUE(WaitUntil([&] { return get_reserved_bytes() > file_.size() * 2 / 3; }));
+
+  for (PageNumber number = 1; number < snapshot->GetPageCount() / 2; ++number) {
+    ExpectPage(*snapshot, number);
+  }
+  EXPECT_LT(get_reserved_bytes(), file_.size() * 2 / 3);
+  EXPECT_GT(get_reserved_bytes(), 0U);
+  context.scope->End(false);
+  EXPECT_EQ(get_reserved_bytes(), 0U);
+  store_.ResetCounters();
+  ExpectPage(*snapshot, snapshot->GetPageCount() - 1);
+  EXPECT_EQ(store_.GetCounters().request_count, 0);
+}
+
 TEST_F(SnapshotTest, UnreadFramesOfAnIdleScopeYieldToAWaitingRound) {
   const auto snapshot = Wake({.memory_bytes = kSmallCacheBytes});
   const auto other_snapshot = LoadOtherSnapshot();

@@ -8,6 +8,7 @@ namespace {
 // The throughput of a scan must not depend on a small cache size.
 constexpr uint64_t kMinReplyMemoryBytes = 32 * kMiB;
 constexpr uint64_t kMinDiskIndexBytes = 16 * kMiB;  // For the blocks of 4 GiB.
+constexpr uint64_t kDecodeMemoryDivisor = 8;  // Of CacheOptions::memory_bytes.
 
 }  // namespace
 
@@ -29,6 +30,7 @@ TieredCache::TieredCache(Runtime& runtime, const CacheOptions& options,
       disk_(std::move(disk)),
       reply_memory_(runtime, std::max(options.memory_bytes / 2, kMinReplyMemoryBytes)),
       frame_memory_(runtime, options.memory_bytes / 2),
+      decode_memory_(runtime, options_.memory_bytes / kDecodeMemoryDivisor),
       spill_space_(runtime, options.disk_bytes / 4) {}
 
 CacheStats TieredCache::GetStats() const {
@@ -71,6 +73,13 @@ uint64_t TieredCache::GetMaxPrefetchBytes() const {
 // A full cache keeps a tenth for decoded frames, and a frame can hold pages that nobody requested.
 uint64_t TieredCache::GetDecodeWindowBytes() const {
   return std::max((options_.memory_bytes - memory_.GetUsedBytes()) / 3, options_.memory_bytes / 64);
+}
+
+uint64_t TieredCache::GetPinnedDecodeWindowBytes() const {
+  const uint64_t capacity_bytes = options_.memory_bytes / kDecodeMemoryDivisor;
+  // The margin is for the extents that workers are decoding, which reserve their bytes afterwards.
+  const bool has_free_bytes = decode_memory_.GetAvailableBytes(false) > capacity_bytes / 32;
+  return std::max(GetDecodeWindowBytes(), has_free_bytes ? capacity_bytes : 0);
 }
 
 void TieredCache::InsertOnDisk(const CacheKey& key, Bytes value) {

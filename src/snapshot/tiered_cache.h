@@ -35,6 +35,8 @@ class TieredCache {
   ReservationQueue& GetReplyMemory() { return reply_memory_; }
   // For the frames of wide rounds, which are pinned in the memory cache until they are read.
   ReservationQueue& GetFrameMemory() { return frame_memory_; }
+  // For the decoded copies of those frames, which are outside the memory cache until they are read.
+  ReservationQueue& GetDecodeMemory() { return decode_memory_; }
   // For the objects that are being spilled, which must not evict each other from the disk cache.
   ReservationQueue& GetSpillSpace() { return spill_space_; }
   // Returns whether the replies or spills of other databases have a backlog.
@@ -77,6 +79,8 @@ class TieredCache {
 
   // Returns the bytes of pages that may be decoded ahead of a reader.
   uint64_t GetDecodeWindowBytes() const;
+  // As GetDecodeWindowBytes, for pinned frames. It is larger while GetDecodeMemory has free bytes.
+  uint64_t GetPinnedDecodeWindowBytes() const;
   // Counts the workers of every database's FrameStore.
   std::atomic<size_t>& GetWorkerCount() { return worker_count_; }
 
@@ -90,6 +94,7 @@ class TieredCache {
   const std::unique_ptr<DiskCache> disk_;
   ReservationQueue reply_memory_;
   ReservationQueue frame_memory_;
+  ReservationQueue decode_memory_;
   ReservationQueue spill_space_;
   std::atomic<size_t> worker_count_ = 0;
   std::atomic<uint64_t> memory_hit_count_ = 0;
