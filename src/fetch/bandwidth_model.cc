@@ -26,6 +26,10 @@ constexpr Duration kMaxProgressDelay = std::chrono::milliseconds(20);
 constexpr double kNodeRateTolerance = 1.25;
 // A transfer that is further behind than this was already slow before its next report.
 constexpr Duration kMaxDelayBeforeStall = kMaxProgressDelay / 4;
+// Bytes a second, of concurrent transfers. Such a link delivers 64 MiB in about one round.
+constexpr double kMinFastLinkRate = 400e6;
+// A herd can fill a shared link at any time, so only recent transfers show that it is fast.
+constexpr Duration kFastLinkValidity = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -51,6 +55,11 @@ LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_co
   const double excess_seconds = GetExcessSeconds(transfer, byte_count, now) / concurrency;
 
   const double rate = byte_count / ToSeconds(now - transfer.start_time);
+  if (excess_seconds > 0) {
+    fast_link_expiry_time_ = TimePoint::min();
+  } else if (concurrency * std::min(rate, GetConnectionBytesPerSecond()) >= kMinFastLinkRate) {
+    fast_link_expiry_time_ = now + kFastLinkValidity;
+  }
   peak_rate_ = peak_rate_ ? std::clamp(rate, *peak_rate_, *peak_rate_ * kMaxPeakRateGrowth)
                           : std::max(rate, kMinPeakRate);
   const bool is_congested = is_link_full && rate * kRateTolerance < *peak_rate_;

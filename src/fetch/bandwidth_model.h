@@ -34,6 +34,9 @@ class BandwidthModel {
   // transfer counts as one whose time is measurable.
   double ComputeSlowdown(const Transfer& transfer, uint64_t byte_count, TimePoint now) const;
 
+  // Returns whether the link had a high rate in the last few seconds, and no slow transfer since.
+  bool WasLinkRecentlyFast(TimePoint now) const { return now < fast_link_expiry_time_; }
+
   double GetConnectionBytesPerSecond() const { return connection_rate_.bytes_per_second; }
   double GetNodeBytesPerSecond() const { return node_rate_.bytes_per_second; }
 
@@ -60,6 +63,7 @@ class BandwidthModel {
   TimePoint update_time_;
   double connection_seconds_ = 0;  // At `update_time_`.
   double excess_seconds_ = 0;
+  TimePoint fast_link_expiry_time_ = TimePoint::min();
 };
 
 }  // namespace coldpage

@@ -14,6 +14,9 @@ constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
 constexpr Duration kCpuSlowdownWindow = std::chrono::milliseconds(20);
 constexpr double kMaxCpuSlowdown = 8;
 constexpr int kRetryCopyCount = 3;
+// Requests beyond the scan window start about half a round late. The budget's limit protects a
+// link whose state is unknown, so recent transfers can raise it (journal/decode-ahead.md).
+constexpr uint64_t kIdleLinkScanWindowFactor = 2;
 // A wide round would empty the bucket of a throttling store, which all nodes share. Without load,
 // this is the cost of a gap of about 500 KiB.
 constexpr Duration kThrottledRequestSurcharge = std::chrono::milliseconds(2);
@@ -375,8 +378,11 @@ void FetchDispatcher::AddActiveBytes(const Fetch& fetch, uint64_t byte_count) {
   priority_class.active_bytes += byte_count;
   if (!fetch.IsScanRead()) return;
   if (priority_class.scan_window.IsEmpty()) {
-    priority_class.scan_window.SetLimit(std::min<double>(
-        EstimateBandwidthDelayBytes(), load_monitor_.GetBudget().max_initial_scan_bytes));
+    const bool is_link_idle = load_monitor_.GetState() == LoadState::kIdle &&
+                              bandwidth_model_.WasLinkRecentlyFast(runtime_.GetTime());
+    const uint64_t max_bytes = load_monitor_.GetBudget().max_initial_scan_bytes *
+                               (is_link_idle ? kIdleLinkScanWindowFactor : 1);
+    priority_class.scan_window.SetLimit(std::min<double>(EstimateBandwidthDelayBytes(), max_bytes));
   }
   priority_class.scan_window.AddBytes(byte_count);
 }

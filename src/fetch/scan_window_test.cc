@@ -91,6 +91,27 @@ TEST_P(ScanWindowTest, DoesNotDelaySmallObjectsBehindALargeOne) {
   EXPECT_EQ(scan_scheduler_.GetStats().in_flight_count, 2);
 }
 
+TEST_P(ScanWindowTest, StartsWiderOnlyOnARecentlyFastLink) {
+  const auto count_first_requests = [&] {
+    for (int index = 0; index < 48; ++index) {
+      scan_scheduler_.Submit({.range = ByteRange{0, kMiB}}, {.context = {GetParam()}},
+                             [](const Result<StoreResponse>& result) { EXPECT_OK(result); });
+    }
+    return scan_scheduler_.GetStats().in_flight_count;
+  };
+  store_->SetBandwidth({90e6, 1250e6});
+  EXPECT_EQ(count_first_requests(), 32);
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(count_first_requests(), 48);
+  runtime_.SleepFor(5s);
+  EXPECT_EQ(count_first_requests(), 32);
+  runtime_.SleepFor(1s);
+  store_->SetBandwidth({90e6, 10e6});
+  ASSERT_OK(scan_scheduler_.Execute({.range = ByteRange{0, kMiB}}, {}));
+  EXPECT_LE(count_first_requests(), 32);
+  runtime_.SleepFor(20s);
+}
+
 TEST_P(ScanWindowTest, DoesNotLimitUploads) {
   const auto store = std::make_shared<MemoryStore>(runtime_);
   store->SetDelay(100ms);
