@@ -204,10 +204,9 @@ void FrameStore::RecordFirstRead(FrameExtent& extent, size_t read_count) {
 
 void FrameStore::SetDecodePosition(uint64_t read_position) {
   const TieredCache& cache = *access_->cache;
-  const bool has_pinned_frames =
-      std::ranges::any_of(pinning_rounds_, [](const std::shared_ptr<FrameRound>& round) {
-        return round->frame_memory != nullptr;
-      });
+  const bool has_pinned_frames = std::ranges::any_of(
+      pinning_rounds_,
+      [](const std::shared_ptr<FrameRound>& round) { return round->frame_memory != nullptr; });
   decode_queue_.SetWindow(read_position, has_pinned_frames ? cache.GetPinnedDecodeWindowBytes()
                                                            : cache.GetDecodeWindowBytes());
 }

@@ -12,8 +12,9 @@ constexpr size_t kMaxInlineFrameCount = 32;
 // A larger round is a scan, which must not evict what other tenants use, in memory or on disk.
 constexpr uint64_t kMaxDataRoundBytes = 4 * kMiB;
 constexpr uint64_t kSpillRangeBytes = 32 * kHydrationBlockBytes;
-// SQLite reads most frames of a round after its last reply, since it needs them in order.
-constexpr Duration kFrameReadTime = std::chrono::microseconds(4);
+// SQLite reads most frames of a round after its last reply, since it needs them in order. A
+// frame of wide rows takes about 4 microseconds, and one of narrow rows 10.
+constexpr Duration kFrameReadTime = std::chrono::microseconds(8);
 // The buffers of a transfer and of its connection.
 constexpr uint64_t kTransferOverheadBytes = 64 * kKiB;
 

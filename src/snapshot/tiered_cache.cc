@@ -8,7 +8,7 @@ namespace {
 // The throughput of a scan must not depend on a small cache size.
 constexpr uint64_t kMinReplyMemoryBytes = 32 * kMiB;
 constexpr uint64_t kMinDiskIndexBytes = 16 * kMiB;  // For the blocks of 4 GiB.
-constexpr uint64_t kDecodeMemoryDivisor = 8;  // Of CacheOptions::memory_bytes.
+constexpr uint64_t kDecodeMemoryDivisor = 8;        // Of CacheOptions::memory_bytes.
 
 }  // namespace
 
