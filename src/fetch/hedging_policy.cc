@@ -142,8 +142,11 @@ double HedgingPolicy::GetCopyPriceMs(FetchSize size, const CostModel& cost_model
   }
   // The request budget limits the store's fees, to which a herd adds little.
   const double excess_count = budget.saves_bytes ? 0 : GetExcessRequestCount();
-  return budget.duplicate_price_fraction * ToMilliseconds(cost_model.GetPrice(size)) *
-         std::exp2(excess_count / kExcessRequestsPerPriceDoubling);
+  // The fees do not depend on bytes, so a few large ranges keep their copies.
+  const double surcharge_ms = ToMilliseconds(cost_model.GetPrice({size.request_count, 0})) *
+                              (std::exp2(excess_count / kExcessRequestsPerPriceDoubling) - 1);
+  return budget.duplicate_price_fraction *
+         (ToMilliseconds(cost_model.GetPrice(size)) + surcharge_ms);
 }
 
 // Duplicates are drained, so they delay the last replies unless the link has idle time between

@@ -186,6 +186,19 @@ TEST(HedgingPolicyTest, FirstRoundOfAWideQueryDoesNotRaiseThePriceOfItsSecond) {
             3);
 }
 
+TEST(HedgingPolicyTest, ExceededRequestBudgetRaisesOnlyThePriceOfRequests) {
+  LatencyModel latency_model;
+  for (int index = 0; index < 128; ++index) latency_model.AddSample(40ms + index * 41 % 111 * 1ms);
+  HedgingPolicy policy(latency_model, {});
+  policy.RecordQuery();
+  for (int index = 0; index < 800; ++index) policy.RecordRequest(true, /*is_duplicate=*/true);
+  RoundDescription round{.request_count = 8, .byte_count = 8 * kMiB, .elapsed_time = 120ms};
+  EXPECT_GE(policy.ChooseCopyCount(round, CostModel(), kIdleBudget), 2);
+  round.request_count = 90;
+  round.byte_count = kMiB;
+  EXPECT_EQ(policy.ChooseCopyCount(round, CostModel(), kIdleBudget), 1);
+}
+
 int ChooseIdleCopyCount(const RoundDescription& round) {
   LatencyModel latency_model;
   for (int index = 0; index < 128; ++index) latency_model.AddSample(40ms + index * 41 % 111 * 1ms);
