@@ -20,6 +20,7 @@ describes the present.
 - [cold-path-cpu.md](cold-path-cpu.md): CPU of a cold wake
 - [steady-tail.md](steady-tail.md): The tail of wakes on a node without load
 - [wide-reads.md](wide-reads.md): Statements that read thousands of pages
+- [decode-ahead.md](decode-ahead.md): The time after a wide round
 
 ## Prefetch
 
