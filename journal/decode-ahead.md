@@ -54,6 +54,7 @@ The last three changes were not measured alone. The builds with changes also hav
 | `shop` at 200 MB with a new seed, 400 wakes: p99; requests; node CPU | 339; 102; 110 | 310; 102; 105 |
 | Median CRM page at 30 and 300 MB | 333, 637 | 401, 538 |
 | Steady wakes of up to 200 MB, run simultaneously: p99; requests of queries; node CPU | 214; 14.5; 36.5 | 219; 14.6; 37.4 |
+| Herds of up to 200 MB, likewise: p99; all requests; node CPU | 272; 18.5; 23.3 | 266; 19.8; 23.0 |
 
 ## Failures and remaining time
 
