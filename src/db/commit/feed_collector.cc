@@ -20,8 +20,8 @@ constexpr int kMaxSettlementAttemptCount = 3;
 constexpr Duration kMaxRecoveryDuration = std::chrono::milliseconds(1500);
 constexpr size_t kRecoveryConcurrency = 2 * kFeedRequestConcurrency;
 // A backlog of records must not empty the bucket of a store that limits requests. At the lowest
-// rate of Priority::kDeferrable, a retry behind this many reads is still within its timeout.
-constexpr size_t kDeferrableReadConcurrency = 16;
+// rate of Priority::kDeferrable, a retry behind this many requests is still within its timeout.
+constexpr size_t kDeferrableRequestConcurrency = 16;
 constexpr uint32_t kMaxNeglectedRecordCount = 128;
 constexpr Duration kNeglectedRecordAge = std::chrono::minutes(1);
 constexpr Duration kNeglectCheckTimeout = std::chrono::seconds(1);
@@ -62,13 +62,28 @@ Status WriteFeedHead(FetchScheduler& scheduler, StoredFeedHead& stored) {
   return {};
 }
 
-Status DeleteFeedObjects(FetchScheduler& scheduler, const std::vector<std::string>& keys) {
-  return RunInParallel(
-      scheduler.GetRuntime(), keys.size(), kFeedRequestConcurrency / 4, [&](size_t index) {
-        return scheduler
-            .Execute({.method = StoreMethod::kDelete, .key = keys[index]}, MakeFeedFetchOptions())
-            .status();
-      });
+FetchOptions MakeCollectionFetchOptions(bool is_deferrable) {
+  FetchOptions options = MakeFeedFetchOptions();
+  if (is_deferrable) options.context.priority = Priority::kDeferrable;
+  return options;
+}
+
+Status CheckForShutdown(const EngineContext& engine, bool is_deferrable) {
+  if (!is_deferrable || !engine.shutdown.IsSet()) return {};
+  return {StatusCode::kCancelled, "the engine is shutting down"};
+}
+
+Status DeleteFeedObjects(EngineContext& engine, const std::vector<std::string>& keys,
+                         bool is_deferrable = false) {
+  const size_t concurrency =
+      is_deferrable ? kDeferrableRequestConcurrency : kFeedRequestConcurrency / 4;
+  return RunInParallel(engine.runtime, keys.size(), concurrency, [&](size_t index) -> Status {
+    RETURN_IF_ERROR(CheckForShutdown(engine, is_deferrable));
+    return engine.scheduler
+        .Execute({.method = StoreMethod::kDelete, .key = keys[index]},
+                 MakeCollectionFetchOptions(is_deferrable))
+        .status();
+  });
 }
 
 // Stores the full segments at the start of the stored tail, and removes them from `head`.
@@ -117,13 +132,11 @@ Status AppendRecords(EngineContext& engine, StoredFeedHead& stored,
   }
   if (new_keys.empty() && stored.is_stored) return {};
   std::vector<Result<FeedRecord>> bodies(new_keys.size(), FeedRecord());
-  FetchOptions options = MakeFeedFetchOptions();
-  if (is_deferrable) options.context.priority = Priority::kDeferrable;
-  const size_t concurrency = is_deferrable ? kDeferrableReadConcurrency : kFeedRequestConcurrency;
+  const FetchOptions options = MakeCollectionFetchOptions(is_deferrable);
+  const size_t concurrency =
+      is_deferrable ? kDeferrableRequestConcurrency : kFeedRequestConcurrency;
   RETURN_IF_ERROR(RunInParallel(engine.runtime, new_keys.size(), concurrency, [&](size_t index) {
-    if (is_deferrable && engine.shutdown.IsSet()) {
-      return Status(StatusCode::kCancelled, "the engine is shutting down");
-    }
+    if (Status status = CheckForShutdown(engine, is_deferrable); !status.ok()) return status;
     bodies[index] =
         ReadFeedObject(engine.scheduler, new_keys[index], DecodeFeedRecord, nullptr, options);
     const Status& status = bodies[index].status();
@@ -254,11 +267,11 @@ Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored,
     (is_final ? final_keys : unneeded_keys).push_back(record.text);
   }
   // In the other order, the next collector would recover the names that a final record has closed.
-  RETURN_IF_ERROR(DeleteFeedObjects(engine.scheduler, unneeded_keys));
-  RETURN_IF_ERROR(DeleteFeedObjects(engine.scheduler, final_keys));
+  RETURN_IF_ERROR(DeleteFeedObjects(engine, unneeded_keys, is_deferrable));
+  RETURN_IF_ERROR(DeleteFeedObjects(engine, final_keys, is_deferrable));
   if (due_keys.empty() || !should_recover) return !due_keys.empty();
   RETURN_IF_ERROR(RecoverRecords(engine, stored, due_keys));
-  RETURN_IF_ERROR(DeleteFeedObjects(engine.scheduler, due_keys));
+  RETURN_IF_ERROR(DeleteFeedObjects(engine, due_keys));
   return true;
 }
 
@@ -311,7 +324,7 @@ Status ExpireFeedEntries(EngineContext& engine) {
               keys.push_back(object.key);
             }
           }
-          RETURN_IF_ERROR(DeleteFeedObjects(engine.scheduler, keys));
+          RETURN_IF_ERROR(DeleteFeedObjects(engine, keys));
           return has_retained_key ? Status(StatusCode::kCancelled, "no more expired segments")
                                   : Status();
         });

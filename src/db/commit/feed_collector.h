@@ -45,8 +45,9 @@ Result<FeedSegment> ReadFeedSegment(FetchScheduler& scheduler, uint64_t feed_id,
                                     uint64_t start_position);
 
 // Returns a stored head. Unless other collectors kept replacing it, it has the changes of every
-// record that was stored before `stored` was read. With `is_deferrable`, its reads of records leave
-// the store's request limit to queries, and a shutdown ends them with kCancelled.
+// record that was stored before `stored` was read. With `is_deferrable`, its reads and deletions of
+// records leave the store's request limit and full CPUs to queries, and a shutdown ends them with
+// kCancelled.
 Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored,
                                      bool is_deferrable = false);
 // Collects, and deletes the entries that are older than the restore window and than 7 days.

@@ -263,6 +263,24 @@ TEST_F(FleetFeedTest, DeferrableCollectionStaysBelowTheRequestLimitOfTheStore) {
   EXPECT_EQ(ReadEntries().size(), kRecordCount);
 }
 
+TEST_F(FleetFeedTest, DeferrableCollectionSendsFewRequestsWhileTheCpusAreFull) {
+  constexpr size_t kRecordCount = 200;
+  for (size_t index = 0; index < kRecordCount; ++index) StoreChanges(fmt::format("{}-", index), 1);
+  LoadMonitor& load_monitor = tool_->engine->GetScheduler().GetLoadMonitor();
+  std::vector<TimePoint> deletion_times;
+  tool_->store->SetDelay(100ms);
+  tool_->store->SetFaultHook([&](const StoreRequest& request) {
+    load_monitor.ReportLoad(LoadState::kSaturated, Bottleneck::kCpu);
+    if (request.method == StoreMethod::kDelete) deletion_times.push_back(runtime_.GetTime());
+    return StoreFault();
+  });
+  EXPECT_OK(MaintainChangeFeed(tool_->engine->GetContext(), /*is_deferrable=*/true));
+  tool_->store->SetFaultHook(nullptr);
+  ASSERT_GE(deletion_times.size(), kRecordCount);
+  EXPECT_LT(deletion_times.size() / ToSeconds(deletion_times.back() - deletion_times.front()), 100);
+  EXPECT_EQ(ReadEntries().size(), kRecordCount);
+}
+
 TEST_F(FleetFeedTest, SlowCollectionRecoversNoRecordThatWasCurrentWhenListed) {
   ASSERT_OK(StartNode("a").Increment());
   for (size_t index = 0; index < 1600; ++index) StoreChanges(fmt::format("{}-", index), 1);
