@@ -346,3 +346,60 @@ had 22%, OpenSSL 20% and `send` 17%. It now sends a slice of 64 KiB in one call,
 | The same up to 140 ms, with older wakes first and one wait for a round | 629, 637, 614 | 14.3 to 14.6 |
 
 No order of the work comes near 450 ms. The wakes and the rig together need more CPU time than that leaves.
+
+## Against 0.3.0, profile beside profile
+
+Simultaneous profiles at 130 wakes a second had 10,315 samples for 0.3.0 and 10,060 for 0.4.0 in 7 s, but the whole runs took 5.75 and 6.13 ms a wake. No function in the profiles explains
+that; the rule that continues saturation was not measured alone. The difference is in requests, 5.2 against 7.5 for the same bytes.
+
+| Further requests for each wake | Cause |
+|---|---|
+| About 1.9 | Parts in round 1, and duplicates for late queries. With more requests, round 1 is also late more often |
+| 0.3 to about 1 | The collection of the change feed, every 20 s. The benchmark's forks leave it thousands of records. It deleted them 32 at a time, with the priority of a large read |
+
+On this virtual machine, one build took 4.1 to 5.3 ms a wake as the load on other CPUs changed. Only simultaneous pairs can be compared.
+
+| Change | Its own gain |
+|---|---|
+| `MADV_POPULATE_WRITE` for each 256 KiB of a reply from 64 KiB | Page faults and `madvise` fell from 6.5% to 4.9% of the profile, with the next row. One pair alone: 5.05 against 5.17 ms |
+| No more arenas than CPUs | 5.14 against 5.31 ms, 28% fewer page faults, and 35 MB less. Part of that is the reuse of the warm-up's memory |
+| [Matches of 5 bytes](frame-size.md#minimum-match) | Decompression fell from 12.9% to 11.0% |
+| Latency samples are merged, not sorted | 0.39% to 0.06% |
+| The copy count's integral multiplies instead of calling `pow` | Not measured alone. `pow` had 2.4% of a profile that included an unsaturated node |
+| No duplicates for late queries while over 8% of the last rounds start after 1.15 times the 95th percentile | On an overloaded core, p50 292 and 357 ms against 367 and 456, with 175 and 84 refusals against 188 and 187 |
+| The periodic collection deletes with the priority of its reads | Under 100 deletions a second on full CPUs in virtual time, instead of about 320. No benchmark has shown its effect |
+
+All but the last ran on an idle AMD EPYC machine with 32 CPUs, with seed 9173, three runs each. The lanes of a run were simultaneous, but for `full-herd`, which alternated. Herds followed 2 s of idle time.
+
+| Scenario | Build | p99 ms | Failed | Requests | CPU ms |
+|---|---|---|---|---|---|
+| `one-core-130` | Before | 301, 302, 302 | 0 | 8.7, 8.3, 7.5 | 5.1, 5.1, 5.2 |
+| | After | 309, 310, 302 | 0 | 8.8, 7.6, 8.7 | 5.1, 5.1, 5.3 |
+| `one-core-200` | 0.3.0 | 449, 388 | 0 | 5.3 | 4.2 |
+| | Before | 1,022, 782, 562 | 32, 17, 0 | 8.0, 8.0, 7.5 | 4.5, 4.6, 4.5 |
+| | After | 967, 486, 1,084 | 28, 0, 28 | 7.9, 7.5, 8.0 | 4.5, 4.4, 4.5 |
+| `steady` | Before | 221, 220, 223 | 0 | 33.3, 32.5, 33.3 | 33.5, 33.1, 37.6 |
+| | After | 224, 219, 215 | 0 | 32.6, 31.9, 31.6 | 32.3, 34.3, 36.7 |
+| `herd` | Before | 269, 266, 261 | 0 | 17.5, 18.1, 16.6 | 19.8, 18.5, 19.7 |
+| | After | 268, 274, 269 | 0 | 17.2, 17.4, 17.2 | 18.2, 18.2, 19.5 |
+| `full-herd` | Before | 652, 659, 604 | 0 | 8.9, 8.8, 8.8 | 10.9, 11.3, 10.4 |
+| | After | 595, 604, 601 | 0 | 8.7, 8.5, 8.6 | 10.4, 10.3, 10.8 |
+
+The other four runs of 0.3.0 exceeded a timeout of 200 s; its forks each start a process. So one core gained nothing measurable on that machine, and is still worse than 0.3.0 at 200
+wakes a second. On a loaded Intel machine, two pairs at that rate had p50 283 and 270 ms against 451 and 419, 64 and 50 refusals against 220 and 144, and 4.7 to 4.8 ms against 4.9.
+
+The four runs with refusals are exactly those with 7.9 or 8.0 requests. That suggests the feed's deletions, and led to the last change, but no log confirms it.
+A second comparison, with seed 6421 and four lanes on the idle machine, could not test it: no run had those requests. None of its 24 runs failed a request.
+
+| Build | p99 ms at 200 wakes a second, nine runs | CPU ms | p99 ms at 130 | CPU ms |
+|---|---|---|---|---|
+| All but the last change | 331 to 694, median 437 | 3.9 to 4.5 | 306, 313, 303 | 4.5 to 4.9 |
+| All changes | 377 to 454, median 428 | 3.9 to 4.1 | 302, 304, 299 | 4.4 to 4.7 |
+
+| Not kept | Result, one pair each |
+|---|---|
+| Transparent huge pages | 3.85 against 4.09 ms. The earlier stalls and the risk to the memory limit remain |
+| Thread caches of 128 slots, up to 128 KiB | 5.08 against 5.16 ms, for 35 MB |
+| No decay of free pages | 4.80 against 4.85 ms |
+| No decoding ahead | 5.14 against 5.01 ms. Of 40,100 decoded frames, 40,000 are read, so there is no waste |
+| A sixth of the price of handshakes | 587 kB and 8.5 requests instead of 801 and 7.2, for the same CPU time |

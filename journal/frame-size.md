@@ -80,3 +80,16 @@ at most 0.002, and one of 6 made them larger.
   another tenant made table frames larger.
 - File order in place of key order costs only 4 to 6% in size, but a query on 30 MB then touches 35
   frames of 16 KiB in place of 24 (study figure).
+
+## Minimum match
+
+Decompression is 13% of a busy core's cold wakes and 21% of a herd with scans, and most of it executes matches. Level 4 takes matches from 4 bytes.
+Cells are the stored ratio and the µs to decode one frame, for 8 KiB in file order. The variants alternated on a loaded Intel machine.
+
+| Minimum match | Reference | `suite-uuid` | `shop` | `chat` |
+|---|---|---|---|---|
+| 4 | 0.418, 21.3 | 0.427, 16.1 | 0.421, 20.9 | 0.379, 19.2 |
+| **5** | 0.416, 18.7 | 0.430, 14.9 | 0.423, 19.0 | 0.378, 17.6 |
+| 6 | 0.423, 18.6 | 0.436, 14.2 | 0.432, 18.7 | 0.384, 16.8 |
+
+The benchmark's five reference templates took 254.0 MB in the store instead of 254.2. The format is unchanged. zstd 1.5.7 decoded no faster than 1.5.4.
