@@ -367,7 +367,7 @@ On this virtual machine, one build took 4.1 to 5.3 ms a wake as the load on othe
 | Latency samples are merged, not sorted | 0.39% to 0.06% |
 | The copy count's integral multiplies instead of calling `pow` | Not measured alone. `pow` had 2.4% of a profile that included an unsaturated node |
 | No duplicates for late queries while over 8% of the last rounds start after 1.15 times the 95th percentile | On an overloaded core, p50 292 and 357 ms against 367 and 456, with 175 and 84 refusals against 188 and 187 |
-| The periodic collection deletes with the priority of its reads | Under 100 deletions a second on full CPUs in virtual time, instead of about 320. No benchmark has shown its effect |
+| The periodic collection deletes with the priority of its reads | Under 100 deletions a second on full CPUs in virtual time, instead of 333. No benchmark has shown its effect |
 
 All but the last ran on an idle AMD EPYC machine with 32 CPUs, with seed 9173, three runs each. The lanes of a run were simultaneous, but for `full-herd`, which alternated. Herds followed 2 s of idle time.
 
