@@ -6,6 +6,7 @@ import pytest
 
 from support.deployment import Deployment
 from support.javascript import needs_npm_packages
+from support.processes import repeat_for
 from support.rig import BACKUP_URL
 
 PUSH_SOURCE = """
@@ -26,6 +27,12 @@ import { connect } from "@tursodatabase/sync";
 const database = await connect({ path: process.argv[3], url: process.argv[2] });
 await database.push();
 await database.pull();
+process.exit(0);
+"""
+SYNC_SOURCE = """
+import { createClient } from "@libsql/client";
+
+await createClient({ url: `file:${process.argv[3]}`, syncUrl: process.argv[2] }).sync();
 process.exit(0);
 """
 USERS_SCHEMA = "CREATE TABLE users(id INTEGER PRIMARY KEY, email UNIQUE)"
@@ -103,3 +110,24 @@ def test_turso_push_repeats_trigger(deployment: Deployment) -> None:
         CREATE TRIGGER log_user AFTER INSERT ON users
           BEGIN INSERT INTO log(email) VALUES (new.email); END""", "SELECT 1")
     assert deployment.nodes[0].run_sql("acme", "SELECT email FROM log") == [("a",), ("b",)]
+
+
+@needs_npm_packages
+@pytest.mark.parametrize("uses_owner", [True, False], ids=["owner", "other_node"])
+def test_libsql_sync_ends_during_writes(deployment: Deployment, uses_owner: bool) -> None:
+    owner, other_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE files(data); INSERT INTO files VALUES (0)")
+    deployment.rig.add_fault("delay", delay_ms=100)
+    deployment.link_npm_packages()
+    path = deployment.write_files(".", {"client.mjs": SYNC_SOURCE}) / "client.mjs"
+    update_sql = "UPDATE files SET data = randomblob(300000)"
+    owner.run_sql(name, update_sql)
+    process = deployment.start_process([
+        "node", path, f"{(owner if uses_owner else other_node).url}/db/{name}/",
+        deployment.work_directory / "replica.db"])
+    for _ in repeat_for(60 if uses_owner else 4):
+        if process.poll() is not None:
+            break
+        owner.run_sql(name, update_sql)
+    assert process.poll() == 0

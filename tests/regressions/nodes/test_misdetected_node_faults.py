@@ -59,3 +59,17 @@ def test_slow_store_path_is_not_detected(deployment: Deployment, fault: str) -> 
         return slow_node.read_metric("coldpage_is_slow") == 1
 
     assert poll_until(is_slow_after_write, 60 if fault == "pauses" else 10)
+
+
+@pytest.mark.parametrize("pauses_owner", [False, True], ids=["running", "paused"])
+def test_read_beside_suspected_owner_refuses_write(deployment: Deployment,
+                                                   pauses_owner: bool) -> None:
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_items_database(name)
+    stream = entry_node.open_stream(name)
+    if pauses_owner:
+        owner.pause()
+    stream.run_sql("BEGIN", "SELECT * FROM items")
+    owner.resume()
+    assert stream.run_each("UPDATE items SET name = 'second'", "COMMIT") is None
