@@ -208,11 +208,18 @@ Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& datab
                      "--purge` erases it",
                      database_name);
   }
+  // A purge's error can say that cleanup finishes it, but only this function destroys keys.
+  const auto purge_database = [&]() -> Result<PurgeReport> {
+    Result<PurgeReport> report = PurgeDatabase(engine, database_name, true);
+    if (report.ok()) return report;
+    return report.status().AddContext(
+        "the keys are not destroyed until this command succeeds, because its purge has failed");
+  };
   // The name's tombstone needs a key that has encrypted no data, so the first purge precedes it.
   // The second fences every writer that does not have it.
-  ASSIGN_OR_RETURN(const PurgeReport first_report, PurgeDatabase(engine, database_name, true));
+  ASSIGN_OR_RETURN(const PurgeReport first_report, purge_database());
   ASSIGN_OR_RETURN(const KeyRing ring, AddKeyToRing(keys, database_name, false));
-  ASSIGN_OR_RETURN(PurgeReport report, PurgeDatabase(engine, database_name, true));
+  ASSIGN_OR_RETURN(PurgeReport report, purge_database());
   report.deleted_object_count += first_report.deleted_object_count;
   report.deleted_bytes += first_report.deleted_bytes;
   RETURN_IF_ERROR(keys.UpdateRing(database_name, [&](KeyRing& current_ring) {

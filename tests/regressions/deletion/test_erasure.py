@@ -11,6 +11,7 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
+from support.encryption import MASTER_KEY
 from support.node_limits import run_concurrently
 from support.processes import poll_until, wait_until
 from support.programs import Programs
@@ -250,3 +251,13 @@ def test_gc_window_erases_other_databases(deployment: Deployment, command: str) 
     time.sleep(1.2)  # Modification times have whole seconds.
     deployment.run_command(command, "acme", "--restore-window", "0s", "--reader-grace-period", "0s")
     deployment.run_command("undelete", "deleted")
+
+
+def test_interrupted_key_destruction_reports_remaining_keys(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+    deployment.import_database("acme", "CREATE TABLE files AS SELECT randomblob(1e6) AS data")
+    arguments = ["key", "destroy", "acme", "--force"]
+    with deployment.rig.inject_fault("error", method="DELETE", status=403):
+        assert "keys are not destroyed" in deployment.run_command(*arguments, exit_code=6).stderr
+    deployment.run_command("create", "acme")
+    assert "keys are not destroyed" in deployment.run_command(*arguments, exit_code=1).stderr
