@@ -114,6 +114,10 @@ A node that had created those names in 7 s, on a store without latency, left so 
 **A creation with an outdated format.** A program without a lease read the format only every 5 minutes, so it could create a database that a finalization had neither
 fenced nor reported. In a store that is not finalized, a creation now reads the format before and after its write. That costs it two round trips.
 
+**Many commands at once.** Every command that exited while more than 128 records were overdue collected all of them. With 342 records, 16 concurrent forks sent
+4,395 feed requests, against 48 before the records were overdue. A command now first replaces `changes/claim`, if that is a minute old, and only the winner collects: 615 requests. Readers and nodes
+ignore the claim, so the lag does not depend on it. A random choice of collector would need the number of commands, which none of them knows.
+
 ## Calculated cost
 
 A node's commit takes no further round trip. The node stores its [record](../src/db/README.md#the-fleets-feed) during the wake's first round, so only a write

@@ -1,6 +1,7 @@
 #include "db/commit/feed_collector.h"
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <set>
 
@@ -25,6 +26,8 @@ constexpr size_t kDeferrableRequestConcurrency = 16;
 constexpr uint32_t kMaxNeglectedRecordCount = 128;
 constexpr Duration kNeglectedRecordAge = std::chrono::minutes(1);
 constexpr Duration kNeglectCheckTimeout = std::chrono::seconds(1);
+constexpr std::string_view kCollectionClaimKey = "changes/claim";
+constexpr Duration kCollectionClaimLifetime = std::chrono::minutes(1);
 
 uint64_t GetFeedRetention(const EngineContext& engine) {
   return ToWholeMilliseconds(
@@ -333,6 +336,24 @@ Status ExpireFeedEntries(EngineContext& engine) {
   return {};
 }
 
+// Returns true for at most one caller in kCollectionClaimLifetime. The claim only saves requests,
+// so one that is damaged or dated in the future counts as expired.
+Result<bool> TryClaimCollection(EngineContext& engine) {
+  const ConditionalObject claim(engine.scheduler, std::string(kCollectionClaimKey),
+                                MakeFeedFetchOptions());
+  ASSIGN_OR_RETURN(const StoreResponse stored, claim.ReadObject());
+  const std::string_view text = stored.body.view();
+  uint64_t claim_time = 0;
+  std::from_chars(text.data(), text.data() + text.size(), claim_time);
+  const uint64_t now = engine.GetUnixMilliseconds();
+  const uint64_t time_difference = std::max(now, claim_time) - std::min(now, claim_time);
+  if (time_difference < ToWholeMilliseconds(kCollectionClaimLifetime)) return false;
+  const Status status = claim.WriteObject(stored.etag, Bytes(std::to_string(now))).status();
+  if (status.code() == StatusCode::kPreconditionFailed) return false;
+  RETURN_IF_ERROR(status);
+  return true;
+}
+
 }  // namespace
 
 Result<StoredFeedHead> ReadFeedHead(EngineContext& engine) {
@@ -432,7 +453,10 @@ Status MaintainNeglectedFeed(EngineContext& engine) {
                             std::ranges::any_of(page.objects, [&](const ListedObject& object) {
                               return object.last_modified < min_time;
                             });
-  return is_neglected ? MaintainChangeFeed(engine) : Status();
+  if (!is_neglected) return {};
+  // Every program that exits before the records are deleted finds the same backlog.
+  ASSIGN_OR_RETURN(const bool has_claim, TryClaimCollection(engine));
+  return has_claim ? MaintainChangeFeed(engine) : Status();
 }
 
 Status StartChangeFeed(EngineContext& engine) {

@@ -53,6 +53,7 @@ Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead store
 // Collects, and deletes the entries that are older than the restore window and than 7 days.
 Status MaintainChangeFeed(EngineContext& engine, bool is_deferrable = false);
 // The same for a store without nodes or readers. Sends one request unless many records are overdue.
+// Of the processes that then call it, one a minute collects.
 Status MaintainNeglectedFeed(EngineContext& engine);
 // Call it once only builds that store records can write. Has no effect on a started feed.
 Status StartChangeFeed(EngineContext& engine);

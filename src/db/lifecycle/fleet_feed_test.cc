@@ -402,5 +402,55 @@ TEST_F(FleetFeedTest, ProgramsCollectTheRecordsOfAStoreWithoutNodesOrReaders) {
   EXPECT_EQ(ReadEntries().size(), 201);
 }
 
+TEST_F(FleetFeedTest, OneOfManyConcurrentProgramsCollectsTheOverdueRecords) {
+  constexpr size_t kRecordCount = 200;
+  for (int round_index = 0; round_index < 2; ++round_index) {
+    for (size_t index = 0; index < kRecordCount; ++index) StoreChanges(std::to_string(index), 1);
+    runtime_.SleepFor(65s);
+    std::vector<TestProcess*> programs;
+    std::vector<Future<Status>> results;
+    for (int index = 0; index < 8; ++index) {
+      Engine* const engine = programs.emplace_back(&StartProcess())->engine.get();
+      results.push_back(StartTask([this, engine, index]() -> Status {
+        RETURN_IF_ERROR(engine->GetContext().probe.WaitForResult());
+        runtime_.SleepFor(index / 2 * kStoreDelay);
+        return MaintainNeglectedFeed(engine->GetContext());
+      }));
+    }
+    size_t read_count = 0;
+    for (size_t index = 0; index < programs.size(); ++index) {
+      EXPECT_OK(results[index].WaitForValue());
+      read_count += programs[index]->CountRequests(StoreMethod::kGet, kFeedRecordPrefix);
+    }
+    EXPECT_EQ(read_count, kRecordCount);
+    EXPECT_EQ(CountRecords(), 0);
+    EXPECT_EQ(ReadEntries().size(), kRecordCount);
+  }
+}
+
+TEST_F(FleetFeedTest, ClaimOfAFailedCollectionExpiresAndDelaysNoReader) {
+  const auto store_overdue_records = [this] {
+    for (int index = 0; index < 200; ++index) StoreChanges(std::to_string(index), 1);
+    runtime_.SleepFor(65s);
+  };
+  TestProcess& failing_program = StartProcess();
+  ASSERT_OK(failing_program.engine->GetContext().probe.WaitForResult());
+  failing_program.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key == kFeedHeadKey ? StoreFault::Fail(StatusCode::kPermissionDenied)
+                                       : StoreFault();
+  });
+  store_overdue_records();
+  EXPECT_FALSE(MaintainNeglectedFeed(failing_program.engine->GetContext()).ok());
+  EXPECT_EQ(ReadEntries().size(), 200);
+
+  store_overdue_records();
+  EXPECT_FALSE(MaintainNeglectedFeed(failing_program.engine->GetContext()).ok());
+  EXPECT_OK(MaintainNeglectedFeed(tool_->engine->GetContext()));
+  EXPECT_EQ(CountRecords(), 200);
+  runtime_.SleepFor(61s);
+  EXPECT_OK(MaintainNeglectedFeed(tool_->engine->GetContext()));
+  EXPECT_EQ(CountRecords(), 0);
+}
+
 }  // namespace
 }  // namespace coldpage
