@@ -27,6 +27,10 @@ The delay first counted toward the 1 s of a [queued transaction](deferred-transa
 now extends both. Not delaying the holder of a permit would shorten the others' waits, but one open transaction would
 then evade the limit.
 
+That extension first had no bound. A transaction that kept reading at 2 requests a second delayed one writer by 10.5 s and
+the next by 12.0 s, although the first one's commit had made its snapshot stale. A permit without a write now expires
+after the 10 s that a writer waits at most. A lower bound would bring back `SQLITE_BUSY` for shorter transactions.
+
 ## Query time
 
 The limit is on CPU time. With elapsed time, a useful limit such as 100 ms would fail every wake and most commits, and

@@ -69,6 +69,7 @@ class TransactionQueue::QueuePermit {
   // The owner's mutex guards these.
   std::optional<std::list<QueuePermit*>::iterator> queue_entry;
   std::optional<TimePoint> expiry_time;  // Set by the grant.
+  Duration total_extension{0};           // Since the grant, or since RenewWriterPermit.
 };
 
 void TransactionQueue::PermitReleaser::operator()(QueuePermit* permit) const {
@@ -131,6 +132,7 @@ bool TransactionQueue::HasQueryWritten(const QueuePermit& permit) {
 void TransactionQueue::RenewWriterPermit(QueuePermit& permit, Duration extra_time) {
   const MutexLock lock(mutex_);
   permit.expiry_time = runtime_.GetTime() + permit_time_ + extra_time;
+  permit.total_extension = {};
   if (permit.query_hash) GetHistory(*permit.query_hash).has_written = true;
   if (!permit.queue_entry) return;
   // The other granted writers wait for this one's writer lock, so they cannot renew their permits.
@@ -143,7 +145,11 @@ void TransactionQueue::RenewWriterPermit(QueuePermit& permit, Duration extra_tim
 void TransactionQueue::ExtendPermit(QueuePermit& permit, Duration delay) {
   const MutexLock lock(mutex_);
   if (!permit.queue_entry || !permit.expiry_time) return;
-  const TimePoint expiry_time = *permit.expiry_time + delay;
+  // A writer that has waited for GetMaxWaitTime commits, and then a reader's permit is useless.
+  const Duration extension =
+      std::min(delay, GetMaxWaitTime() - permit_time_ - permit.total_extension);
+  permit.total_extension += extension;
+  const TimePoint expiry_time = *permit.expiry_time + extension;
   for (QueuePermit* const granted : queues_.at(permit.database_name).permits) {
     if (!granted->expiry_time) break;
     granted->expiry_time = std::max(*granted->expiry_time, expiry_time);

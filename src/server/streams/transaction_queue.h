@@ -38,7 +38,8 @@ class TransactionQueue {
                     PermitPointer& permit, const Task& before_first_query = nullptr);
   void RenewWriterPermit(QueuePermit& permit, Duration extra_time = {});
   // Postpones the expiry of `permit`, if it is granted, and of the permits that it shares the queue
-  // with. Call it before the node delays the permit's stream by `delay`.
+  // with. Call it before the node delays the permit's stream by `delay`. Without a renewal, a
+  // permit still expires within GetMaxWaitTime.
   void ExtendPermit(QueuePermit& permit, Duration delay);
   // Restarts the permit time of the database's granted permits, unless one is exclusive.
   void RenewSharedPermits(const std::string& database_name);
