@@ -158,6 +158,26 @@ Result<KeyRing> AddKeyToRing(KeyStore& keys, const std::string& ring_name, bool 
   });
 }
 
+Result<PurgeReport> ReplaceKeysOfPurgedDatabase(Engine& engine, const std::string& database_name) {
+  EngineContext& context = engine.GetContext();
+  KeyStore& keys = *context.options.keys;
+  ASSIGN_OR_RETURN(const KeyRing ring, AddKeyToRing(keys, database_name, false));
+  // This second purge fences every writer that does not have the new key.
+  ASSIGN_OR_RETURN(PurgeReport report, PurgeDatabase(engine, database_name, true));
+  RETURN_IF_ERROR(keys.UpdateRing(database_name, [&](KeyRing& current_ring) {
+    for (const DataKey& key : ring.keys) {
+      if (key != ring.keys.back()) current_ring.DestroyKey(key.id);
+    }
+    if (current_ring.IsEncrypted() && current_ring.keys.back() == ring.keys.back()) {
+      current_ring.state = KeyRing::State::kComplete;
+    }
+    return Status();
+  }));
+  // The nodes drop their copies of the ring.
+  RETURN_IF_ERROR(context.deletion_log.AppendName(database_name));
+  return report;
+}
+
 }  // namespace
 
 Status RotateDatabaseKey(Engine& engine, const std::string& database_name, bool accepts_plaintext) {
@@ -209,30 +229,18 @@ Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& datab
                      database_name);
   }
   // A purge's error can say that cleanup finishes it, but only this function destroys keys.
-  const auto purge_database = [&]() -> Result<PurgeReport> {
-    Result<PurgeReport> report = PurgeDatabase(engine, database_name, true);
-    if (report.ok()) return report;
-    return report.status().AddContext(
-        "the keys are not destroyed until this command succeeds, because its purge has failed");
-  };
+  constexpr std::string_view kErrorContext =
+      "the keys are not destroyed until this command succeeds";
   // The name's tombstone needs a key that has encrypted no data, so the first purge precedes it.
-  // The second fences every writer that does not have it.
-  ASSIGN_OR_RETURN(const PurgeReport first_report, purge_database());
-  ASSIGN_OR_RETURN(const KeyRing ring, AddKeyToRing(keys, database_name, false));
-  ASSIGN_OR_RETURN(PurgeReport report, purge_database());
-  report.deleted_object_count += first_report.deleted_object_count;
-  report.deleted_bytes += first_report.deleted_bytes;
-  RETURN_IF_ERROR(keys.UpdateRing(database_name, [&](KeyRing& current_ring) {
-    for (const DataKey& key : ring.keys) {
-      if (key != ring.keys.back()) current_ring.DestroyKey(key.id);
-    }
-    if (current_ring.IsEncrypted() && current_ring.keys.back() == ring.keys.back()) {
-      current_ring.state = KeyRing::State::kComplete;
-    }
-    return Status();
-  }));
-  // The nodes drop their copies of the ring.
-  RETURN_IF_ERROR(context.deletion_log.AppendName(database_name));
+  const Result<PurgeReport> first_report = PurgeDatabase(engine, database_name, true);
+  if (!first_report.ok()) return first_report.status().AddContext(kErrorContext);
+  Result<PurgeReport> report = ReplaceKeysOfPurgedDatabase(engine, database_name);
+  if (!report.ok()) {
+    return MakeError(StatusCode::kPartiallySaved, "database {:?} is purged, but {}: {}",
+                     database_name, kErrorContext, report.status().message());
+  }
+  report->deleted_object_count += first_report->deleted_object_count;
+  report->deleted_bytes += first_report->deleted_bytes;
   return report;
 }
 
