@@ -25,3 +25,6 @@ With the regression tests, CI took 35 minutes on 32 cores without a compiler cac
 builds compiled each file by itself to detect a missing include. clang-tidy detects that too, so they
 became unity builds. The MinIO tests now follow the ASan tests instead of the longest sequence of
 stages. No check was removed, and as before at most four test stages run at once.
+
+By version 0.4.0, CI took 28 minutes again. Its first phase took 12 minutes, of which the last 5.5 only waited for clang-tidy. The linters now
+continue beside the tests, under the idle scheduling policy, and must end before the load tests.
