@@ -145,6 +145,7 @@ describes the present.
 ## Tests and the build
 
 - [fault-test.md](fault-test.md): The black-box fault test
+- [final-check.md](final-check.md): The independent check of 0.4.0
 - [simulator.md](simulator.md): The deterministic simulator
 - [simulated-replies.md](simulated-replies.md): Pipelines, sequences and forwarding in the simulator
 - [session-test.md](session-test.md): The session test
