@@ -80,9 +80,11 @@ The two runs of a seed shared 8 cores of a machine whose load average was 40 to 
 | 3 | 58170b31 | 22,511; 23,305 | 52; 52 | 11; 12 | No violation. The command failed, because one corruption was reported under another promise than expected. |
 | 5, only overlapping faults, for 200 s | 58170b31 | 25,810; 22,252 | 139; 136 | 14; 19 | Failed: one false report; the exit code of `key destroy`. With that outcome marked unknown, the rest of the record passes. |
 | 7 | 88518160 | 20,348; 24,058 | 58; 52 | 10; 14 | Passed, in 475 s |
+| 4, only overlapping faults, plain with a restore window of 30 s | 88518160 with the fix of 5d566b35 | 11,987; 14,275 | 41; 42 | 11; 6 | Failed: two false reports in the encrypted run. With corrected times, those databases pass. The run was not repeated. |
 
 The false reports were the checker's errors. It did not list the final kill as a fault (24), exceeded the query time limit in its own audit (2), refused
-`IDEMPOTENCY_KEY_FAILED` for a repeated `ROLLBACK` (6), counted one slow request's transactions as five requests (1), and took an undelete's version for a commit's (1).
+`IDEMPOTENCY_KEY_FAILED` for a repeated `ROLLBACK` (6), counted one slow request's transactions as five requests (1), took an undelete's version for a commit's (1), and
+dated a read of the backup at the end of one backup run although it followed the next (2).
 
 To show that the checks can fail, 25 corruptions are applied to each encrypted record, one at a time, such as a lost commit, a job that writes twice, a stale replica and a missing
 feed entry. Each was detected.
