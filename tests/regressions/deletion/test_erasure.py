@@ -271,3 +271,14 @@ def test_failed_key_destruction_reports_its_purge(deployment: Deployment) -> Non
         assert "is purged" in deployment.run_command(*arguments, exit_code=6).stderr
     deployment.run_command("inspect", "acme", exit_code=3)
     deployment.run_command(*arguments)
+
+
+def test_name_gets_new_keys_after_interrupted_key_destruction(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+    deployment.import_database("acme", "CREATE TABLE files AS SELECT randomblob(1e6) AS data")
+    [(ring_key, old_ring)] = [(key, body) for key, body
+                              in deployment.rig.read_objects("keys/").items() if "acme" in key]
+    with deployment.rig.inject_fault("error", method="DELETE", status=403):
+        deployment.try_command("key", "destroy", "acme", "--force")
+    if deployment.try_command("create", "acme").returncode == 0:
+        assert deployment.rig.read_objects("keys/")[ring_key] != old_ring
