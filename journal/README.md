@@ -162,6 +162,7 @@ describes the present.
 - [benchmark-method.md](benchmark-method.md): How the benchmark measures
 - [baseline.md](baseline.md): The baseline commit
 - [mechanisms.md](mechanisms.md): What each mechanism gains, and the runs behind the benchmarks
+- [final-measurements.md](final-measurements.md): Version 0.4.0 beside 0.3.0 and `baseline`
 - [fix-costs.md](fix-costs.md): The cost of the fixes since 68d8f78
 - [scale.md](scale.md): Running at 2 million tenants and 200 nodes
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs `coldpage-bench replay --tls` for each variant in docs/benchmarks.md; prints a table."""
+"""Runs `coldpage-bench replay --tls` for each variant of cold wakes; prints a table."""
 
 import argparse
 import json
