@@ -94,3 +94,20 @@ feed entry. Each was detected.
 Reading owners in another process changes no limit, timing or check of the fault test, and the measured stall excuses nothing. Its truncation still reaches forwarded requests.
 A request that can commit never uses a multiplexed connection. Through those proxies, 24 of 60 replies to writes were truncated, 19 of 72 to plain reads, and 2 of 16 to
 multiplexed reads. A truncation closes the multiplexed connection, so most reads of such a fault use plain ones.
+
+## Runs of the final source
+
+The programs were those of 5509b90a, after the last fix. Four runs of the fault test overlapped on one machine, with 8 CPUs each, and the first two began beside CI.
+
+| Run | Commits | Faults | Violations | Longest stall of the proxies |
+|---|---|---|---|---|
+| Seed 1 | 735,652 | 331 | 0 | 0.19 s |
+| Seed 2, encrypted | 767,656 | 331 | 0 | 0.07 s |
+| Seed 3 | 723,384 | 331 | 0 | 0.05 s |
+| Seed 4, from 0.3.0: upgrade, rollback, upgrade and finalization | 1,000,433 | 345 | 0 | 0.06 s |
+
+The independent check passed with seed 9, plain and encrypted, in 439 s.
+
+The session test (`--statements 1000000 --jobs 16`) exited with 1. A process stops at its first difference, so it ran 837,207 statements in 1,693 sessions, of which five differed.
+Seeds 584, 1279 and 1401 are listed differences of `describe` and of a changed schema. In seeds 458 and 1024, a table with the same rows as a cascading child counted as its copy, so
+a valid rebuild was refused. That is a new known issue. Seeds 458, 1024, 1279 and 1401 also differ on 5fa1bd32, and 584 has since an earlier release. None lost or returned a wrong row.

@@ -87,6 +87,14 @@ def test_parent_and_sibling_are_no_copies(deployment: Deployment) -> None:
     assert deployment.run_sql("acme", "SELECT count(*) FROM won JOIN paid USING (id)") == "1"
 
 
+def test_sibling_without_cascade_is_no_copy(deployment: Deployment) -> None:
+    deployment.create_database("acme", """
+        CREATE TABLE deals(id INTEGER PRIMARY KEY); INSERT INTO deals VALUES (1);
+        CREATE TABLE won(id REFERENCES deals ON DELETE CASCADE); INSERT INTO won VALUES (1);
+        CREATE TABLE paid(id REFERENCES deals); INSERT INTO paid VALUES (1)""")
+    assert REFUSAL_TEXT not in deployment.try_command("sql", "acme", ";".join(REBUILD)).stderr
+
+
 def test_later_request_restores_rows_without_copy(deployment: Deployment) -> None:
     node = deployment.start_node()
     node.create_database("acme", SCHEMA)
