@@ -10,6 +10,7 @@ import socketserver
 import struct
 import subprocess
 import threading
+from contextlib import suppress
 from pathlib import Path
 from typing import Mapping, Sequence
 
@@ -62,10 +63,20 @@ class DnsHandler(socketserver.BaseRequestHandler):
 
 
 class ContainerNode(Node):
-    def send_sigterm(self) -> None:
+    def signal_container(self, signal_number: int) -> None:
         """Signals the container's first process, which is the child of `unshare`."""
         child_id = subprocess.check_output(["pgrep", "--parent", str(self.process.pid)])
-        os.kill(int(child_id), signal.SIGTERM)
+        os.kill(int(child_id), signal_number)
+
+    def send_sigterm(self) -> None:
+        self.signal_container(signal.SIGTERM)
+
+    def kill(self) -> None:
+        # The change of user has cleared the signal that `unshare --kill-child` requests.
+        with suppress(subprocess.CalledProcessError, ProcessLookupError):
+            if self.process.poll() is None:
+                self.signal_container(signal.SIGKILL)
+        super().kill()
 
     def terminate(self) -> int:
         self.send_sigterm()
