@@ -2,8 +2,8 @@
 
 COLDPAGE_BUILD_DIRECTORY selects the binaries (default: build/). COLDPAGE_TEST_STORE selects a store
 URL, below which each test uses a unique prefix; without it the tests start their own stores.
-PREVIOUS_BUILD_DIRECTORY selects the binaries of release 0.3.0 (default: the output of
-scripts/build_previous_release.sh).
+PREVIOUS_BUILD_DIRECTORY selects the binaries of release 0.3.0, and RELEASE_0_4_0_BUILD_DIRECTORY
+those of 0.4.0 (default: the output of scripts/build_previous_release.sh).
 """
 
 import os
@@ -38,7 +38,7 @@ def pytest_configure(config: pytest.Config) -> None:
 
 
 def pytest_itemcollected(item: pytest.Item) -> None:
-    if "previous_release" in getattr(item, "fixturenames", ()):
+    if {"previous_release", "release_0_4_0"} & set(getattr(item, "fixturenames", ())):
         item.add_marker("slow")
 
 
@@ -176,13 +176,23 @@ def deployment(build_directory: Path, tmp_path: Path) -> Iterator[Deployment]:
         yield created_deployment
 
 
-@pytest.fixture
-def previous_release(deployment: Deployment) -> Programs:
-    """The programs of release 0.3.0, on the store of `deployment`."""
-    directory = REPOSITORY_DIRECTORY / os.environ.get("PREVIOUS_BUILD_DIRECTORY",
-                                                      "build-previous/build")
-    released_programs = Programs(directory, {})
+def get_released_programs(deployment: Deployment, build_directory: str) -> Programs:
+    released_programs = Programs(REPOSITORY_DIRECTORY / build_directory, {})
     released_programs.environment = deployment.environment
     if not released_programs.executable.exists():
         pytest.skip("needs scripts/build_previous_release.sh")
     return released_programs
+
+
+@pytest.fixture
+def previous_release(deployment: Deployment) -> Programs:
+    """The programs of release 0.3.0, on the store of `deployment`."""
+    return get_released_programs(
+        deployment, os.environ.get("PREVIOUS_BUILD_DIRECTORY", "build-previous/build"))
+
+
+@pytest.fixture
+def release_0_4_0(deployment: Deployment) -> Programs:
+    """The programs of release 0.4.0, on the store of `deployment`."""
+    return get_released_programs(
+        deployment, os.environ.get("RELEASE_0_4_0_BUILD_DIRECTORY", "build-0.4.0/build"))
