@@ -131,6 +131,7 @@ class FetchScheduler {
   Status ListAll(StoreRequest request, const FetchOptions& options,
                  const std::function<Status(const StoreResponse&)>& visit_page);
 
+  bool CanCopyInStore() const { return store_->GetTraits().can_copy; }
   // See ObjectStore::OpenConnections.
   void OpenConnections(size_t request_count) { store_->OpenConnections(request_count); }
 

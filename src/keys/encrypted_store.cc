@@ -58,7 +58,6 @@ struct EncryptedStore::Read {
   StoreRequest request;
   std::string ring_name;
   StoreCallback callback;
-  bool requires_authentic_bytes = false;  // A copy must not make damage permanent.
   bool expects_ciphertext = true;
   int attempt_count = 0;
 };
@@ -86,21 +85,16 @@ void EncryptedStore::CloseConnections() {
   if (key_store_ != store_) key_store_->CloseConnections();
 }
 
+StoreTraits EncryptedStore::GetTraits() const {
+  StoreTraits traits = store_->GetTraits();
+  traits.can_copy = false;
+  return traits;
+}
+
 StoreRequestId EncryptedStore::Submit(StoreRequest request, StoreCallback callback) {
   const OperationPointer operation = CreateOperation(std::move(callback));
   operation->is_control = request.is_control;
   const auto finish = std::bind_front(&EncryptedStore::FinishOperation, this, operation);
-  const auto read_object = [&](Read read) {
-    const auto cached = rings_->FindRing(read.ring_name);
-    read.expects_ciphertext = !cached || cached->ring.IsEncrypted();
-    // Each copy of a manifest request has its own ring request, so both are hedged alike.
-    if (!cached && read.request.key == GetManifestKey(read.ring_name)) {
-      LoadRing(operation, read.ring_name, [](const KeyRing&) {});
-    } else if (!cached) {
-      WaitForRing(operation, read.ring_name, [](const KeyRing&) {});
-    }
-    StartRead(operation, std::make_shared<Read>(std::move(read)));
-  };
   const std::optional<std::string> ring_name = FindRingName(request.key);
   // The readers of fleet-wide objects do not use their listed sizes.
   const bool is_fleet_listing = request.method == StoreMethod::kList && ring_name == kFleetRingName;
@@ -108,23 +102,23 @@ StoreRequestId EncryptedStore::Submit(StoreRequest request, StoreCallback callba
       !ValidateRequest(request).ok()) {
     SendRequest(operation, *store_, std::move(request), finish);
   } else if (request.method == StoreMethod::kGet) {
-    read_object({std::move(request), *ring_name, finish});
+    const auto cached = rings_->FindRing(*ring_name);
+    // Each copy of a manifest request has its own ring request, so both are hedged alike.
+    if (!cached && request.key == GetManifestKey(*ring_name)) {
+      LoadRing(operation, *ring_name, [](const KeyRing&) {});
+    } else if (!cached) {
+      WaitForRing(operation, *ring_name, [](const KeyRing&) {});
+    }
+    StartRead(operation, std::make_shared<Read>(Read{std::move(request), *ring_name, finish,
+                                                     !cached || cached->ring.IsEncrypted()}));
   } else if (request.method == StoreMethod::kPut) {
     StartWrite(operation, *ring_name, request);
   } else if (request.method == StoreMethod::kList) {
     StartListing(operation, *ring_name, std::move(request));
   } else {
-    // Ciphertext is bound to its object key, so the store cannot copy it.
-    const auto write_copy = [this, operation, ring_name, request](Result<StoreResponse> source) {
-      if (!source.ok()) return FinishOperation(operation, std::move(source));
-      StartWrite(
-          operation, *ring_name,
-          {.method = StoreMethod::kPut, .key = request.key, .body = source->body, .is_bulk = true});
-    };
-    read_object({.request = {.key = request.source_key, .is_bulk = true},
-                 .ring_name = FindRingName(request.source_key).value_or(*ring_name),
-                 .callback = write_copy,
-                 .requires_authentic_bytes = true});
+    SpawnTask([finish] {
+      finish(Status(StatusCode::kUnsupported, "ciphertext is bound to its object key"));
+    });
   }
   return operation->id;
 }
@@ -336,12 +330,7 @@ void EncryptedStore::HandleRead(const OperationPointer& operation,
     DecryptedBlocks blocks = DecryptBlocks(ring, object_key, response->body.view(), stored_offset,
                                            response->object_size);
     if (!blocks.is_authentic) {
-      const Status error =
-          MakeError(StatusCode::kCorrupt, "a block of object {} fails authentication", object_key);
-      GetLogger().warn("{}", error.message());
-      if (read->requires_authentic_bytes) {
-        return can_repeat ? StartRead(operation, read) : read->callback(error);
-      }
+      GetLogger().warn("a block of object {} fails authentication", object_key);
     }
     response->body = std::move(blocks.plaintext);
   }

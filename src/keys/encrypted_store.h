@@ -32,7 +32,7 @@ class EncryptedStore final : public ObjectStore {
   void Cancel(StoreRequestId request_id) override;
   void OpenConnections(size_t request_count) override { store_->OpenConnections(request_count); }
   void CloseConnections() override;
-  StoreTraits GetTraits() const override { return store_->GetTraits(); }
+  StoreTraits GetTraits() const override;
   std::string GetEndpoint() const override { return store_->GetEndpoint(); }
 
  private:

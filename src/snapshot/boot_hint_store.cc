@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fetch/object_copy.h"
 #include "snapshot/section_bundle.h"
 #include "snapshot/striped_read.h"
 #include "util/cancellable_wait.h"
@@ -275,31 +276,31 @@ Status BootHintStore::CopyHints(CachedSnapshot& snapshot, const std::string& des
                                 const Content& destination_content) {
   const DatabaseAccess& access = *stores_.access;
   ASSIGN_OR_RETURN(const std::vector<std::string> section_names, ListSectionNames(snapshot));
-  std::vector<StoreRequest> requests;
-  requests.reserve(section_names.size());
-  for (const std::string& name : section_names) {
-    requests.push_back({.method = StoreMethod::kCopy,
-                        .key = GetSectionKey(destination_name, name),
-                        .source_key = GetSectionKey(access.database_name, name)});
-  }
   WaitForColdLoad();
   MutexLock lock(mutex_);
   const bool is_hint_equal =
       stored_hint_ && stored_hint_->content_checksum == ComputeContentChecksum(destination_content);
   lock.unlock();
-  StoreRequest& hint_request =
-      requests.emplace_back(StoreRequest{.key = GetBootHintKey(destination_name)});
-  if (is_hint_equal) {
-    hint_request.method = StoreMethod::kCopy;
-    hint_request.source_key = GetBootHintKey(access.database_name);
-  } else {
-    hint_request.method = StoreMethod::kPut;
-    hint_request.body = EncodeBootHint(BuildHint(snapshot, destination_content));
-  }
   FetchOptions options = access.MakeBackgroundOptions("copy hint");
   options.tenant = destination_name;
-  return RunInParallel(access.GetRuntime(), requests.size(), kCopyConcurrency, [&](size_t index) {
-    const Status status = access.scheduler.Execute(requests[index], options).status();
+  const auto copy_hint = [&](size_t index) {
+    if (index < section_names.size()) {
+      return CopyHintObject(access.scheduler,
+                            GetSectionKey(access.database_name, section_names[index]),
+                            GetSectionKey(destination_name, section_names[index]), options);
+    }
+    const std::string key = GetBootHintKey(destination_name);
+    if (is_hint_equal) {
+      return CopyHintObject(access.scheduler, GetBootHintKey(access.database_name), key, options);
+    }
+    Bytes body = EncodeBootHint(BuildHint(snapshot, destination_content));
+    return access.scheduler
+        .Execute({.method = StoreMethod::kPut, .key = key, .body = std::move(body)}, options)
+        .status();
+  };
+  const size_t hint_count = section_names.size() + 1;
+  return RunInParallel(access.GetRuntime(), hint_count, kCopyConcurrency, [&](size_t index) {
+    const Status status = copy_hint(index);
     return status.code() == StatusCode::kNotFound ? Status() : status;
   });
 }

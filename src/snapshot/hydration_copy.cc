@@ -1,5 +1,6 @@
 #include "snapshot/hydration_copy.h"
 
+#include "fetch/object_copy.h"
 #include "snapshot/hydration_policy.h"
 #include "util/coding.h"
 
@@ -149,15 +150,13 @@ Status DeleteHydrationCopy(FetchScheduler& scheduler, const std::string& databas
 }
 
 Status ForkHydrationCopy(FetchScheduler& scheduler, const std::string& source_name,
-                         const std::string& database_name) {
-  const Result<StoreResponse> response =
-      scheduler.Execute({.method = StoreMethod::kCopy,
-                         .key = GetHydrationCopyKey(database_name),
-                         .source_key = GetHydrationCopyKey(source_name)},
-                        MakeCopyOptions(database_name));
-  return response.status().code() == StatusCode::kNotFound
-             ? DeleteHydrationCopy(scheduler, database_name)
-             : response.status();
+                         const std::string& database_name, const Content& content) {
+  FetchOptions options = MakeCopyOptions(database_name);
+  options.expected_bytes = GetObjectBytes(content);
+  const Status status = CopyHintObject(scheduler, GetHydrationCopyKey(source_name),
+                                       GetHydrationCopyKey(database_name), options);
+  return status.code() == StatusCode::kNotFound ? DeleteHydrationCopy(scheduler, database_name)
+                                                : status;
 }
 
 }  // namespace coldpage

@@ -31,7 +31,7 @@ CopyStripe DecodeCopyStripe(std::string_view bytes, const BodyDecryptor* decrypt
 Status StoreHydrationCopy(FetchScheduler& scheduler, const std::string& database_name,
                           const ContentView& view);
 Status ForkHydrationCopy(FetchScheduler& scheduler, const std::string& source_name,
-                         const std::string& database_name);
+                         const std::string& database_name, const Content& content);
 Status DeleteHydrationCopy(FetchScheduler& scheduler, const std::string& database_name);
 
 }  // namespace coldpage

@@ -95,6 +95,8 @@ struct StoreTraits {
   Duration connection_setup_time{0};
   // False until the first reply of any kind. Until then, the address may be wrong.
   bool has_replied = true;
+  // False if kCopy is kUnsupported, because an object's stored bytes depend on its key.
+  bool can_copy = true;
 };
 
 // Asynchronous access to an object store. Thread-safe.

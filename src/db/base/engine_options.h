@@ -64,6 +64,8 @@ struct ProtocolLimits {
   Duration commit_timeout = std::chrono::seconds(20);  // After it, the outcome is kCommitUnknown.
   Duration write_attempt_timeout = std::chrono::seconds(2);
   Duration takeover_timeout = std::chrono::seconds(10);
+  // How often a long import or fork without a lease publishes its takeover again.
+  Duration takeover_renewal_interval = std::chrono::seconds(200);
   // How long a finished flush or compaction waits for a commit to carry it.
   Duration rewrite_publish_delay = std::chrono::seconds(1);
   Duration boot_hint_delay = std::chrono::seconds(3);  // Idle time before the hint is stored.

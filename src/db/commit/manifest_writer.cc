@@ -192,7 +192,7 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
   const bool is_creation = base.manifest.state() == Manifest::ABSENT;
   // The caller must assume that an exception has followed the send.
   Status preparation = CatchExceptions([&]() -> Status {
-    if (Status status = ValidateTransition(base.manifest, next); !status.ok()) {
+    if (Status status = ValidateTransition(base.manifest, next, kind); !status.ok()) {
       GetLogger().error("{}", status.message());
       return status;
     }

@@ -1,6 +1,7 @@
 #include "db/commit/upload_batch.h"
 
 #include "db/manifest/manifest_store.h"
+#include "fetch/object_copy.h"
 #include "format/keys.h"
 #include "util/future.h"
 
@@ -31,19 +32,37 @@ UploadBatch::UploadBatch(EngineContext& engine, std::string database_name,
       context_(std::move(context)),
       before_upload_(std::move(before_upload)) {}
 
+uint64_t UploadBatch::AllocateSequences(uint64_t sequence_count) {
+  const MutexLock lock(sequencer_->mutex_);
+  // Invariant 2: cleanup could delete an upload of a closed batch before a manifest references it.
+  COLDPAGE_CHECK(first_sequence_ == 0 || sequencer_->open_batches_.contains(first_sequence_));
+  const uint64_t previous_sequence = sequencer_->last_sequence_;
+  sequencer_->last_sequence_ += sequence_count;
+  if (first_sequence_ == 0 && sequence_count > 0) {
+    first_sequence_ = previous_sequence + 1;
+    sequencer_->open_batches_.insert(first_sequence_);
+  }
+  return previous_sequence;
+}
+
 ObjectName UploadBatch::AllocateName() {
   ObjectName name;
   name.set_epoch(sequencer_->epoch_);
   name.set_nonce(engine_.runtime.GenerateRandom());
-  const MutexLock lock(sequencer_->mutex_);
-  // Invariant 2: cleanup could delete an upload of a closed batch before a manifest references it.
-  COLDPAGE_CHECK(first_sequence_ == 0 || sequencer_->open_batches_.contains(first_sequence_));
-  name.set_sequence(++sequencer_->last_sequence_);
-  if (first_sequence_ == 0) {
-    first_sequence_ = name.sequence();
-    sequencer_->open_batches_.insert(first_sequence_);
-  }
+  name.set_sequence(AllocateSequences(1) + 1);
   return name;
+}
+
+void UploadBatch::AllocateCopyNames(Content& content) {
+  uint64_t max_sequence = 0;
+  for (const ObjectRef& object : content.objects()) {
+    max_sequence = std::max(max_sequence, object.name().sequence());
+  }
+  const uint64_t previous_sequence = AllocateSequences(max_sequence);
+  for (ObjectRef& object : *content.mutable_objects()) {
+    object.mutable_name()->set_epoch(sequencer_->epoch_);
+    object.mutable_name()->set_sequence(previous_sequence + object.name().sequence());
+  }
 }
 
 Result<ObjectName> UploadBatch::UploadObject(Bytes body) {
@@ -78,8 +97,17 @@ Result<ArchiveUploads> UploadBatch::UploadArchiveNodes(const Manifest& source) {
   return uploads;
 }
 
-Status UploadBatch::CopyObject(const std::string& source_key, const ObjectName& name) {
-  return SendRequest({.method = StoreMethod::kCopy, .source_key = source_key}, name);
+Status UploadBatch::CopyObject(const std::string& source_key, const ObjectRef& object) {
+  if (engine_.scheduler.CanCopyInStore()) {
+    return SendRequest({.method = StoreMethod::kCopy, .source_key = source_key}, object.name());
+  }
+  const FetchOptions options{.context = context_,
+                             .tenant = database_name_,
+                             .expected_bytes = object.size(),
+                             .timeout = kBaseUploadTimeout};
+  ASSIGN_OR_RETURN(Bytes body, ReadObjectWithChecksum(engine_.scheduler, source_key, options,
+                                                      object.checksum()));
+  return SendRequest({.method = StoreMethod::kPut, .body = std::move(body)}, object.name());
 }
 
 Status UploadBatch::CheckFence() const {

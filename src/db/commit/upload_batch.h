@@ -6,6 +6,7 @@
 //  1. A name has the writer's epoch, a sequence above every sealed one, and a random nonce.
 //  2. The sealed sequence stays below every upload of an open batch. A batch closes when the
 //     manifest that references it is built, or when it is abandoned.
+//  3. Invariants 1 and 2 hold for copies too. One that passes through memory matches its checksum.
 
 #include <set>
 
@@ -49,13 +50,20 @@ class UploadBatch final : public ObjectUploader {
   Result<ObjectName> UploadObject(Bytes body) override;
   Result<ObjectName> UploadManifestCopy(Manifest manifest, bool keeps_labels = false);
   Result<ArchiveUploads> UploadArchiveNodes(const Manifest& source);
-  // The caller keeps `name` unique and unsealed: it holds exclusive access in a new epoch.
-  Status CopyObject(const std::string& source_key, const ObjectName& name);
+  // Gives the objects of `content` names of this batch. They keep their nonces, and in a new epoch
+  // their sequences.
+  void AllocateCopyNames(Content& content);
+  // `object` is the result of AllocateCopyNames for the object at `source_key`.
+  Status CopyObject(const std::string& source_key, const ObjectRef& object);
+  // Requires that no upload runs.
+  void ClearUploadCallback() { before_upload_ = nullptr; }
 
   bool HasUploads() const;
   void Close();
 
  private:
+  // Returns the sequence that precedes the allocated ones.
+  uint64_t AllocateSequences(uint64_t sequence_count);
   ObjectName AllocateName();
   Status CheckFence() const;
   Status SendRequest(StoreRequest request, const ObjectName& name);
@@ -64,7 +72,7 @@ class UploadBatch final : public ObjectUploader {
   const std::string database_name_;
   const std::shared_ptr<UploadSequencer> sequencer_;
   const FetchContext context_;
-  const Task before_upload_;
+  Task before_upload_;
   CancellationCheck is_fenced_;
   uint64_t first_sequence_ GUARDED_BY(sequencer_->mutex_) = 0;
 };

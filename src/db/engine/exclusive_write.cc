@@ -126,7 +126,7 @@ std::shared_ptr<UploadBatch> StartLongUploads(DatabaseHandle& database, CommitQu
   return queue.StartUploads(context, [&database, &queue, &engine, publish_time] {
     const TimePoint now = engine.runtime.GetTime();
     TimePoint previous_time = *publish_time;
-    if (now >= previous_time + kLongOperationDuration / 3 &&
+    if (now >= previous_time + engine.options.limits.takeover_renewal_interval &&
         publish_time->compare_exchange_strong(previous_time, now)) {
       std::ignore = PublishTakeover(database, queue);  // A failure also fails the last write.
     }
@@ -140,6 +140,8 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
                                            std::optional<uint64_t> max_bytes,
                                            std::optional<RestoreRecord> restore) {
   EngineContext& engine = database.GetEngine();
+  // A renewal would write a version between the archived `base` and its replacement.
+  if (uploads) uploads->ClearUploadCallback();
   const ManifestPointer base = queue.GetBase();
   std::optional<ArchiveUploads> archived;
   uint64_t deletion_time = 0;

@@ -110,11 +110,8 @@ std::vector<ObjectId> ListNamedObjects(const Manifest& manifest, bool includes_c
   return objects;
 }
 
-bool AreReferencesValid(const Manifest& previous, const Manifest& next) {
+bool AreReferencesValid(const Manifest& previous, const Manifest& next, bool includes_content) {
   if (CanBeUndelete(previous, next)) return true;
-  // A restore takes its objects from manifest copies, which are not read here.
-  const bool includes_content =
-      ContinuesLineage(previous, next) || previous.state() != Manifest::LIVE;
   const std::vector<ObjectId> objects = ListNamedObjects(next, includes_content);
   std::vector<ObjectId> known_objects = ListNamedObjects(previous, true);
   if (objects == known_objects) return true;
@@ -141,19 +138,23 @@ constexpr TransitionRule kRules[] = {
      "decrease"},
     {IsContentComplete, "the log has consecutive commits, and every segment has its object"},
     {IsHistoryValid, "retained versions are ordered, and each has its log or its copy"},
-    {AreReferencesValid, "a new reference is to an unsealed upload of the writer's epoch"},
 };
 
 }  // namespace
 
-Status ValidateTransition(const Manifest& previous, const Manifest& next) {
-  for (const TransitionRule& rule : kRules) {
-    if (rule.is_satisfied(previous, next)) continue;
+Status ValidateTransition(const Manifest& previous, const Manifest& next, ChangeKind kind) {
+  const auto make_error = [&](std::string_view description) {
     return MakeError(StatusCode::kInternal,
                      "version {} of database {:?} was not written, because it violates a rule: {}",
-                     next.version(), next.database_name(), rule.description);
+                     next.version(), next.database_name(), description);
+  };
+  for (const TransitionRule& rule : kRules) {
+    if (!rule.is_satisfied(previous, next)) return make_error(rule.description);
   }
-  return {};
+  // A restore takes its objects from manifest copies, which are not read here.
+  if (AreReferencesValid(previous, next, /*includes_content=*/kind != ChangeKind::kRestore))
+    return {};
+  return make_error("a new reference is to an unsealed upload of the writer's epoch");
 }
 
 }  // namespace coldpage

@@ -6,11 +6,13 @@
 //     retains them as a restore point, so no failure loses them.
 //  3. A fork copies every object, so databases never share one.
 //  4. A cleanup marker exists from before the first upload until the uploads are published.
+//  5. With a master key, the destination has a key before the first upload.
 
 #include "db/transfer/transfer.h"
 
 #include "btree/tree.h"
 #include "db/commit/cleanup_markers.h"
+#include "db/commit/key_creation.h"
 #include "db/commit/replay_memory.h"
 #include "db/manifest/page_checksums.h"
 #include "db/manifest/references.h"
@@ -48,15 +50,20 @@ Status CheckStoreFormatAllows(EngineContext& engine, const ContentView& view) {
 Result<ManifestPointer> ReplaceDatabase(
     DatabaseHandle& database, const ManifestCheck& check_manifest,
     const std::optional<ImportSource>& import_source, std::optional<uint64_t> max_bytes,
-    const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
+    const std::function<Result<Content>(UploadBatch&)>& upload_content) {
   EngineContext& engine = database.GetEngine();
   WriteAccess access;
   std::string marker_key;
   bool follows_unfinished_attempt = false;
   RETURN_IF_ERROR(RunValidatedExclusiveWrite(
       database, true, check_manifest, [&](WriteAccess& granted) -> Status {
-        follows_unfinished_attempt |=
-            granted.queue->GetBase()->manifest.state() == Manifest::CREATING;
+        const Manifest::State state = granted.queue->GetBase()->manifest.state();
+        follows_unfinished_attempt |= state == Manifest::CREATING;
+        // The takeover has created the key of any other name.
+        if (engine.options.keys && state == Manifest::LIVE) {
+          RETURN_IF_ERROR(
+              CreateDatabaseKey(engine, database.GetName(), /*has_plain_objects=*/true));
+        }
         RETURN_IF_ERROR(RunInParallel(engine.runtime, 2, 2, [&](size_t index) -> Status {
           if (index == 0) return PublishTakeover(database, *granted.queue);
           if (!marker_key.empty()) return {};
@@ -68,7 +75,7 @@ Result<ManifestPointer> ReplaceDatabase(
       }));
   const std::shared_ptr<UploadBatch> uploads =
       StartLongUploads(database, *access.queue, GetTransferContext());
-  ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
+  ASSIGN_OR_RETURN(Content content, upload_content(*uploads));
   ASSIGN_OR_RETURN(ManifestPointer saved,
                    PublishReplacement(database, *access.queue,
                                       import_source ? ChangeKind::kImport : ChangeKind::kFork,
@@ -93,18 +100,8 @@ Result<std::shared_ptr<Snapshot>> ReadSource(DatabaseHandle& source, const std::
   return std::move(version.snapshot);
 }
 
-// The copies keep their sequences and nonces. A fork of an import then has the same Content as its
-// source, so that its hints can be copied inside the store too.
-Content RenameObjects(Content content, CommitQueue& queue) {
-  for (ObjectRef& object : *content.mutable_objects()) {
-    object.mutable_name()->set_epoch(queue.GetEpoch());
-    queue.GetSequencer().SkipSequences(object.name().sequence());
-  }
-  return content;
-}
-
 Status CopyObject(EngineContext& engine, const std::string& source_name, const ObjectName& source,
-                  UploadBatch& uploads, const ObjectName& destination) {
+                  UploadBatch& uploads, const ObjectRef& destination) {
   const std::string key = GetObjectKey(source_name, source);
   Status status = uploads.CopyObject(key, destination);
   if (status.code() != StatusCode::kNotFound) return status;
@@ -119,7 +116,7 @@ Result<MemoryPool::Grant> ReserveCopyMemory(EngineContext& engine, const Content
   // The store cannot copy ciphertext, so a task holds its object as read, decrypted and encrypted.
   constexpr size_t kBufferCount = 3;
   constexpr size_t kEncryptedCopyConcurrency = 8;
-  if (engine.options.keys) {
+  if (!engine.scheduler.CanCopyInStore()) {
     ASSIGN_OR_RETURN(MemoryPool::Grant memory,
                      engine.bulk_memory.Reserve(kBufferCount * GetObjectBytes(content),
                                                 kBufferCount * kEncryptedCopyConcurrency));
@@ -150,14 +147,14 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
         }
         if (index == 1) {
           LogHintError(destination, ForkHydrationCopy(engine.scheduler, source.GetName(),
-                                                      destination.GetName()));
+                                                      destination.GetName(), content));
           return {};
         }
         const int object_index = static_cast<int>(index - 2);
         const ObjectRef& object = content.objects(object_index);
         RETURN_IF_ERROR(CopyObject(engine, source.GetName(),
                                    snapshot.GetContent().objects(object_index).name(), uploads,
-                                   object.name()));
+                                   object));
         const MutexLock lock(progress_mutex);
         finished_bytes += object.size();
         if (report_progress) report_progress(finished_bytes, total_bytes);
@@ -208,7 +205,7 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
                                                  file_bytes, context.options.transfer_concurrency));
   SnapshotLoader& loader = database.GetReader().GetLoader();
   std::shared_ptr<Snapshot> snapshot;
-  const auto upload_content = [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
+  const auto upload_content = [&](UploadBatch& uploads) -> Result<Content> {
     // A process knows the store's format only after its first manifest write.
     LayoutOptions layout = context.GetLayoutOptions();
     if (options.prefers_fast_compression && file_bytes <= kMaxFastCompressionBytes) {
@@ -300,8 +297,10 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
   }
   RETURN_IF_ERROR(ReplaceDatabase(
       *database, options.should_overwrite ? ManifestCheck() : CheckIsNotLive, std::nullopt,
-      options.max_bytes, [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {
-        Content content = RenameObjects(snapshot->GetContent(), queue);
+      options.max_bytes, [&](UploadBatch& uploads) -> Result<Content> {
+        // A fork of an import has the same Content as its source, so its hints can be copied too.
+        Content content = snapshot->GetContent();
+        uploads.AllocateCopyNames(content);
         RETURN_IF_ERROR(
             CopyContent(*source, *snapshot, *database, content, uploads, options.report_progress));
         return content;

@@ -256,11 +256,8 @@ class DatabaseUpdate {
     return {};
   }
 
-  Result<Content> EncodeChanges(uint64_t epoch, size_t concurrency) {
+  Result<Content> EncodeChanges(UploadBatch& uploads, size_t concurrency) {
     FileChanges changes(*file_.pages, changed_pages_);
-    UploadBatch uploads(context_, database_.GetName(), std::make_shared<UploadSequencer>(epoch, 0),
-                        GetTransferContext(),
-                        std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
     if (GetChangedBytes() <= kMaxDescribedCommitBytes) {
       // The diffs and the join index patch need the old images.
       RETURN_IF_ERROR(
@@ -282,19 +279,31 @@ class DatabaseUpdate {
       access = std::move(granted);
       return {};
     };
+    const auto take_over = [&] {
+      return RunValidatedExclusiveWrite(database_, true, check_base_, keep_access);
+    };
     Content commit;
-    RETURN_IF_ERROR(
-        RunInParallel(context_.runtime, 2, is_long_upload ? 1 : 2, [&](size_t index) -> Status {
-          if (index == 0)
-            return RunValidatedExclusiveWrite(database_, true, check_base_, keep_access);
-          const uint64_t epoch = is_long_upload ? access.queue->GetEpoch() : base_.epoch() + 1;
-          ASSIGN_OR_RETURN(commit, EncodeChanges(epoch, concurrency));
-          return {};
-        }));
-    return PublishCommit(*access.queue, commit);
+    if (is_long_upload) {
+      RETURN_IF_ERROR(take_over());
+      maintenance_.ScheduleCleanup();
+      const auto uploads = StartLongUploads(database_, *access.queue, GetTransferContext());
+      ASSIGN_OR_RETURN(commit, EncodeChanges(*uploads, concurrency));
+      return PublishCommit(*access.queue, commit, uploads);
+    }
+    // No manifest seals these uploads, because their epoch starts with the commit.
+    UploadBatch uploads(
+        context_, database_.GetName(), std::make_shared<UploadSequencer>(base_.epoch() + 1, 0),
+        GetTransferContext(), std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
+    RETURN_IF_ERROR(RunInParallel(context_.runtime, 2, 2, [&](size_t index) -> Status {
+      if (index == 0) return take_over();
+      ASSIGN_OR_RETURN(commit, EncodeChanges(uploads, concurrency));
+      return {};
+    }));
+    return PublishCommit(*access.queue, commit, nullptr);
   }
 
-  Result<ManifestPointer> PublishCommit(CommitQueue& queue, const Content& commit) {
+  Result<ManifestPointer> PublishCommit(CommitQueue& queue, const Content& commit,
+                                        std::shared_ptr<UploadBatch> uploads) {
     for (const ObjectRef& object : commit.objects()) {
       if (object.name().epoch() != queue.GetEpoch()) {
         return Status(StatusCode::kFenced, "another takeover preceded the update");
@@ -311,8 +320,10 @@ class DatabaseUpdate {
       next.set_lineage_id(source.lineage_id());
       *next.mutable_import_source() = source;
     };
-    const PublishOutcome outcome = queue.Enqueue(
-        {.state_id = context_.runtime.GenerateRandom(), .edit = edit, .is_final = true});
+    const PublishOutcome outcome = queue.Enqueue({.state_id = context_.runtime.GenerateRandom(),
+                                                  .edit = edit,
+                                                  .uploads = std::move(uploads),
+                                                  .is_final = true});
     updated_snapshot_ = loader_.LoadSnapshot(content, GetTransferContext());
     return queue.WaitForOutcome(outcome);
   }
