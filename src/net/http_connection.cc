@@ -351,20 +351,21 @@ Status HttpConnection::WriteInterimResponse(int status_code, const HttpFields& f
                                    GetReasonPhrase(status_code), fields.GetText()));
 }
 
-Status HttpConnection::WriteChunkedResponseHead(const HttpResponse& response, bool is_keep_alive) {
-  FormatResponseHead(response, is_keep_alive);
-  if (!parser_->state.head.is_http_1_0) return SendOutput("Transfer-Encoding: chunked\r\n\r\n");
+Status HttpConnection::WriteChunkedResponseHead(const HttpResponse& response) {
+  const bool is_chunked = !parser_->state.head.is_http_1_0;
+  FormatResponseHead(response, /*is_keep_alive=*/is_chunked);
   SetResetsOnClose(*socket_, true);
-  return SendOutput("\r\n");
+  return SendOutput(is_chunked ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
 }
 
 Status HttpConnection::WriteChunk(std::string_view bytes) {
-  if (parser_->state.head.is_http_1_0) {
-    if (!bytes.empty()) return socket_->Send(bytes);
-    SetResetsOnClose(*socket_, false);
-    return {};
+  if (!parser_->state.head.is_http_1_0) {
+    RETURN_IF_ERROR(socket_->Send(fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes)));
+  } else if (!bytes.empty()) {
+    RETURN_IF_ERROR(socket_->Send(bytes));
   }
-  return socket_->Send(fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes));
+  if (bytes.empty()) SetResetsOnClose(*socket_, false);
+  return {};
 }
 
 }  // namespace coldpage

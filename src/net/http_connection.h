@@ -101,8 +101,13 @@ class HttpConnection {
   // Writes a 1xx response.
   Status WriteInterimResponse(int status_code, const HttpFields& fields = {});
   // Writes the head of `response`. WriteChunk sends the body, and an empty chunk ends it.
-  // For an HTTP/1.0 request, the close ends the body, and is a reset without that empty chunk.
-  Status WriteChunkedResponseHead(const HttpResponse& response, bool is_keep_alive);
+  // For an HTTP/1.0 request, the close ends the body. No client must take an aborted body for a
+  // whole one, which imposes two rules:
+  //  1. Until the empty chunk, a close is a reset, also if the process dies. Otherwise Python's
+  //     `readline` reports the end of the body.
+  //  2. An HTTP/1.1 reply never has "Connection: close", with which Node.js's `fetch` takes any
+  //     disconnect for the end of the body. So the caller should keep the connection afterwards.
+  Status WriteChunkedResponseHead(const HttpResponse& response);
   Status WriteChunk(std::string_view bytes);
 
  private:

@@ -242,7 +242,7 @@ void ClientConnection::ReportRefusedBody() {
 }
 
 std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
-  if (exchange_->IsResponseStreamed()) return Event::kClosed;
+  if (exchange_->IsResponseStreamed()) return FinishStreamedResponse();
   if (skips_body_ && WouldBlock(exchange_->ReadBody(kMaxSkippedBodyBytes,
                                                     [](std::string_view) { return Status(); }))) {
     return Event::kWouldBlock;
@@ -257,14 +257,27 @@ std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
   return std::nullopt;
 }
 
+bool ClientConnection::CanKeepAlive() const {
+  const HttpHead& head = exchange_->GetHead();
+  // The response to HEAD has a body too, which the client does not expect.
+  return is_request_read_ && allows_keep_alive_ && head.is_keep_alive &&
+         head.method != std::string_view("HEAD");
+}
+
+std::optional<ClientConnection::Event> ClientConnection::FinishStreamedResponse() {
+  if (!exchange_->IsStreamComplete()) return Event::kClosed;
+  is_request_read_ = connection_.IsBodyRead();
+  is_keep_alive_ = CanKeepAlive() && !exchange_->GetHead().is_http_1_0;
+  state_ = State::kResponse;
+  return std::nullopt;
+}
+
 void ClientConnection::StartResponse(bool is_request_read) {
   if (response_.status_code >= 400 && !IsFromPeer(exchange_->GetHead())) {
     ConvertErrorForServerlessClient(*exchange_, response_);
   }
   is_request_read_ = is_request_read;
-  // The response to HEAD has a body too, which the client does not expect.
-  is_keep_alive_ = is_request_read && allows_keep_alive_ && exchange_->GetHead().is_keep_alive &&
-                   exchange_->GetHead().method != std::string_view("HEAD");
+  is_keep_alive_ = CanKeepAlive();
   connection_.QueueResponse(response_, is_keep_alive_);
   state_ = State::kResponse;
   wait_start_time_.reset();

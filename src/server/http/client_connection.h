@@ -127,6 +127,8 @@ class ClientConnection {
   // As SetResponse, for a request whose handler does not run.
   void RefuseRequest(HttpResponse response);
   void ReportRefusedBody();
+  bool CanKeepAlive() const;
+  std::optional<Event> FinishStreamedResponse();
   void StartResponse(bool is_request_read);
   void EndRequest();
 

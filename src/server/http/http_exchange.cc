@@ -187,7 +187,7 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
     if (!std::exchange(is_streamed_, true)) {
       HttpResponse response{.content_type = content_type, .fields = fields};
       AddCommonFields(response);
-      RETURN_IF_ERROR(connection_->WriteChunkedResponseHead(response, false));
+      RETURN_IF_ERROR(connection_->WriteChunkedResponseHead(response));
     }
     return chunk.empty() ? Status() : send_chunk(std::exchange(chunk, {}));
   };
@@ -197,6 +197,7 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
   });
   if (status.ok()) status = flush_chunk();
   if (status.ok()) status = send_chunk({});
+  is_stream_complete_ = status.ok();
   return status;
 }
 

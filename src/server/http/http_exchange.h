@@ -63,13 +63,14 @@ class HttpExchange {
   bool IsClientDisconnected() const;
 
   // Sends a 200 response with the body that `produce` passes to its argument. After an early
-  // failure, an error can still be sent. A later failure truncates the response. Passing no bytes
+  // failure, an error can still be sent. A later failure resets the connection. Passing no bytes
   // sends the buffered ones. `run_send`, if set, calls each function that can wait for the client.
   using SendRunner = std::function<Status(const std::function<Status()>& send)>;
   Status StreamResponse(const std::string& content_type,
                         const std::function<Status(const BodyConsumer&)>& produce,
                         const HttpFields& fields = {}, const SendRunner& run_send = nullptr);
   bool IsResponseStreamed() const { return is_streamed_; }
+  bool IsStreamComplete() const { return is_stream_complete_; }
   // Leaves the response and the rest of the connection to the caller. That counts as streamed.
   Result<std::unique_ptr<Socket>> DetachSocket();
 
@@ -114,6 +115,7 @@ class HttpExchange {
   TimePoint malformed_input_deadline_ = kNoDeadline;
   bool has_started_body_ = false;
   bool is_streamed_ = false;
+  bool is_stream_complete_ = false;
   bool keeps_http_errors_ = false;
   bool allows_suspension_ = false;
   std::optional<InputWait> wait_;
