@@ -15,6 +15,8 @@ class BatonScanner {
   // Returns whether the member has been found. Unless it is the body's first, it can belong to a
   // nested object, so only the baton of a held stream counts there.
   bool IsFinished() const { return state_ == State::kFinished; }
+  // Returns the baton of any kind, or an empty string.
+  std::string_view GetBaton() const { return IsFinished() ? std::string_view(baton_) : ""; }
   // Returns the baton if it is one of a held stream, or else an empty string.
   std::string GetHeldBaton() const;
 

@@ -56,7 +56,7 @@ HttpResponse EncodeWithoutRunning(const Pipeline& pipeline, StatementOutcome fir
   first_outcome.summary.columns_json = "[]";
   PipelineOutcome outcome{
       .statements = std::vector<StatementOutcome>(pipeline.statements.size()),
-      .autocommit_states = std::vector<bool>(pipeline.requests.size(), baton.empty()),
+      .autocommit_states = std::vector<bool>(pipeline.requests.size(), !IsTransactionBaton(baton)),
       .executed_request_count = pipeline.requests.size()};
   for (const StreamRequest& request : pipeline.requests) {
     if (request.statement_count != 0)
@@ -71,13 +71,23 @@ HttpResponse EncodeWithoutRunning(const Pipeline& pipeline, StatementOutcome fir
 
 }  // namespace
 
-std::optional<HttpResponse> ResetExpiredBaton(const Pipeline& pipeline,
+std::optional<HttpResponse> ResetExpiredBaton(const Pipeline& pipeline, std::string_view node_id,
+                                              std::string_view database_name,
                                               const Result<HttpResponse>& response) {
   const std::string baton = pipeline.baton.value_or("");
+  // The serverless client sends this request after an error, and ignores its failure.
+  if (pipeline.client.IsServerless() && pipeline.statements.empty() && !IsTransactionBaton(baton) &&
+      response.ok() && IsStreamExpiredResponse(*response)) {
+    return EncodeWithoutRunning(pipeline, {}, baton);
+  }
   if (!pipeline.client.KeepsBatonAfterHttpError(IsTransactionBaton(baton)) || !IsHeldBaton(baton))
     return std::nullopt;
   if (response.ok() && response->status_code == 200) return std::nullopt;
-  if (IsLoneRollback(pipeline)) return EncodeWithoutRunning(pipeline, {}, "");
+  if (IsLoneRollback(pipeline)) {
+    const bool has_lost_settings = pipeline.client.IsServerless() && HasSettingsMarker(baton);
+    return EncodeWithoutRunning(
+        pipeline, {}, has_lost_settings ? GenerateRandomBaton(node_id, database_name) : "");
+  }
   if (!response.ok() || !IsStreamExpiredResponse(*response)) return std::nullopt;
   if (IsTransactionBaton(baton)) {
     if (!AbandonsTransaction(pipeline)) return std::nullopt;

@@ -11,8 +11,10 @@ namespace coldpage {
 
 // If `response` is STREAM_EXPIRED, or any HTTP error of a lone ROLLBACK, returns a reply that lets
 // the client start a new stream, unless its next statements could be the rest of the lost
-// transaction. The caller must then close the stream.
-std::optional<HttpResponse> ResetExpiredBaton(const Pipeline& pipeline,
+// transaction. The caller must then close the stream. A success hides no loss of the serverless
+// client's settings: it has a baton of `node_id` that gets STREAM_EXPIRED.
+std::optional<HttpResponse> ResetExpiredBaton(const Pipeline& pipeline, std::string_view node_id,
+                                              std::string_view database_name,
                                               const Result<HttpResponse>& response);
 
 // Returns a success for a lone ROLLBACK without a baton, since a failed COMMIT has closed its

@@ -47,8 +47,13 @@ class HttpExchange {
   // A malformed request has no known end, so SkipBodyUntilBaton gives up at this time, unless
   // more bytes arrive. It is kNoDeadline for other requests.
   TimePoint GetMalformedInputDeadline() const { return malformed_input_deadline_; }
+  std::string_view GetBaton() const { return baton_scanner_.GetBaton(); }
   // Returns the baton of a held stream in the bytes that were read, or an empty string.
   std::string GetHeldBaton() const { return baton_scanner_.GetHeldBaton(); }
+  // The account lasts until the response is sent. Only the first call has an effect.
+  MemoryAccount& OpenAccount(MemoryBudget& budget, std::string_view tenant) {
+    return account_ ? *account_ : account_.emplace(budget, std::string(tenant));
+  }
   // Reads the rest of the body into memory. The first call opens the request's account for
   // `tenant`.
   Status BufferBody(MemoryBudget& budget, std::string_view tenant);

@@ -4,6 +4,7 @@
 
 #include "format/keys.h"
 #include "server/api/json_writer.h"
+#include "server/sessions/baton.h"
 
 namespace coldpage {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 // A marker precedes the underscore of a baton's payload, and is no hexadecimal digit.
 constexpr char kServerlessMarker = 's';
 constexpr char kAbortedMarker = 'x';
+constexpr char kAutocommitMarker = 'n';  // The stream is held, but has no transaction.
 
 // Other clients follow a statement with get_autocommit too, and expect HTTP errors. The exact bytes
 // exclude more of them. Inside a JSON string, the quotation marks would be escaped.
@@ -34,6 +36,11 @@ char GetMarker(std::string_view baton) {
 bool HasMarker(std::string_view baton) {
   const char marker = GetMarker(baton);
   return marker == kServerlessMarker || marker == kAbortedMarker;
+}
+
+bool HasAutocommitMarker(std::string_view baton) {
+  return GetMarker(baton) == kAutocommitMarker ||
+         (!IsHeldBaton(baton) && baton.substr(0, baton.find(':')) == kServerlessBatonIssuer);
 }
 
 struct DriverPath {
@@ -68,7 +75,21 @@ std::optional<std::string> MakeAbortedBaton(const HttpExchange& exchange) {
     return std::nullopt;
   }
   // This has the form of GenerateRolledBackBaton, so IsTransactionBaton holds for it.
-  return fmt::format("aborted:{}:r{}_0", path->database_name, kAbortedMarker);
+  std::string baton = fmt::format("aborted:{}:r_0", path->database_name);
+  if (HasSettingsMarker(exchange.GetHeldBaton())) baton = AddSettingsMarker(std::move(baton));
+  return baton.insert(baton.rfind('_'), 1, kAbortedMarker);
+}
+
+// Returns the request's own baton if it is that of the driver's stream without a transaction.
+std::optional<std::string> FindAutocommitBaton(const HttpExchange& exchange) {
+  const std::optional<DriverPath> path = ParseDriverPath(exchange);
+  const std::string_view baton = exchange.GetBaton();
+  // Neither kind of baton needs an escape in JSON.
+  if (!path || !HasAutocommitMarker(baton) ||
+      !(IsHeldBaton(baton) || DecodeStatelessBaton(baton, path->database_name))) {
+    return std::nullopt;
+  }
+  return std::string(baton);
 }
 
 bool ContinuesTransaction(const HttpExchange& exchange) {
@@ -84,11 +105,15 @@ bool HasAutocommitProbe(const Pipeline& pipeline) {
 }
 
 bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline) {
+  const auto continues_stream = [&] {
+    return (pipeline.baton && HasAutocommitMarker(*pipeline.baton)) ||
+           ContinuesTransaction(exchange);
+  };
   // The cursors of version 1.2 have no probe.
-  if (pipeline.is_cursor) return HasAutocommitProbe(pipeline) || ContinuesTransaction(exchange);
+  if (pipeline.is_cursor) return HasAutocommitProbe(pipeline) || continues_stream();
   // After an error of a cursor.
   if (pipeline.requests.size() == 1 && pipeline.requests[0].type == RequestType::kGetAutocommit) {
-    return ContinuesTransaction(exchange);
+    return continues_stream();
   }
   return pipeline.requests.size() == 2 && pipeline.requests[0].statement_count != 0 &&
          pipeline.requests[0].type != RequestType::kExecute &&
@@ -98,12 +123,16 @@ bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline) {
 }
 
 std::string AddServerlessMarker(std::string baton) {
-  if (!IsHeldBaton(baton) || HasMarker(baton)) return baton;
-  return baton.insert(baton.rfind('_'), 1, kServerlessMarker);
+  if (!IsHeldBaton(baton) || HasMarker(baton) || HasAutocommitMarker(baton)) return baton;
+  return baton.insert(baton.rfind('_'), 1,
+                      IsTransactionBaton(baton) ? kServerlessMarker : kAutocommitMarker);
 }
 
 std::string RemoveServerlessMarker(std::string baton) {
-  if (GetMarker(baton) == kServerlessMarker) baton.erase(baton.rfind('_') - 1, 1);
+  const char marker = GetMarker(baton);
+  if (marker == kServerlessMarker || marker == kAutocommitMarker) {
+    baton.erase(baton.rfind('_') - 1, 1);
+  }
   return baton;
 }
 
@@ -152,7 +181,10 @@ void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response) {
 }
 
 void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse& response) {
-  const std::optional<std::string> baton = MakeAbortedBaton(exchange);
+  std::optional<std::string> baton = MakeAbortedBaton(exchange);
+  const bool is_autocommit = !baton;
+  // After that error, the application knows that its next call starts a new stream.
+  if (is_autocommit && !IsStreamExpiredResponse(response)) baton = FindAutocommitBaton(exchange);
   if (!baton || exchange.KeepsHttpErrors()) return;
   const std::string error = std::move(response.body);
   response.status_code = 200;
@@ -164,7 +196,9 @@ void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse&
   }
   // The driver reads the first result, and then searches all results for the autocommit state.
   response.body += fmt::format(R"(,"results":[{{"type":"error","error":{}}},)", error);
-  response.body += R"({"type":"ok","response":{"type":"get_autocommit","is_autocommit":false}}]})";
+  response.body += fmt::format(
+      R"({{"type":"ok","response":{{"type":"get_autocommit","is_autocommit":{}}}}}]}})",
+      is_autocommit);
 }
 
 }  // namespace coldpage

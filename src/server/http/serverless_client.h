@@ -5,8 +5,10 @@
 // it gets an HTTP error as the error of its statement, with an aborted baton. That baton names no
 // stream, so every node refuses its statements until ROLLBACK or BEGIN (expired_baton.h).
 //
-// A node can refuse a request without parsing it. So the batons of the driver's transactions have a
-// marker.
+// Outside a transaction, the new stream would lack the old one's settings. So the driver gets such
+// an error with the baton that it has sent, which still has that state or gets STREAM_EXPIRED.
+//
+// A node can refuse a request without parsing it. So those batons of the driver have a marker.
 //
 // The driver also drops its baton if it gets no reply, but it keeps the last base_url. So if a
 // request states the database's URL, its transaction continues at that URL plus "/transaction",
@@ -18,6 +20,9 @@
 
 namespace coldpage {
 
+// The marker of a stateless baton, in place of its node id, which nodes do not use.
+inline constexpr std::string_view kServerlessBatonIssuer = "serverless";
+
 // Returns whether `pipeline` is a cursor of one statement and the driver's autocommit probe.
 bool HasAutocommitProbe(const Pipeline& pipeline);
 
@@ -25,7 +30,7 @@ bool HasAutocommitProbe(const Pipeline& pipeline);
 // form after each statement. Requires that `pipeline` was parsed from the body of `exchange`.
 bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline);
 
-// For a transaction's baton. Nodes that do not know the marker still route the result.
+// Changes only a held stream's baton. Nodes that do not know the marker still route the result.
 std::string AddServerlessMarker(std::string baton);
 std::string RemoveServerlessMarker(std::string baton);
 bool IsAbortedBaton(std::string_view baton);
@@ -39,7 +44,7 @@ Status CheckDatabaseUrl(const HttpExchange& exchange, std::string_view database_
 // Moves the driver to the transaction's URL, or back, if the baton of `response` requires that.
 void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response);
 
-// Replaces the HTTP error of a request in the driver's transaction. Its stream must be closed.
+// Replaces the HTTP error of a request whose baton has a marker. A held stream must be closed.
 void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse& response);
 
 }  // namespace coldpage

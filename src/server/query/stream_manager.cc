@@ -1,6 +1,7 @@
 #include "server/query/stream_manager.h"
 
 #include "db/commit/routing_state.h"
+#include "server/http/serverless_client.h"
 #include "server/streams/moved_stream.h"
 #include "sql/tokenizer.h"
 
@@ -148,20 +149,38 @@ Result<std::string> StreamManager::ReleaseStream(PipelineRequest& query, Stream 
       !outcome.is_stream_closed && session.IsInWriteTransaction() &&
       (copy != nullptr && copy->IsReplyFinal() ? copy->IsCancelled()
                                                : query.context.is_client_disconnected());
-  if (outcome.has_failed_transaction || is_abandoned) {
-    // After a null baton, @libsql/client would send the rest of the transaction on a new stream.
-    // No stream has this baton, so its next request gets STREAM_EXPIRED.
-    sessions_.ReleaseSession(std::move(stream.session));
-    return GenerateRolledBackBaton(node_id_, query.database_name);
-  }
-  const bool is_closed = outcome.is_stream_closed;
-  if (is_closed ||
-      (session.IsAutocommit() && session.IsStreamPortable() && stream.stored_sql.texts.empty())) {
-    std::string baton =
-        is_closed ? ""
-                  : EncodeStatelessBaton(node_id_, query.database_name, session.GetPortableState());
+  const auto release_session = [&](std::string baton) {
     sessions_.ReleaseSession(std::move(stream.session));
     return baton;
+  };
+  // No stream has such a baton, so its next request gets STREAM_EXPIRED.
+  const auto expire_stream = [&](std::string baton) {
+    return release_session(stream.HasSettings() ? AddSettingsMarker(std::move(baton))
+                                                : std::move(baton));
+  };
+  if (outcome.has_failed_transaction || is_abandoned) {
+    return expire_stream(GenerateRolledBackBaton(node_id_, query.database_name));
+  }
+  if (outcome.executed_request_count != 0 &&
+      query.pipeline.requests[outcome.executed_request_count - 1].type == RequestType::kClose) {
+    return release_session("");
+  }
+  bool is_stateless = session.IsAutocommit() && session.IsStreamPortable();
+  if (outcome.is_stream_closed) {
+    // The node has ended the connection. If it has refused a BEGIN, the client can already have
+    // sent the rest of that transaction.
+    is_stateless = !session.HasSessionState() && session.GetVersionSelector().empty() &&
+                   !MayLeaveTransactionOpen(query.pipeline);
+  }
+  if (is_stateless && stream.stored_sql.texts.empty()) {
+    PortableStreamState state = session.GetPortableState();
+    state.has_empty_transaction = false;
+    const bool needs_marker = query.pipeline.client.IsServerless() && !state.IsDefault();
+    return release_session(EncodeStatelessBaton(needs_marker ? kServerlessBatonIssuer : node_id_,
+                                                query.database_name, state));
+  }
+  if (outcome.is_stream_closed) {
+    return expire_stream(GenerateRandomBaton(node_id_, query.database_name));
   }
   query.has_local_stream = true;
   stream.transaction_fingerprint =

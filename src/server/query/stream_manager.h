@@ -32,7 +32,9 @@ class StreamManager {
   Status WaitInTransactionQueue(PipelineRequest& query, Stream& stream);
   // Call it after the statements.
   void UpdateQueuePosition(const PipelineRequest& query, Stream& stream);
-  // Returns the next baton, which is empty if the stream is closed. `copy` can be null.
+  // Returns the next baton. It is empty only after the client's `close`, since clients continue an
+  // empty one as a new stream. Any other has the stream's state, or gets STREAM_EXPIRED. `copy` can
+  // be null.
   Result<std::string> ReleaseStream(PipelineRequest& query, Stream stream,
                                     const PipelineOutcome& outcome, RequestAttempt* copy);
 

@@ -16,6 +16,15 @@ namespace coldpage {
 
 // The part of a stream that can move to another connection.
 struct PortableStreamState {
+  // Returns whether a new stream starts with this state.
+  bool IsDefault() const {
+    return counts.last_insert_rowid == 0 && counts.change_count == 0 &&
+           counts.total_change_count == 0 && !has_empty_transaction && !HasSettings();
+  }
+  bool HasSettings() const {
+    return foreign_keys_setting != ForeignKeySetting::kDefault || journal_mode_index != 0;
+  }
+
   ChangeCounts counts;
   ForeignKeySetting foreign_keys_setting = ForeignKeySetting::kDefault;
   bool has_empty_transaction = false;  // The last statement was a deferred BEGIN.
@@ -30,6 +39,9 @@ std::string GenerateRandomBaton(std::string_view node_id, std::string_view datab
                                 bool holds_writer_lock = false);
 // Returns a baton for a transaction that was rolled back without its client's knowledge.
 std::string GenerateRolledBackBaton(std::string_view node_id, std::string_view database_name);
+// Makes a held stream's baton state that the stream has settings or temporary objects.
+std::string AddSettingsMarker(std::string baton);
+bool HasSettingsMarker(std::string_view baton);
 // Returns whether the client of a held stream's `baton` can assume that it is in a transaction.
 bool IsTransactionBaton(std::string_view baton);
 // Returns whether `baton` states that its stream holds the writer lock. A client can forge that.

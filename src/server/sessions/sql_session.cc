@@ -10,6 +10,7 @@
 #include "sqlite_compat/stored_columns.h"
 #include "sqlite_guard/sqlite_guard.h"
 #include "util/exceptions.h"
+#include "util/stop_flag.h"
 #include "util/text.h"
 #include "vfs/checks/pragma_filter.h"
 #include "vfs/database_file.h"
@@ -169,11 +170,17 @@ void SqlSession::DetectOutdatedStatistics() {
 }
 
 Status SqlSession::EndRequest() {
-  context_ = nullptr;
+  const RequestContext* const context = std::exchange(context_, nullptr);
   request_ = nullptr;
   sandbox_.SetHasSqlLimits(false);
   ValidateStatementCache();  // A request that continues this transaction selects no version.
   Status status = connection_->EndRequest();
+  // A stopped wait for another transaction's commit does not know its reason.
+  if (status.code() == StatusCode::kUnavailable && StopFlag::IsCurrentSet()) {
+    const Status reason =
+        IsInterrupted() ? interruption_ : context->CheckProgress(ProgressMonitor::Phase::kWaiting);
+    if (!reason.ok()) status = reason;
+  }
   has_had_io_error_ |= !status.ok();
   is_read_only_transaction_ &= !IsAutocommit();
   UpdateReader();
@@ -198,6 +205,7 @@ bool SqlSession::HasStatementFailed() {
 
 void SqlSession::FinishStatement(const StatementCall& call, bool was_autocommit,
                                  StatementResult& result) {
+  last_foreign_keys_setting_ = GetForeignKeySetting();
   const bool has_failed = HasStatementFailed();
   statement_error_ = {};
   connection_->ClearEndedTransactionError();
@@ -408,7 +416,8 @@ StatementResult SqlSession::ExecuteSingle(const StatementCall& call, StatementSu
 std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call,
                                                        std::string_view& sql) {
   SelectStatement(call, /*is_write=*/false);
-  while (!sql.empty()) {
+  // A remainder without a statement must not report an interruption that followed the last commit.
+  while (TokenizeFirstStatement(sql).PeekToken()) {
     PreparedStatement prepared;
     const bool was_autocommit = IsAutocommit();
     StatementResult result{PrepareFirst(sql, prepared)};
@@ -743,14 +752,20 @@ bool SqlSession::HasEmptyTransaction() const {
          sqlite3_txn_state(handle_, nullptr) == SQLITE_TXN_NONE;
 }
 
+ForeignKeySetting SqlSession::GetForeignKeySetting() const {
+  return CheckNotAbandoned(handle_).ok() ? foreign_keys_.GetBatonSetting()
+                                         : last_foreign_keys_setting_;
+}
+
 PortableStreamState SqlSession::GetPortableState() const {
-  return {GetChangeCounts(handle_), foreign_keys_.GetBatonSetting(), HasEmptyTransaction(),
+  return {GetChangeCounts(handle_), GetForeignKeySetting(), HasEmptyTransaction(),
           sandbox_.GetJournalModeIndex()};
 }
 
 Status SqlSession::SetPortableState(const PortableStreamState& state) {
   SetChangeCounts(handle_, state.counts);
   foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
+  last_foreign_keys_setting_ = state.foreign_keys_setting;
   sandbox_.SetJournalModeIndex(state.journal_mode_index);
   was_last_statement_begin_ = state.has_empty_transaction;
   transaction_start_sql_ = state.has_empty_transaction ? "BEGIN;" : "";

@@ -132,6 +132,8 @@ class SqlSession {
 
   const SqlLimits* GetSqlLimits() const { return context_->permissions.sql_limits.get(); }
   bool HasEmptyTransaction() const;
+  // An abandoned connection cannot report it, so that has the value of its last statement's start.
+  ForeignKeySetting GetForeignKeySetting() const;
   // Replaces `connection_`, which stays as it is after an error.
   Status OpenConnection();
   // Sets `may_have_outdated_statistics_` if another process may have run ANALYZE since the last
@@ -190,6 +192,7 @@ class SqlSession {
   MemoryAccount account_;
   Sandbox sandbox_;
   ForeignKeyPolicy foreign_keys_;
+  ForeignKeySetting last_foreign_keys_setting_ = ForeignKeySetting::kDefault;
   std::unique_ptr<Connection> connection_;
   sqlite3* handle_ = nullptr;
   TransactionManager* vfs_session_ = nullptr;  // Owned by `connection_`.

@@ -64,6 +64,7 @@ Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission
           ? GenerateRolledBackBaton(node_id_, database_name)
           : GenerateRandomBaton(node_id_, database_name, stream.transaction_fingerprint,
                                 stream.session->HoldsWriterLock());
+  if (stream.HasSettings()) baton = AddSettingsMarker(std::move(baton));
   const bool has_transaction = !stream.session->IsAutocommit();
   const Duration timeout = has_transaction ? transaction_idle_timeout_ : kStreamIdleTimeout;
   const Duration contended_timeout =

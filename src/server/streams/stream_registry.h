@@ -14,6 +14,11 @@ inline constexpr Duration kUnconfirmedCloseDelay = std::chrono::milliseconds(500
 
 // The state of a Hrana stream between requests.
 struct Stream {
+  // Returns whether a later statement could have another effect on a new stream.
+  bool HasSettings() const {
+    return session->HasSessionState() || session->GetPortableState().HasSettings();
+  }
+
   std::unique_ptr<SqlSession> session;
   StoredSql stored_sql;
   uint64_t transaction_fingerprint = 0;   // Zero outside a transaction.
