@@ -139,7 +139,7 @@ def test_timeout_ends_the_pipeline(cluster: Cluster) -> None:
     requests = [make_execute_request(sql) for sql in statements]
     results = client.send_pipeline(requests, keeps_open=True)
     assert [result["error"]["code"] for result in results[2:]] == ["LIMIT_EXCEEDED"] * 2
-    assert client.baton is None
+    assert client.send({"type": "get_autocommit"})["is_autocommit"]
     with expect_error("LIMIT_EXCEEDED"):
         client.send_pipeline(requests[:3], keeps_open=True)
     assert client.execute("SELECT count(*) FROM items") == [(1,)]

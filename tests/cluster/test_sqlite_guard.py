@@ -72,7 +72,8 @@ def test_abandoned_connection_releases_its_resources(cluster: Cluster) -> None:
                                        keeps_open=True)
         assert "nested too deeply" in results[3]["error"]["message"]
         assert [result["type"] for result in results] == ["ok"] * 3 + ["error"] * 2
-        assert client.baton is None
+        with pytest.raises(HranaError, match="STREAM_EXPIRED"):
+            client.execute("SELECT 1")
     descriptor_paths = Path(f"/proc/{node.process.pid}/fd").iterdir()
     assert [path for path in descriptor_paths if "/temporary/" in os.path.realpath(path)] == []
     assert client.execute("UPDATE items SET id = 2 RETURNING name") == [("first",)]

@@ -13,6 +13,8 @@ from support.cluster import Cluster, Node
 from support.deployment import Deployment
 from support.expensive_sql import COUNTER, SLOW_LIKE
 from support.javascript import CLIENTS_DIRECTORY, needs_npm_packages
+from support.processes import wait_until
+from support.sockets import encode_request, start_request
 from support.streams import make_sequence_request, make_store_request
 
 ENDLESS_QUERY = f"{COUNTER} SELECT count(*) FROM counter"
@@ -75,6 +77,18 @@ def test_serverless_driver_keeps_state_after_refusal(node: Node, refusal: str) -
                                 ["run", "INSERT INTO items VALUES (7, '')"], step,
                                 ["get", STATE_QUERY])
     assert outcomes == ["ok", "ok", code, [0, 7]]
+
+
+@needs_npm_packages
+def test_serverless_driver_keeps_state_after_overload(cluster: Cluster) -> None:
+    node = cluster.start_node("--memory-limit", "256MiB")
+    node.create_items_database("tenant")
+    # This unfinished body holds most of the database's request memory.
+    with start_request(node, encode_request("POST", "/db/tenant/v3/pipeline", bytes(30 << 20))[:-1]):
+        wait_until(lambda: node.read_metric("coldpage_request_memory_bytes") >= 30 << 20)
+        outcomes = run_driver_steps(node, ["exec", "PRAGMA foreign_keys = OFF"],
+                                    ["exec", "SELECT 1", 20 << 20], ["get", STATE_QUERY])
+    assert outcomes == ["ok", "OVERLOADED", [0, 0]]
 
 
 @needs_npm_packages
