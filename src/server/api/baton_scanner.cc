@@ -13,6 +13,7 @@ namespace {
 // Inside a JSON string, both quotation marks would be escaped.
 constexpr std::string_view kBatonKey = R"("baton")";
 constexpr size_t kMaxBatonBytes = 512;
+constexpr char kSettingsMarker = 't';  // No hexadecimal digit.
 constexpr size_t kUnicodeEscapeBytes = 6;
 // A body without an opening brace in this many bytes is no request.
 constexpr size_t kMaxObjectOffset = kKiB;
@@ -89,6 +90,11 @@ bool BatonScanner::NeedsMoreBytes() const {
   return state_ != State::kFinished && (is_object_ || scanned_bytes_ < kMaxObjectOffset);
 }
 
+std::string_view BatonScanner::GetBaton() const {
+  const bool is_valid = IsFinished() && std::ranges::all_of(baton_, IsBatonCharacter);
+  return is_valid ? baton_ : std::string_view();
+}
+
 std::string BatonScanner::GetHeldBaton() const {
   return state_ == State::kFinished && IsHeldBaton(baton_) ? baton_ : "";
 }
@@ -97,6 +103,14 @@ bool IsHeldBaton(std::string_view baton) {
   return baton.size() <= kMaxBatonBytes && std::ranges::all_of(baton, IsBatonCharacter) &&
          baton.find('_', baton.rfind(':')) != std::string_view::npos &&
          ValidateDatabaseName(GetBatonNodeId(baton)).ok();
+}
+
+std::string AddSettingsMarker(std::string baton) {
+  return baton.insert(baton.rfind('_'), 1, kSettingsMarker);
+}
+
+bool HasSettingsMarker(std::string_view baton) {
+  return baton.find(kSettingsMarker, baton.rfind(':')) != std::string_view::npos;
 }
 
 std::string FindHeldBaton(std::string_view body) {

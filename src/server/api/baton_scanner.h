@@ -16,7 +16,7 @@ class BatonScanner {
   // nested object, so only the baton of a held stream counts there.
   bool IsFinished() const { return state_ == State::kFinished; }
   // Returns the baton of any kind, or an empty string.
-  std::string_view GetBaton() const { return IsFinished() ? std::string_view(baton_) : ""; }
+  std::string_view GetBaton() const;
   // Returns the baton if it is one of a held stream, or else an empty string.
   std::string GetHeldBaton() const;
 
@@ -38,6 +38,9 @@ class BatonScanner {
 };
 
 bool IsHeldBaton(std::string_view baton);
+// Makes a held stream's baton state that the stream has settings or temporary objects.
+std::string AddSettingsMarker(std::string baton);
+bool HasSettingsMarker(std::string_view baton);
 // Returns BatonScanner::GetHeldBaton for `body`.
 std::string FindHeldBaton(std::string_view body);
 // Requires a held stream's baton.

@@ -267,7 +267,8 @@ class RoutedQuery {
     Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
     if (request_.pending_copy) return response;
     if (!is_forwarded_) {
-      if (auto reply = ResetExpiredBaton(query_.pipeline, node_.membership.GetLocalMember().node_id, query_.database_name, response)) {
+      if (auto reply = ResetExpiredBaton(query_.pipeline, node_.membership.GetLocalMember().node_id,
+                                         query_.database_name, response)) {
         if (FindBatonNode(*query_.pipeline.baton, query_.database_name)) {
           node_.stream_closer.CloseStream(*query_.pipeline.baton, query_.start_time);
         }

@@ -4,7 +4,6 @@
 
 #include "format/keys.h"
 #include "server/api/json_writer.h"
-#include "server/sessions/baton.h"
 
 namespace coldpage {
 namespace {
@@ -82,13 +81,8 @@ std::optional<std::string> MakeAbortedBaton(const HttpExchange& exchange) {
 
 // Returns the request's own baton if it is that of the driver's stream without a transaction.
 std::optional<std::string> FindAutocommitBaton(const HttpExchange& exchange) {
-  const std::optional<DriverPath> path = ParseDriverPath(exchange);
   const std::string_view baton = exchange.GetBaton();
-  // Neither kind of baton needs an escape in JSON.
-  if (!path || !HasAutocommitMarker(baton) ||
-      !(IsHeldBaton(baton) || DecodeStatelessBaton(baton, path->database_name))) {
-    return std::nullopt;
-  }
+  if (!ParseDriverPath(exchange) || !HasAutocommitMarker(baton)) return std::nullopt;
   return std::string(baton);
 }
 
@@ -122,10 +116,10 @@ bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline) {
          exchange.GetBody().rfind(kAutocommitRequest) != std::string::npos;
 }
 
-std::string AddServerlessMarker(std::string baton) {
+std::string AddServerlessMarker(std::string baton, bool has_transaction) {
   if (!IsHeldBaton(baton) || HasMarker(baton) || HasAutocommitMarker(baton)) return baton;
   return baton.insert(baton.rfind('_'), 1,
-                      IsTransactionBaton(baton) ? kServerlessMarker : kAutocommitMarker);
+                      has_transaction ? kServerlessMarker : kAutocommitMarker);
 }
 
 std::string RemoveServerlessMarker(std::string baton) {
@@ -196,9 +190,9 @@ void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse&
   }
   // The driver reads the first result, and then searches all results for the autocommit state.
   response.body += fmt::format(R"(,"results":[{{"type":"error","error":{}}},)", error);
-  response.body += fmt::format(
-      R"({{"type":"ok","response":{{"type":"get_autocommit","is_autocommit":{}}}}}]}})",
-      is_autocommit);
+  response.body +=
+      fmt::format(R"({{"type":"ok","response":{{"type":"get_autocommit","is_autocommit":{}}}}}]}})",
+                  is_autocommit);
 }
 
 }  // namespace coldpage

@@ -31,7 +31,7 @@ bool HasAutocommitProbe(const Pipeline& pipeline);
 bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline);
 
 // Changes only a held stream's baton. Nodes that do not know the marker still route the result.
-std::string AddServerlessMarker(std::string baton);
+std::string AddServerlessMarker(std::string baton, bool has_transaction);
 std::string RemoveServerlessMarker(std::string baton);
 bool IsAbortedBaton(std::string_view baton);
 

@@ -1,6 +1,7 @@
 #include "server/query/stream_manager.h"
 
 #include "db/commit/routing_state.h"
+#include "server/api/baton_scanner.h"
 #include "server/http/serverless_client.h"
 #include "server/streams/moved_stream.h"
 #include "sql/tokenizer.h"

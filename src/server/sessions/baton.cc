@@ -15,7 +15,6 @@ constexpr int64_t kMaxTotalChangeCount = INT64_MAX / 2;
 
 constexpr std::string_view kWriterPayloadPrefix = "w";
 constexpr std::string_view kRolledBackPayloadPrefix = "r";
-constexpr char kSettingsMarker = 't';
 
 // Removes a number and its terminating period from `payload`. Returns zero for a malformed one.
 int64_t ConsumeBatonField(std::string_view& payload) {
@@ -41,14 +40,6 @@ std::string GenerateRandomBaton(std::string_view node_id, std::string_view datab
 std::string GenerateRolledBackBaton(std::string_view node_id, std::string_view database_name) {
   std::string baton = GenerateRandomBaton(node_id, database_name);
   return baton.insert(baton.rfind(':') + 1, kRolledBackPayloadPrefix);
-}
-
-std::string AddSettingsMarker(std::string baton) {
-  return baton.insert(baton.rfind('_'), 1, kSettingsMarker);
-}
-
-bool HasSettingsMarker(std::string_view baton) {
-  return baton.find(kSettingsMarker, baton.rfind(':')) != std::string_view::npos;
 }
 
 bool IsTransactionBaton(std::string_view baton) {

@@ -39,9 +39,6 @@ std::string GenerateRandomBaton(std::string_view node_id, std::string_view datab
                                 bool holds_writer_lock = false);
 // Returns a baton for a transaction that was rolled back without its client's knowledge.
 std::string GenerateRolledBackBaton(std::string_view node_id, std::string_view database_name);
-// Makes a held stream's baton state that the stream has settings or temporary objects.
-std::string AddSettingsMarker(std::string baton);
-bool HasSettingsMarker(std::string_view baton);
 // Returns whether the client of a held stream's `baton` can assume that it is in a transaction.
 bool IsTransactionBaton(std::string_view baton);
 // Returns whether `baton` states that its stream holds the writer lock. A client can forge that.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/admission/limits.h"
+#include "server/api/baton_scanner.h"
 #include "server/http/serverless_client.h"
 
 namespace coldpage {

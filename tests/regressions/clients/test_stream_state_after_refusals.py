@@ -84,7 +84,8 @@ def test_serverless_driver_keeps_state_after_overload(cluster: Cluster) -> None:
     node = cluster.start_node("--memory-limit", "256MiB")
     node.create_items_database("tenant")
     # This unfinished body holds most of the database's request memory.
-    with start_request(node, encode_request("POST", "/db/tenant/v3/pipeline", bytes(30 << 20))[:-1]):
+    request = encode_request("POST", "/db/tenant/v3/pipeline", bytes(30 << 20))
+    with start_request(node, request[:-1]):
         wait_until(lambda: node.read_metric("coldpage_request_memory_bytes") >= 30 << 20)
         outcomes = run_driver_steps(node, ["exec", "PRAGMA foreign_keys = OFF"],
                                     ["exec", "SELECT 1", 20 << 20], ["get", STATE_QUERY])
@@ -121,7 +122,7 @@ def test_stopped_statement_keeps_portable_state(node: Node, sql: str, foreign_ke
     assert stream.run_sql(STATE_QUERY) == [(foreign_keys, 7)]
 
 
-@pytest.mark.parametrize("request_", ["CREATE TEMP TABLE scratch(x)", make_store_request("SELECT 1")],
+@pytest.mark.parametrize("request_", ["CREATE TEMP TABLE t(x)", make_store_request("SELECT 1")],
                          ids=["temporary_table", "stored_sql"])
 def test_stopped_statement_expires_held_stream(node: Node, request_: Any) -> None:
     stream = node.open_stream("tenant")
