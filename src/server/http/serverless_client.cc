@@ -118,8 +118,7 @@ bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline) {
 
 std::string AddServerlessMarker(std::string baton, bool has_transaction) {
   if (!IsHeldBaton(baton) || HasMarker(baton) || HasAutocommitMarker(baton)) return baton;
-  return baton.insert(baton.rfind('_'), 1,
-                      has_transaction ? kServerlessMarker : kAutocommitMarker);
+  return baton.insert(baton.rfind('_'), 1, has_transaction ? kServerlessMarker : kAutocommitMarker);
 }
 
 std::string RemoveServerlessMarker(std::string baton) {

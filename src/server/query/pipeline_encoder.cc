@@ -137,8 +137,9 @@ HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutc
         kEnvelopeBytes + statement.json.size() + statement.summary.columns_json.size();
   }
   output.reserve(estimated_size);
-  const std::string next_baton =
-      pipeline.client.IsServerless() ? AddServerlessMarker(baton, IsTransactionBaton(baton)) : baton;
+  const std::string next_baton = pipeline.client.IsServerless()
+                                     ? AddServerlessMarker(baton, IsTransactionBaton(baton))
+                                     : baton;
   AppendNullableJsonString(output += R"({"baton":)", baton.empty() ? nullptr : next_baton.c_str());
   if (pipeline.is_cursor) {
     response.content_type = "application/x-ndjson";
