@@ -1,3 +1,5 @@
+#include <set>
+
 #include "cli/bulk_job.h"
 #include "cli/command_engine.h"
 #include "cli/commands.h"
@@ -37,8 +39,15 @@ Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArgum
                      return activity.CollectUsage(engine.GetScheduler(), arguments.database_name,
                                                   range);
                    }));
+  std::set<std::string> unlisted_names;  // They have usage, and no object.
   const auto format_usage = [&](const std::string& name) -> Result<std::string> {
-    ASSIGN_OR_RETURN(const auto report, DescribeUsage(engine, name, range, totals.at(name)));
+    auto result = DescribeUsage(engine, name, range, totals.at(name));
+    if (arguments.selects_all && !unlisted_names.contains(name) &&
+        (result.ok() ? result->at("stored_bytes") == 0
+                     : result.status().code() == StatusCode::kNoSuchDatabase)) {
+      RETURN_IF_ERROR(CheckManifestIsNotLost(engine.GetScheduler(), name));
+    }
+    ASSIGN_OR_RETURN(const auto report, std::move(result));
     if (arguments.prints_json) return FormatJson(report);
     return fmt::format("{}: {} rows read, {} rows written, size {}, stored {}\n", name,
                        totals.at(name).read_count, totals.at(name).written_count,
@@ -53,8 +62,12 @@ Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArgum
   }
 
   ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, arguments.bulk.shard));
+  for (const auto& [name, counts] : totals) unlisted_names.insert(name);
   RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), shard, [&](const NameBatch& batch) {
-    for (const std::string& name : batch.names) totals.try_emplace(name);
+    for (const std::string& name : batch.names) {
+      totals.try_emplace(name);
+      unlisted_names.erase(name);
+    }
     return Status();
   }));
   std::vector<std::string> names;

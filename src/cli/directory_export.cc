@@ -7,6 +7,7 @@
 #include "db/manifest/page_checksums.h"
 #include "db/transfer/import_source.h"
 #include "db/transfer/temporary_transfer.h"
+#include "server/jobs/job_operation.h"
 #include "sqlite_file/sqlite_file.h"
 #include "sqlite_file/temporary_database.h"
 #include "vfs/fts5_export.h"
@@ -71,7 +72,9 @@ Status ExportDirectory(Engine& engine, const std::string& directory, bool should
     return ItemOutcome::kDone;
   };
   return RunBulkJob(names, options, {"export", "the file is current", &byte_count},
-                    export_database);
+                    [&](const std::string& name) {
+                      return SkipDeletedDatabase(engine, name, export_database(name));
+                    });
 }
 
 }  // namespace coldpage

@@ -6,7 +6,6 @@
 #include "cli/terminal.h"
 #include "server/api/api_error.h"
 #include "server/jobs/job_item.h"
-#include "server/jobs/job_operation.h"
 #include "sql/analysis.h"
 #include "vfs/application/http_peer_client.h"
 
@@ -68,8 +67,15 @@ Status RunJobLocally(const MigrationContext& context, const JobArguments& argume
                      uint64_t run_id, const BulkLabels& labels) {
   ASSIGN_OR_RETURN(const auto operation, JobOperation::Create(arguments.spec, run_id));
   ASSIGN_OR_RETURN(const auto names, SelectDatabases(context.engine, arguments.spec));
-  return RunBulkJob(names, arguments.bulk, labels,
-                    std::bind_front(&JobOperation::RunOnDatabase, operation, context));
+  return RunOnDatabases(context, *operation, names, arguments.bulk, labels);
+}
+
+Status RunOnDatabases(const MigrationContext& context, const JobOperation& operation,
+                      std::span<const std::string> names, const BulkOptions& options,
+                      const BulkLabels& labels) {
+  return RunBulkJob(names, options, labels, [&](const std::string& name) {
+    return SkipDeletedDatabase(context.engine, name, operation.RunOnDatabase(context, name));
+  });
 }
 
 Status RunJobOnNodes(Engine& engine, const JobArguments& arguments) {
@@ -152,12 +158,12 @@ Status FollowJob(Engine& engine, uint64_t job_id) {
   PrintDiagnostic("{}: {}\n", record.kind_name, FormatJobCounts(record.progress));
   if (record.state == JobState::kDone) return {};
   const std::string id = FormatRunId(job_id);
+  const std::string cause = record.error.empty() ? "" : ": " + record.error;
   if (record.state == JobState::kCancelled) {
-    return MakeError(StatusCode::kCancelled, "job {} was cancelled", id);
+    return MakeError(StatusCode::kCancelled, "job {} was cancelled{}", id, cause);
   }
   return MakeError(StatusCode::kCancelled, "job {} {}{}; `coldpage jobs resume {}` continues it",
-                   id, record.state == JobState::kPaused ? "was paused" : "has failed",
-                   record.error.empty() ? "" : ": " + record.error, id);
+                   id, record.state == JobState::kPaused ? "was paused" : "has failed", cause, id);
 }
 
 std::string FormatJobCounts(const JobProgress& progress) {

@@ -3,6 +3,7 @@
 // Runs a JobSpec in this process, or has the nodes run it.
 
 #include "cli/bulk_job.h"
+#include "server/jobs/job_operation.h"
 #include "server/jobs/job_store.h"
 
 namespace coldpage {
@@ -21,6 +22,10 @@ CLI::Option* AddNodeJobOptions(CLI::App& command, CLI::Option* all_option, JobAr
 
 Status RunJobLocally(const MigrationContext& context, const JobArguments& arguments,
                      uint64_t run_id, const BulkLabels& labels);
+// The second half of RunJobLocally, for `names` that are selected already.
+Status RunOnDatabases(const MigrationContext& context, const JobOperation& operation,
+                      std::span<const std::string> names, const BulkOptions& options,
+                      const BulkLabels& labels);
 // Creates the job, and prints its id. Unless detached, it then calls FollowJob.
 Status RunJobOnNodes(Engine& engine, const JobArguments& arguments);
 // A query is no stored job: this process sends each database to a node, and receives its rows.

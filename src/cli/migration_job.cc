@@ -61,7 +61,10 @@ Status PrintMigrationStatus(const MigrationContext& context, const MigrationJob&
     status = report_database(*job.database_name).status();
   } else {
     ASSIGN_OR_RETURN(const auto names, SelectDatabases(context.engine, spec));
-    status = RunBulkJob(names, job.arguments.bulk, {"sql", "not reported"}, report_database);
+    status =
+        RunBulkJob(names, job.arguments.bulk, {"sql", "deleted"}, [&](const std::string& name) {
+          return SkipDeletedDatabase(context.engine, name, report_database(name));
+        });
   }
   for (const DirectoryMigration& migration : migrations) {
     if (database_count == 0) break;

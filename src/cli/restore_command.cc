@@ -4,10 +4,11 @@
 #include "cli/job_execution.h"
 #include "cli/terminal.h"
 #include "db/manifest/version_selector.h"
-#include "server/jobs/job_operation.h"
 
 namespace coldpage {
 namespace {
+
+constexpr std::string_view kSkippedRestoreReason = "deleted, or restored since the selection";
 
 struct RestoreArguments {
   std::string database_name;
@@ -18,11 +19,6 @@ struct RestoreArguments {
   JobArguments job{.spec = {.kind = JobKind::kRestore}};
 };
 
-std::string_view DescribeSkippedRestores(const RestoreTarget& target) {
-  return target.undone_run_id.empty() ? "unchanged, or created later"
-                                      : "not restored by that run, or already undone";
-}
-
 Status RestoreOneDatabase(Engine& engine, const RestoreArguments& arguments) {
   ASSIGN_OR_RETURN(const RestoreReport report,
                    RestoreDatabase(engine, arguments.database_name, arguments.selector));
@@ -31,7 +27,36 @@ Status RestoreOneDatabase(Engine& engine, const RestoreArguments& arguments) {
   return {};
 }
 
-Status PrintPlannedRestores(Engine& engine, const JobArguments& job, uint64_t run_id) {
+// Returns an error if an option of `spec` differs from that of the resumed run.
+Status CheckResumedOptions(const JobSpec& spec, const JobSpec& stored) {
+  const RestoreTarget& target = spec.restore;
+  const NameShard& shard = spec.shard;
+  if (ParseTime(target.time) == ParseTime(stored.restore.time) &&
+      target.undone_run_id == stored.restore.undone_run_id &&
+      (spec.name_patterns.empty() ||
+       std::ranges::is_permutation(spec.name_patterns, stored.name_patterns)) &&
+      (shard.count == 1 ||
+       (shard.index == stored.shard.index && shard.count == stored.shard.count))) {
+    return {};
+  }
+  const bool is_undo = stored.restore.time.empty();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "--resume keeps the options of its run; pass `--{} {}` without --match and "
+                   "--shard, or start a new run",
+                   is_undo ? "undo" : "at",
+                   is_undo ? stored.restore.undone_run_id : stored.restore.time);
+}
+
+Result<std::vector<std::string>> LoadRestoreSelection(Engine& engine, const JobSpec& spec,
+                                                      uint64_t resumed_run_id) {
+  if (resumed_run_id == 0) return SelectDatabases(engine, spec);
+  ASSIGN_OR_RETURN(RestoreRun run, JobStore(engine).ReadRestoreRun(resumed_run_id));
+  RETURN_IF_ERROR(CheckResumedOptions(spec, run.spec));
+  return std::move(run.names);
+}
+
+Status PrintPlannedRestores(Engine& engine, const JobArguments& job,
+                            std::span<const std::string> names, uint64_t run_id) {
   const auto print_plan = [&](const std::string& name) -> Result<ItemOutcome> {
     ASSIGN_OR_RETURN(const auto plan, PlanRestore(engine, name, job.spec.restore, run_id));
     if (!plan || plan->is_applied) return ItemOutcome::kSkipped;
@@ -40,44 +65,55 @@ Status PrintPlannedRestores(Engine& engine, const JobArguments& job, uint64_t ru
               FormatVersion(plan->source.version, plan->source.time));
     return ItemOutcome::kDone;
   };
-  ASSIGN_OR_RETURN(const auto names, SelectDatabases(engine, job.spec));
-  return RunBulkJob(names, job.bulk, {"dry run", DescribeSkippedRestores(job.spec.restore)},
-                    [&](const std::string& name) {
-                      return RunAndCloseDatabase(engine, name, std::bind_front(print_plan, name));
-                    });
+  return RunBulkJob(
+      names, job.bulk, {"dry run", kSkippedRestoreReason}, [&](const std::string& name) {
+        return SkipDeletedDatabase(
+            engine, name, RunAndCloseDatabase(engine, name, std::bind_front(print_plan, name)));
+      });
 }
 
 Status RestoreAllDatabases(Engine& engine, const RestoreArguments& arguments) {
   const JobArguments& job = arguments.job;
   RETURN_IF_ERROR(ResolveRestoreTarget(engine, job.spec.restore));
-  ASSIGN_OR_RETURN(const uint64_t run_id, arguments.resumed_run_id.empty()
-                                              ? GenerateRunId(engine)
-                                              : ParseRunId(arguments.resumed_run_id));
+  if (job.runs_on_nodes && !arguments.is_dry_run) return RunJobOnNodes(engine, job);
+  uint64_t run_id = 0;
+  if (!arguments.resumed_run_id.empty()) {
+    ASSIGN_OR_RETURN(run_id, ParseRunId(arguments.resumed_run_id));
+  }
   if (FormatRunId(run_id) == job.spec.restore.undone_run_id) {
     return {StatusCode::kInvalidArgument,
             "an undo is a run with its own id; pass the id that it printed to --resume"};
   }
-  if (arguments.is_dry_run) return PrintPlannedRestores(engine, job, run_id);
-  if (job.runs_on_nodes) return RunJobOnNodes(engine, job);
   ASSIGN_OR_RETURN(const StoreFormat format, engine.GetContext().store_format.ReadStoreFormat());
-  BulkLabels labels{"restore", DescribeSkippedRestores(job.spec.restore)};
-  if (GetStoreFeatures(format).has_restore_records) {
+  const bool has_records = GetStoreFeatures(format).has_restore_records;
+  if (!has_records && (run_id != 0 || !job.spec.restore.undone_run_id.empty())) {
+    return {StatusCode::kUnsupported,
+            "a store records no restore before `coldpage upgrade --finalize`; use only --at"};
+  }
+  ASSIGN_OR_RETURN(const auto names, LoadRestoreSelection(engine, job.spec, run_id));
+  if (arguments.is_dry_run) {
+    return PrintPlannedRestores(engine, job, names, run_id != 0 ? run_id : GenerateRunId(engine));
+  }
+  BulkLabels labels{"restore", kSkippedRestoreReason};
+  if (has_records) {
+    if (run_id == 0) {
+      ASSIGN_OR_RETURN(run_id, JobStore(engine).CreateRestoreRun({job.spec, names}));
+    }
     labels.remedy = "run the command again with --resume " + FormatRunId(run_id);
     PrintLine("{}", FormatRunId(run_id));
     PrintDiagnostic(
         "restore: `coldpage restore --all --undo {0}` undoes this run. To repeat it without "
         "restoring a database twice, add `--resume {0}`\n",
         FormatRunId(run_id));
-  } else if (arguments.resumed_run_id.empty() && job.spec.restore.undone_run_id.empty()) {
-    PrintDiagnostic("restore: `coldpage restore --all --at {}` undoes this run\n",
-                    FormatWallTime(GetRunStartTime(run_id)));
   } else {
-    return {StatusCode::kUnsupported,
-            "a store records no restore before `coldpage upgrade --finalize`; use only --at"};
+    run_id = GenerateRunId(engine);
+    labels.remedy = "repeat the command with a --match for each of them, and for no other";
   }
   RETURN_IF_ERROR(FlushOutput());
+  ASSIGN_OR_RETURN(const auto operation, JobOperation::Create(job.spec, run_id));
   DiscardingRowSink rows;
-  Status status = RunJobLocally({engine, nullptr, rows}, job, run_id, labels);
+  Status status =
+      RunOnDatabases({engine, nullptr, rows, PrintWarning}, *operation, names, job.bulk, labels);
   if (const Status stored = engine.StoreFleetChanges(); !stored.ok()) {
     PrintWarning("restore", "the next cold queries can be slower: " + stored.ToString());
   }
@@ -117,7 +153,7 @@ void AddRestoreCommand(CommandLine& command_line) {
       ->needs(all);
   CLI::Option* const on_nodes = AddJobOptions(command, all, arguments->job);
   add_option("--resume", "ID", arguments->resumed_run_id,
-             "Omit the databases that this run has restored")
+             "Restore only the databases that this run selected and has not restored")
       ->excludes(on_nodes);
   command_line.LogAsAdminAction(command, [arguments] { return !arguments->is_dry_run; });
 }

@@ -44,8 +44,12 @@ class StatementRunner {
     return value;
   }
 
+  // A tenant can give the name to a view or a virtual table, whose rows need not end.
   bool HasTable(const char* name) {
-    return RunSql(FormatSql("SELECT 1 FROM main.sqlite_schema WHERE name = %Q", name)).has_value();
+    return RunSql(FormatSql("SELECT 1 FROM main.sqlite_schema "
+                            "WHERE name = %Q AND type = 'table' AND rootpage != 0",
+                            name))
+        .has_value();
   }
 
  private:
@@ -85,10 +89,12 @@ int RestoreMigrationTable(sqlite3* connection) {
 
 }  // namespace
 
-int ReadMigrationRecords(sqlite3* connection, MigrationRecords& records) {
+int VisitMigrationRecords(
+    sqlite3* connection,
+    const std::function<void(const std::string& id, const std::string& sql_hash)>& visit) {
   StatementRunner runner(connection);
   const auto add_record = [&](char** values) {
-    if (values[0] != nullptr) records.emplace(values[0], values[1] == nullptr ? "" : values[1]);
+    if (values[0] != nullptr) visit(values[0], values[1] == nullptr ? "" : values[1]);
   };
   if (runner.HasTable(kMigrationTableName)) {
     runner.VisitRows("SELECT id, sql_hash FROM main._coldpage_migrations", add_record);

@@ -7,7 +7,7 @@
 // table as one that it does not know, so each id is also a row of sqlite_sequence, which cannot be
 // dropped and which ORMs ignore.
 
-#include <map>
+#include <functional>
 #include <string>
 
 #include "util/sqlite_api.h"
@@ -15,11 +15,12 @@
 
 namespace coldpage {
 
-using MigrationRecords = std::map<std::string, std::string>;  // The SQL hash of each id.
-
 // Each int result is a SQLite result code.
 
-int ReadMigrationRecords(sqlite3* connection, MigrationRecords& records);
+// Visits the rows of the table, and then their copies.
+int VisitMigrationRecords(
+    sqlite3* connection,
+    const std::function<void(const std::string& id, const std::string& sql_hash)>& visit);
 // Adds the record of `id`, or replaces its hash. Requires a transaction.
 int RecordMigration(sqlite3* connection, const std::string& id, const std::string& sql_hash);
 // Returns an error if both copies of an id were deleted, which the extension cannot prevent. Call

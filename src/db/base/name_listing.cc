@@ -30,7 +30,9 @@ IntegrityCheck MakeNameCheck(NameParser parse_name) {
 void AppendListedNames(const StoreResponse& page, NameParser parse_name,
                        std::vector<std::string>& names) {
   const auto append_name = [&](const std::string& key) {
-    if (auto name = parse_name(key)) names.push_back(*std::move(name));
+    // A page of Azure can start with the last prefix of the previous one.
+    std::optional<std::string> name = parse_name(key);
+    if (name && (names.empty() || names.back() != *name)) names.push_back(*std::move(name));
   };
   for (const std::string& prefix : page.common_prefixes) append_name(prefix);
   for (const ListedObject& object : page.objects) append_name(object.key);

@@ -14,6 +14,7 @@ namespace {
 constexpr int kRunIdRandomBitCount = 20;
 // Another process, with another clock, can date the restores of a run.
 constexpr std::chrono::minutes kMaxRunClockDifference(10);
+constexpr size_t kRestoreSelectionConcurrency = 256;
 
 ArchiveReader CreateRestoreArchiveReader(Engine& engine) {
   return {engine.GetScheduler(), {.priority = Priority::kLarge, .reason = "history"}};
@@ -51,6 +52,29 @@ Result<const RestoreRecord*> LookUpRestoreRecord(const Manifest& manifest, uint6
                    "has restored it; find the version with `coldpage versions {0}`",
                    manifest.database_name(), kMaxRestoreRecordCount, FormatRunId(run_id),
                    FormatWallTime(GetRunStartTime(run_id)));
+}
+
+Result<std::optional<PlannedRestore>> PlanManifestRestore(Engine& engine, const Manifest& manifest,
+                                                          const RestoreTarget& target) {
+  std::string selector = target.time;
+  if (selector.empty()) {
+    ASSIGN_OR_RETURN(const uint64_t undone_run_id, ParseRunId(target.undone_run_id));
+    ASSIGN_OR_RETURN(const RestoreRecord* const record,
+                     LookUpRestoreRecord(manifest, undone_run_id));
+    if (record == nullptr) return std::nullopt;
+    selector = std::to_string(record->replaced_version());
+  }
+  // A time that is not settled selects the current version, so this needs no barrier.
+  ArchiveReader archive = CreateRestoreArchiveReader(engine);
+  const Result<FoundVersion> found = FindVersion(archive, manifest, selector);
+  if (found.status().code() == StatusCode::kNotFound) {
+    ASSIGN_OR_RETURN(const bool is_new, IsFirstVersionAfter(archive, manifest, selector));
+    if (is_new) return std::nullopt;
+  }
+  RETURN_IF_ERROR(found);
+  if (HasPagesOfVersion(manifest, found->retained.version())) return std::nullopt;
+  return PlannedRestore{
+      .source = {.version = found->retained.version(), .time = ToWallTime(found->retained.time())}};
 }
 
 }  // namespace
@@ -98,40 +122,60 @@ Result<WallTime> ResolveRestoreTarget(Engine& engine, const RestoreTarget& targe
                    FormatWallTime(ToWallTime(now)));
 }
 
+Result<RestoreSelection> SelectRestoredDatabases(Engine& engine,
+                                                 std::vector<std::string> candidates,
+                                                 bool are_candidates_changed,
+                                                 const RestoreTarget& target) {
+  const Result<uint64_t> undone_run_id = ParseRunId(target.undone_run_id);
+  std::atomic<bool> has_found_undone_run = false;
+  const auto needs_restore = [&](const std::string& name) -> Result<bool> {
+    ASSIGN_OR_RETURN(const ManifestPointer stored,
+                     ReadManifest(engine.GetScheduler(), name, Priority::kLarge));
+    const Manifest& manifest = stored->manifest;
+    // The restore of a lost database reports the loss.
+    if (manifest.state() != Manifest::LIVE) return manifest.state() == Manifest::ABSENT;
+    if (undone_run_id.ok() && FindRestoreRecord(manifest, *undone_run_id) != nullptr) {
+      has_found_undone_run = true;
+    }
+    ASSIGN_OR_RETURN(const auto plan, PlanManifestRestore(engine, manifest, target));
+    return plan.has_value();
+  };
+  const auto check_candidate = [&](size_t index) -> Status {
+    std::string& name = candidates[index];
+    const Result<bool> is_needed = needs_restore(name);
+    const StatusCode code = is_needed.status().code();
+    if (!are_candidates_changed && !is_needed.ok() && code != StatusCode::kNotFound &&
+        code != StatusCode::kCorrupt && code != StatusCode::kUnsupported) {
+      return is_needed.status().AddContext("cannot tell whether database " + name + " has changed");
+    }
+    if (is_needed.ok() && !*is_needed) name.clear();
+    return {};
+  };
+  RETURN_IF_ERROR(RunInParallel(engine.GetRuntime(), candidates.size(),
+                                kRestoreSelectionConcurrency, check_candidate));
+  std::erase(candidates, "");
+  return RestoreSelection{std::move(candidates), has_found_undone_run};
+}
+
 Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::string& database_name,
                                                   const RestoreTarget& target, uint64_t run_id) {
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadLiveManifest(engine, database_name));
   const Manifest& manifest = stored->manifest;
-  ASSIGN_OR_RETURN(const RestoreRecord* record, LookUpRestoreRecord(manifest, run_id));
+  ASSIGN_OR_RETURN(const RestoreRecord* const record, LookUpRestoreRecord(manifest, run_id));
   if (record != nullptr) {
     return PlannedRestore{.source = {.version = record->source_version()}, .is_applied = true};
   }
-  std::string selector = target.time;
-  if (selector.empty()) {
-    ASSIGN_OR_RETURN(const uint64_t undone_run_id, ParseRunId(target.undone_run_id));
-    ASSIGN_OR_RETURN(record, LookUpRestoreRecord(manifest, undone_run_id));
-    if (record == nullptr) return std::nullopt;
-    selector = std::to_string(record->replaced_version());
-  }
-  // A time that is not settled selects the current version, so this needs no barrier.
-  ArchiveReader archive = CreateRestoreArchiveReader(engine);
-  const Result<FoundVersion> found = FindVersion(archive, manifest, selector);
-  if (found.status().code() == StatusCode::kNotFound) {
-    ASSIGN_OR_RETURN(const bool is_new, IsFirstVersionAfter(archive, manifest, selector));
-    if (is_new) return std::nullopt;
-  }
-  RETURN_IF_ERROR(found);
-  if (HasPagesOfVersion(manifest, found->retained.version())) return std::nullopt;
-  return PlannedRestore{
-      .source = {.version = found->retained.version(), .time = ToWallTime(found->retained.time())}};
+  return PlanManifestRestore(engine, manifest, target);
 }
 
-Status ApplyRestore(Engine& engine, const std::string& database_name, const PlannedRestore& plan,
-                    uint64_t run_id) {
-  if (plan.is_applied) return {};
-  const Status status =
-      RestoreDatabase(engine, database_name, std::to_string(plan.source.version), run_id).status();
-  return status.code() == StatusCode::kAlreadyExists ? Status() : status;
+Result<uint64_t> ApplyRestore(Engine& engine, const std::string& database_name,
+                              const PlannedRestore& plan, uint64_t run_id) {
+  if (plan.is_applied) return uint64_t{0};
+  const Result<RestoreReport> report =
+      RestoreDatabase(engine, database_name, std::to_string(plan.source.version), run_id);
+  if (report.status().code() == StatusCode::kAlreadyExists) return uint64_t{0};
+  RETURN_IF_ERROR(report);
+  return report->published.version;
 }
 
 Result<uint64_t> CountLaterCommits(Engine& engine, const std::string& database_name,

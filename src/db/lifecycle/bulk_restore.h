@@ -4,6 +4,7 @@
 //
 // A restore saves the id of its run in the manifest that publishes it. So a run restores a database
 // at most once, however often it is repeated, and an undo finds the version that was replaced.
+// A run selects its databases once, before its first restore, so its repetition restores no other.
 
 #include "db/lifecycle/lifecycle.h"
 
@@ -28,6 +29,19 @@ struct RestoreTarget {
 // invalid target, and for a time in the future.
 Result<WallTime> ResolveRestoreTarget(Engine& engine, const RestoreTarget& target);
 
+struct RestoreSelection {
+  std::vector<std::string> names;
+  bool has_found_undone_run = false;  // A candidate records the run that the target undoes.
+};
+
+// Returns the `candidates` that need a restore, or whose restore will report an error. Unless
+// `are_candidates_changed`, a failed read fails the selection, which cannot tell whether that
+// database has changed.
+Result<RestoreSelection> SelectRestoredDatabases(Engine& engine,
+                                                 std::vector<std::string> candidates,
+                                                 bool are_candidates_changed,
+                                                 const RestoreTarget& target);
+
 struct PlannedRestore {
   VersionInfo source;
   bool is_applied = false;  // The run has already restored it.
@@ -37,8 +51,9 @@ struct PlannedRestore {
 // after it, or is not part of the undone run. Writes nothing.
 Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::string& database_name,
                                                   const RestoreTarget& target, uint64_t run_id);
-Status ApplyRestore(Engine& engine, const std::string& database_name, const PlannedRestore& plan,
-                    uint64_t run_id);
+// Returns the number of the version that it publishes, or zero if the run has done so before.
+Result<uint64_t> ApplyRestore(Engine& engine, const std::string& database_name,
+                              const PlannedRestore& plan, uint64_t run_id);
 // Returns the number of commits, restores and imports that followed `version`.
 Result<uint64_t> CountLaterCommits(Engine& engine, const std::string& database_name,
                                    uint64_t version);

@@ -83,6 +83,13 @@ Status MakeLostManifestError(const std::string& database_name) {
                    database_name);
 }
 
+Status CheckManifestIsNotLost(FetchScheduler& scheduler, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const ManifestPointer stored,
+                   ReadManifest(scheduler, database_name, Priority::kLarge));
+  if (stored->manifest.state() != Manifest::ABSENT) return {};
+  return MakeLostManifestError(database_name);
+}
+
 Result<NameShard> ResolveShard(Engine& engine, NameShard shard) {
   if (shard.count == 1) return shard;
   ASSIGN_OR_RETURN(const StoreFlags flags, engine.GetContext().store_format.ReadStoreFlags());

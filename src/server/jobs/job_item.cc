@@ -80,10 +80,14 @@ Result<ItemOutcome> DecodeItemReply(const HttpResponse& response, RowSink& rows)
   return MakeError(StatusCode::kUnsupported, "cannot decode a node's reply: {}", exception.what());
 }
 
+bool CanHaveSavedWrites(const Status& error) {
+  return error.code() == StatusCode::kCommitUnknown || error.code() == StatusCode::kPartiallySaved;
+}
+
 std::optional<Duration> ItemRetryPolicy::ChooseDelay(const Status& error, Runtime& runtime) {
   const StatusCode code = error.code();
-  const bool is_transient = IsRetryableByClient(code) || code == StatusCode::kCommitUnknown ||
-                            code == StatusCode::kPartiallySaved || code == StatusCode::kCancelled;
+  const bool is_transient =
+      IsRetryableByClient(code) || CanHaveSavedWrites(error) || code == StatusCode::kCancelled;
   if (error.message() != MakeDeferredItemError().message()) ++failure_count_;
   if (!is_transient || failure_count_ == kMaxItemAttemptCount) return std::nullopt;
   return kItemBackoff.ComputeDelay(failure_count_, runtime.GenerateRandom());

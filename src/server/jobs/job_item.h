@@ -31,6 +31,9 @@ HttpResponse EncodeItemReply(const Result<ItemOutcome>& outcome,
 // Passes the rows to `rows`. An HTTP error is kUnavailable, or kPermissionDenied for a token.
 Result<ItemOutcome> DecodeItemReply(const HttpResponse& response, RowSink& rows);
 
+// Returns whether an attempt that ended with `error` has saved a write, or can still save one.
+bool CanHaveSavedWrites(const Status& error);
+
 // Counts the attempts of one item.
 class ItemRetryPolicy {
  public:

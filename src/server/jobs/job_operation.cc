@@ -6,6 +6,7 @@
 
 #include "db/lifecycle/catalog.h"
 #include "db/lifecycle/fleet_feed.h"
+#include "server/jobs/job_store.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -35,14 +36,10 @@ Result<ItemOutcome> VerifyJobDatabase(Engine& engine, const std::string& databas
                    report.problems.front());
 }
 
-}  // namespace
-
-Result<std::vector<std::string>> SelectDatabases(Engine& engine, const JobSpec& spec) {
-  std::optional<std::set<std::string>> changed_names;
-  if (spec.kind == JobKind::kRestore) {
-    ASSIGN_OR_RETURN(const WallTime start_time, ResolveRestoreTarget(engine, spec.restore));
-    ASSIGN_OR_RETURN(changed_names, ListDatabasesChangedSince(engine, start_time));
-  }
+// `changed_names` is optional, and limits the result.
+Result<std::vector<std::string>> ListMatchingDatabases(
+    Engine& engine, const JobSpec& spec,
+    const std::optional<std::set<std::string>>& changed_names) {
   ASSIGN_OR_RETURN(const NameShard shard, ResolveShard(engine, spec.shard));
   const std::vector<std::string>& patterns = spec.name_patterns;
   const auto is_selected = [&](const std::string& name) {
@@ -76,6 +73,24 @@ Result<std::vector<std::string>> SelectDatabases(Engine& engine, const JobSpec& 
                    *unmatched_patterns.begin());
 }
 
+}  // namespace
+
+Result<std::vector<std::string>> SelectDatabases(Engine& engine, const JobSpec& spec) {
+  if (spec.kind != JobKind::kRestore) return ListMatchingDatabases(engine, spec, std::nullopt);
+  ASSIGN_OR_RETURN(const WallTime start_time, ResolveRestoreTarget(engine, spec.restore));
+  ASSIGN_OR_RETURN(const auto changed_names, ListDatabasesChangedSince(engine, start_time));
+  ASSIGN_OR_RETURN(auto candidates, ListMatchingDatabases(engine, spec, changed_names));
+  ASSIGN_OR_RETURN(RestoreSelection selection,
+                   SelectRestoredDatabases(engine, std::move(candidates), changed_names.has_value(),
+                                           spec.restore));
+  if (!spec.restore.undone_run_id.empty() && selection.names.empty() &&
+      !selection.has_found_undone_run) {
+    ASSIGN_OR_RETURN(const uint64_t undone_run_id, ParseRunId(spec.restore.undone_run_id));
+    RETURN_IF_ERROR(JobStore(engine).CheckRestoreRunExists(undone_run_id));
+  }
+  return std::move(selection.names);
+}
+
 Result<ItemOutcome> RunAndCloseDatabase(Engine& engine, const std::string& database_name,
                                         const std::function<Result<ItemOutcome>()>& run) {
   const bool was_open = engine.GetRegistry().Find(database_name) != nullptr;
@@ -89,15 +104,24 @@ Result<ItemOutcome> RunAndCloseDatabase(Engine& engine, const std::string& datab
   return outcome;
 }
 
+Result<ItemOutcome> SkipDeletedDatabase(Engine& engine, const std::string& database_name,
+                                        Result<ItemOutcome> outcome) {
+  if (outcome.status().code() != StatusCode::kNoSuchDatabase) return outcome;
+  RETURN_IF_ERROR(CheckManifestIsNotLost(engine.GetScheduler(), database_name));
+  return ItemOutcome::kSkipped;
+}
+
 Result<std::shared_ptr<const JobOperation>> JobOperation::Create(JobSpec spec, uint64_t run_id) {
   const auto operation = std::make_shared<JobOperation>(std::move(spec), run_id);
   ASSIGN_OR_RETURN(operation->step_, CreateMigrationStep(operation->spec_.migration));
+  operation->record_filter_ = CreateRecordFilter(operation->spec_.migration);
   return operation;
 }
 
 Result<ItemOutcome> JobOperation::RunOnDatabase(MigrationContext context,
                                                 const std::string& database_name) const {
   context.connection.version_selector = spec_.version_selector;
+  context.record_filter = std::cref(record_filter_);
   return RunAndCloseDatabase(context.engine, database_name, [&]() -> Result<ItemOutcome> {
     if (spec_.kind == JobKind::kSql) return RunSql(context, database_name);
     if (spec_.kind == JobKind::kRestore) return Restore(context, database_name);
@@ -125,7 +149,13 @@ Result<ItemOutcome> JobOperation::Restore(const MigrationContext& context,
                    PlanRestore(context.engine, database_name, spec_.restore, run_id_));
   if (!plan) return ItemOutcome::kSkipped;
   if (context.check_commit) RETURN_IF_ERROR(context.check_commit());
-  RETURN_IF_ERROR(ApplyRestore(context.engine, database_name, *plan, run_id_));
+  ASSIGN_OR_RETURN(const uint64_t version,
+                   ApplyRestore(context.engine, database_name, *plan, run_id_));
+  if (version != 0 && !context.engine.GetStoreFeatures().has_restore_records) {
+    // A number selects the version that was current at that number.
+    context.report_warning(database_name, fmt::format("`coldpage restore {} {}` undoes its restore",
+                                                      database_name, version - 1));
+  }
   return ItemOutcome::kDone;
 }
 

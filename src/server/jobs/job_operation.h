@@ -7,13 +7,18 @@
 namespace coldpage {
 
 // Returns the databases that `spec` can affect, in hash order. A pattern that matches no name is
-// kNotFound.
+// kNotFound, and so is the undo of an unknown run.
 Result<std::vector<std::string>> SelectDatabases(Engine& engine, const JobSpec& spec);
 
 // Calls `run`. If the database was not open before, it then finishes the flush or compaction that
 // `run` has made due, and closes the database, so that a bulk operation leaves no work or memory.
 Result<ItemOutcome> RunAndCloseDatabase(Engine& engine, const std::string& database_name,
                                         const std::function<Result<ItemOutcome>()>& run);
+
+// `outcome` is that of an operation on a listed name. Replaces kNoSuchDatabase by kSkipped if the
+// database was deleted, and by kCorrupt if the store has lost its manifest.
+Result<ItemOutcome> SkipDeletedDatabase(Engine& engine, const std::string& database_name,
+                                        Result<ItemOutcome> outcome);
 
 // Thread-safe.
 class JobOperation {
@@ -35,6 +40,7 @@ class JobOperation {
   const JobSpec spec_;
   const uint64_t run_id_;
   MigrationStep step_;  // Refers to `spec_`.
+  MigrationRecordFilter record_filter_;
 };
 
 }  // namespace coldpage

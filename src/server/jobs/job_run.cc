@@ -19,6 +19,19 @@ constexpr size_t kMaxDispatchThreadCount = 1024;
 // The items of a loaded or failed node wait, and those of other nodes pass them, up to this count.
 constexpr size_t kMaxWaitingItemCount = 10'000;
 constexpr size_t kMaxStoredErrorBytes = 300;
+// After a cancellation, running items have this long to report their outcomes.
+constexpr Duration kItemCancellationTimeout = std::chrono::seconds(2);
+// Both are stored while a job has no coordinator, and the next one takes them back.
+constexpr std::string_view kInterruptedItemError =
+    "COMMIT_OUTCOME_UNKNOWN: the job stopped before this database had an outcome, so its write can "
+    "be saved, even later";
+constexpr std::string_view kLostCoordinatorError =
+    "COMMIT_OUTCOME_UNKNOWN: a coordinator was lost shortly before the job stopped, so the "
+    "databases of its last seconds are not counted, and their writes can be saved";
+
+bool IsUnresolvedFailure(const JobFailure& failure) {
+  return failure.error.starts_with(GetStatusCodeName(StatusCode::kCommitUnknown));
+}
 
 class JobRun {
  public:
@@ -48,28 +61,47 @@ class JobRun {
     ItemRetryPolicy retry_policy;
   };
 
-  bool Claim(JobRecord& record, uint64_t observed_update_count) const {
+  bool Claim(JobRecord& record, uint64_t observed_update_count) {
     if (record.update_count != observed_update_count) return false;
+    const MutexLock lock(mutex_);
+    can_write_ = record.kind_name == GetJobKindName(JobKind::kSql) ||
+                 record.kind_name == GetJobKindName(JobKind::kRestore);
+    const bool is_predecessor_lost = can_write_ && record.coordinator_id != 0;
+    const bool retries_failures =
+        record.state == JobState::kRunning && std::exchange(record.retries_failures, false);
+    if (is_predecessor_lost || record.error == kLostCoordinatorError) {
+      unrecorded_name_count_ = SIZE_MAX;
+    }
+    if (retries_failures || record.error == kLostCoordinatorError) record.error.clear();
+    JobProgress& progress = record.progress;
+    if (is_predecessor_lost) {
+      unresolved_names_.insert(progress.pending_names.begin(), progress.pending_names.end());
+    }
+    std::erase_if(progress.failures, [&](const JobFailure& failure) {
+      if (!retries_failures && failure.error != kInterruptedItemError) return false;
+      if (IsUnresolvedFailure(failure)) unresolved_names_.insert(failure.database_name);
+      progress.pending_names.push_back(failure.database_name);
+      return true;
+    });
     record.coordinator_id = coordinator_id_;
     record.coordinator_node_id = options_.node_id;
-    if (record.state == JobState::kRunning && std::exchange(record.retries_failures, false)) {
-      record.error.clear();
-      for (JobFailure& failure : std::exchange(record.progress.failures, {})) {
-        record.progress.pending_names.push_back(std::move(failure.database_name));
-      }
-    }
     return true;
   }
 
   bool Resign(JobRecord& record, const Status& error) {
     if (!CopyProgress(record)) return false;
     record.coordinator_id = 0;
-    const JobProgress& progress = record.progress;
-    // The next coordinator repeats the step.
-    if (record.state != JobState::kRunning || record.retries_failures ||
-        IsRetryableByClient(error.code()) || error.code() == StatusCode::kCancelled) {
-      return true;
+    // Otherwise the next coordinator repeats the step.
+    if (record.state == JobState::kRunning && !record.retries_failures &&
+        !IsRetryableByClient(error.code()) && error.code() != StatusCode::kCancelled) {
+      UpdateState(record, error);
     }
+    ReportUnresolvedItems(record);
+    return true;
+  }
+
+  static void UpdateState(JobRecord& record, const Status& error) {
+    const JobProgress& progress = record.progress;
     if (!error.ok()) record.error = error.ToString();
     const bool is_complete = progress.is_listed && progress.done_count + progress.skipped_count +
                                                            progress.failures.size() ==
@@ -79,7 +111,18 @@ class JobRun {
     } else if (is_complete) {
       record.state = JobState::kDone;
     }
-    return true;
+  }
+
+  // A job without a coordinator can stop at any time, so none of its pending names may have a
+  // write.
+  void ReportUnresolvedItems(JobRecord& record) {
+    const MutexLock lock(mutex_);
+    std::erase_if(record.progress.pending_names, [&](const std::string& name) {
+      if (!unresolved_names_.contains(name)) return false;
+      record.progress.failures.push_back({name, std::string(kInterruptedItemError)});
+      return true;
+    });
+    if (unrecorded_name_count_ != 0 && record.error.empty()) record.error = kLostCoordinatorError;
   }
 
   void LoadProgress(const JobRecord& record) {
@@ -102,10 +145,12 @@ class JobRun {
 
   // `record` was read after `read_time`.
   void ApplyRecord(const JobRecord& record, TimePoint read_time) {
-    if (record.coordinator_id != coordinator_id_ || record.state == JobState::kCancelled) {
-      is_cancelled_ = true;
-    }
     const MutexLock lock(mutex_);
+    if (record.coordinator_id != coordinator_id_) cancellation_time_ = TimePoint::min();
+    if (record.state == JobState::kCancelled) {
+      cancellation_time_ =
+          std::min(cancellation_time_.load(), runtime_.GetTime() + kItemCancellationTimeout);
+    }
     is_stopping_ |= record.state != JobState::kRunning || record.retries_failures;
     max_failure_count_ = record.max_failure_count;
     dispatch_deadline_ = read_time + kJobCoordinatorTimeout;
@@ -119,7 +164,7 @@ class JobRun {
       ApplyRecord(*record, start_time);
       return;
     }
-    if (record.status().code() == StatusCode::kNotFound) is_cancelled_ = true;
+    if (record.status().code() == StatusCode::kNotFound) cancellation_time_ = TimePoint::min();
     GetLogger().warn("cannot store the progress of job {}: {}", FormatRunId(job_id_),
                      record.status().ToString());
   }
@@ -133,6 +178,15 @@ class JobRun {
     MutexLock lock(mutex_);
     progress_.is_listed = true;
     progress_.total_count = name_count;
+    // A predecessor had at most kJobCoordinatorTimeout after its checkpoint, and its own node too.
+    const double max_started_count = ToSeconds(kJobCoordinatorTimeout + kDispatchPollInterval) *
+                                     spec.max_items_per_second *
+                                     static_cast<double>(options_.node_count + 1);
+    const auto remaining_names =
+        std::string_view(names_).substr(std::min<size_t>(progress_.next_offset, names_.size()));
+    unrecorded_name_count_ = static_cast<size_t>(
+        std::min({static_cast<double>(unrecorded_name_count_), max_started_count + 1,
+                  static_cast<double>(std::ranges::count(remaining_names, '\n'))}));
     lock.unlock();
     const size_t thread_count =
         std::min({spec.concurrency * options_.node_count, kMaxDispatchThreadCount, name_count});
@@ -142,7 +196,9 @@ class JobRun {
     });
   }
 
-  bool IsCancelled() const { return is_cancelled_ || options_.should_resign(); }
+  bool IsCancelled() const {
+    return runtime_.GetTime() >= cancellation_time_.load() || options_.should_resign();
+  }
 
   // Waits until an item may start. Returns nullopt if none is left, or the job stops.
   std::optional<Item> TakeItem() {
@@ -169,6 +225,10 @@ class JobRun {
       Item item{names_.substr(offset, names_.find('\n', offset) - offset)};
       progress_.next_offset += item.name.size() + 1;
       pending_names_.insert(item.name);
+      if (unrecorded_name_count_ != 0) {
+        --unrecorded_name_count_;
+        unresolved_names_.insert(item.name);
+      }
       return item;
     }
   }
@@ -179,17 +239,30 @@ class JobRun {
       ASSIGN_OR_RETURN(outcome, options_.run_item(item.name, [this] { return IsCancelled(); }));
       return {};
     });
-    if (!status.ok() && IsCancelled()) return;  // It stays pending.
     const MutexLock lock(mutex_);
+    if (can_write_ && CanHaveSavedWrites(status)) unresolved_names_.insert(item.name);
+    if (!status.ok() && IsCancelled()) return;  // It stays pending.
     if (status.ok()) {
       ++(outcome == ItemOutcome::kDone ? progress_.done_count : progress_.skipped_count);
     } else if (const auto delay = item.retry_policy.ChooseDelay(status, runtime_)) {
       waiting_items_.emplace(runtime_.GetTime() + *delay, std::move(item));
       return;
     } else {
-      progress_.failures.push_back({item.name, status.ToString().substr(0, kMaxStoredErrorBytes)});
+      progress_.failures.push_back({item.name, DescribeFailure(item.name, status)});
     }
     pending_names_.erase(item.name);
+    unresolved_names_.erase(item.name);
+  }
+
+  std::string DescribeFailure(const std::string& name, Status error) REQUIRES(mutex_) {
+    // An error of the SQL shows that the database has no record of an earlier attempt.
+    if (unresolved_names_.contains(name) && !CanHaveSavedWrites(error) &&
+        error.code() != StatusCode::kInvalidArgument) {
+      error = MakeError(StatusCode::kCommitUnknown,
+                        "an earlier attempt can be saved, and the last failed with {}",
+                        error.ToString());
+    }
+    return error.ToString().substr(0, kMaxStoredErrorBytes);
   }
 
   Runtime& runtime_ = GetSystemRuntime();
@@ -200,13 +273,18 @@ class JobRun {
   // Both are constant while items run.
   std::string names_;
   Duration start_interval_{0};
-  std::atomic<bool> is_cancelled_ = false;    // Running items are interrupted too.
-  FifoSemaphore dispatch_lock_{runtime_, 1};  // Only its holder polls.
+  std::atomic<TimePoint> cancellation_time_ = TimePoint::max();  // Of the running items.
+  FifoSemaphore dispatch_lock_{runtime_, 1};                     // Only its holder polls.
 
   Mutex mutex_;
   JobProgress progress_ GUARDED_BY(mutex_);                          // Without the pending names.
   std::set<std::string> pending_names_ GUARDED_BY(mutex_);           // Running or waiting.
   std::multimap<TimePoint, Item> waiting_items_ GUARDED_BY(mutex_);  // By the time of their retry.
+  bool can_write_ GUARDED_BY(mutex_) = false;
+  // The pending names for which an attempt can have saved a write.
+  std::set<std::string> unresolved_names_ GUARDED_BY(mutex_);
+  // How many of the next names a lost coordinator can have started after its last checkpoint.
+  size_t unrecorded_name_count_ GUARDED_BY(mutex_) = 0;
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   uint64_t max_failure_count_ GUARDED_BY(mutex_) = 0;
   TimePoint next_start_time_ GUARDED_BY(mutex_);

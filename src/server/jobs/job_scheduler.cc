@@ -16,7 +16,8 @@ void JobScheduler::StartDueJobs() {
       !membership_.IsPlacedLocally(JobWorker::kTenant)) {
     return;
   }
-  const Result<std::vector<JobRecord>> records = JobStore(engine_).RefreshActiveJobs();
+  const Result<std::vector<JobRecord>> records =
+      JobStore(engine_).RefreshActiveJobs(last_activation_);
   if (!records.ok()) {
     GetLogger().warn("cannot read the jobs: {}", records.status().ToString());
     return;

@@ -40,6 +40,7 @@ class JobScheduler {
   JobWorker& worker_;
   const std::function<bool()> is_serving_;
   std::map<uint64_t, Observation> observations_;  // By job id.
+  JobActivation last_activation_;
   std::atomic<bool> is_stopping_ = false;
   TaskGroup coordinators_{GetSystemRuntime()};
 };

@@ -31,6 +31,11 @@ void VisitSpecFields(auto& spec, const auto& visit) {
   visit("allow_out_of_order", spec.migration.allows_out_of_order);
 }
 
+Status CheckMigrationId(const std::string& id) {
+  if (id.find('\0') == std::string::npos) return {};
+  return {StatusCode::kInvalidArgument, "a migration id cannot have a NUL character"};
+}
+
 Status CheckMigrationPlan(const MigrationPlan& plan) {
   const bool has_directory_option =
       !plan.marked_id.empty() || !plan.baseline_id.empty() || plan.allows_out_of_order;
@@ -40,8 +45,10 @@ Status CheckMigrationPlan(const MigrationPlan& plan) {
             "expected either sql, with an optional migration_id, or migrations and their options"};
   }
   RETURN_IF_ERROR(CheckScript(plan.sql));
+  RETURN_IF_ERROR(CheckMigrationId(plan.migration_id));
   std::set<std::string> ids;
   for (const DirectoryMigration& migration : plan.migrations) {
+    RETURN_IF_ERROR(CheckMigrationId(migration.id));
     if (migration.id.empty() || !ids.insert(migration.id).second || migration.sql_hashes.empty()) {
       return MakeError(StatusCode::kInvalidArgument,
                        "the migration {:?} needs a unique id, and a hash", migration.id);
@@ -73,7 +80,9 @@ static void to_json(nlohmann::json& json, const DirectoryMigration& migration) {
           {"alternative_ids", migration.alternative_ids},
           {"sql_hashes", migration.sql_hashes},
           {"ambiguity", migration.ambiguity.message()},
-          {"is_drizzle", migration.is_drizzle}};
+          {"is_drizzle", migration.is_drizzle},
+          {"file_sha256", migration.file_sha256},
+          {"journal_time", migration.journal_time}};
 }
 
 // NOLINTNEXTLINE(readability-identifier-naming)
@@ -83,6 +92,8 @@ static void from_json(const nlohmann::json& json, DirectoryMigration& migration)
   migration.alternative_ids = json.value("alternative_ids", migration.alternative_ids);
   migration.sql_hashes = json.value("sql_hashes", Migration(migration.sql).sql_hashes);
   migration.is_drizzle = json.value("is_drizzle", false);
+  migration.file_sha256 = json.value("file_sha256", "");
+  migration.journal_time = json.value("journal_time", "");
   if (const std::string ambiguity = json.value("ambiguity", ""); !ambiguity.empty()) {
     migration.ambiguity = {StatusCode::kInvalidArgument, ambiguity};
   }

@@ -36,9 +36,11 @@ namespace {
 constexpr std::string_view kJobRecordPrefix = "jobs/records/";
 constexpr std::string_view kJobSpecPrefix = "jobs/specs/";
 constexpr std::string_view kJobNamesPrefix = "jobs/names/";
+constexpr std::string_view kRestoreRunPrefix = "jobs/restores/";
 constexpr const char* kActiveJobsKey = "jobs/active";
 constexpr size_t kJobChecksumBytes = 16;
 constexpr size_t kRetainedJobCount = 100;
+constexpr std::chrono::days kRestoreRunRetention(90);
 constexpr size_t kJobReadConcurrency = 32;
 constexpr ConflictPolicy kJobConflictPolicy{
     30, Backoff{std::chrono::milliseconds(50), std::chrono::seconds(1), true}};
@@ -56,6 +58,12 @@ struct SpecObject {  // NOLINT(bugprone-exception-escape): the constructor of JS
   nlohmann::json spec;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpecObject, kind, spec)
+
+struct RestoreRunObject {  // NOLINT(bugprone-exception-escape): the constructor of JSON null.
+  nlohmann::json spec;
+  std::vector<std::string> names;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreRunObject, spec, names)
 
 template <typename Value>
 struct StoredJobObject {  // NOLINT(bugprone-exception-escape): the constructor of JSON null.
@@ -77,8 +85,9 @@ std::string FormatJobChecksum(std::string_view payload, const std::string& key) 
 
 template <typename Value>
 Result<Value> DecodeJobPayload(std::string_view payload) try {
-  ASSIGN_OR_RETURN(const nlohmann::json json,
-                   DecodeJobCbor(payload, /*allows_floats=*/std::is_same_v<Value, SpecObject>));
+  constexpr bool kHasSpec =
+      std::is_same_v<Value, SpecObject> || std::is_same_v<Value, RestoreRunObject>;
+  ASSIGN_OR_RETURN(const nlohmann::json json, DecodeJobCbor(payload, /*allows_floats=*/kHasSpec));
   return json.get<Value>();
 } catch (const std::exception& exception) {
   return Status(StatusCode::kUnsupported, exception.what());
@@ -150,6 +159,13 @@ Result<Value> UpdateJobObject(Engine& engine, const std::string& key, const auto
 
 Status MakeNoSuchJobError(uint64_t id) {
   return MakeError(StatusCode::kNotFound, "no job has the id {}", FormatRunId(id));
+}
+
+Status MakeUnknownJobStateError(uint64_t id, const Status& write_error) {
+  return MakeError(StatusCode::kCommitUnknown,
+                   "the record of job {0} may or may not be saved, which `coldpage jobs show {0}` "
+                   "shows: {1}",
+                   FormatRunId(id), write_error.ToString());
 }
 
 bool NeedsCoordinator(const JobRecord& record) {
@@ -230,8 +246,13 @@ Result<JobRecord> JobStore::CreateJob(const JobSpec& spec) {
                          .update_time = engine_.GetContext().GetUnixMilliseconds()};
   RETURN_IF_ERROR(CreateJobObject(engine_, GetJobKey(kJobSpecPrefix, record.id),
                                   SpecObject{record.kind_name, ConvertSpecToJson(spec)}));
-  RETURN_IF_ERROR(CreateJobObject(engine_, GetJobKey(kJobRecordPrefix, record.id), record));
   RETURN_IF_ERROR(ActivateJob(record.id));
+  if (const Status status =
+          CreateJobObject(engine_, GetJobKey(kJobRecordPrefix, record.id), record);
+      !status.ok()) {
+    return MakeUnknownJobStateError(record.id, status);
+  }
+  ReactivateJob(record.id);
   if (const Status status = DeleteOldJobs(); !status.ok()) {
     GetLogger().warn("cannot delete the oldest jobs: {}", status.ToString());
   }
@@ -247,6 +268,11 @@ Result<JobRecord> JobStore::ControlJob(uint64_t id, JobCommand command,
   const JobState state = command == JobCommand::kPause    ? JobState::kPaused
                          : command == JobCommand::kResume ? JobState::kRunning
                                                           : JobState::kCancelled;
+  if (command == JobCommand::kResume) {
+    RETURN_IF_ERROR(ReadJob(id));
+    RETURN_IF_ERROR(ActivateJob(id));
+  }
+  bool has_started_write = false;
   const auto apply_command = [&](JobRecord& record) -> Result<bool> {
     if (record.state != state &&
         (record.state == JobState::kDone || record.state == JobState::kCancelled)) {
@@ -256,16 +282,20 @@ Result<JobRecord> JobStore::ControlJob(uint64_t id, JobCommand command,
     record.retries_failures |= command == JobCommand::kResume && record.state != state;
     record.max_failure_count = max_failure_count.value_or(record.max_failure_count);
     record.state = state;
+    has_started_write = true;
     return true;
   };
-  ASSIGN_OR_RETURN(JobRecord record, UpdateJob(id, apply_command));
+  Result<JobRecord> record = UpdateJob(id, apply_command);
+  if (!record.ok() && has_started_write && record.status().code() != StatusCode::kAlreadyExists) {
+    return MakeUnknownJobStateError(id, record.status());
+  }
   // The removal of a cancelled job from the active set deletes its names.
-  if (command != JobCommand::kPause) RETURN_IF_ERROR(ActivateJob(id));
+  if (record.ok() && command != JobCommand::kPause) ReactivateJob(id);
   return record;
 }
 
 Result<std::vector<JobRecord>> JobStore::ListJobs() {
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ListJobIds());
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ListIds(kJobRecordPrefix));
   std::vector<JobRecord> records(ids.size());
   const auto read_record = [&](size_t index) -> Status {
     ASSIGN_OR_RETURN(auto stored,
@@ -320,23 +350,25 @@ Result<std::string> JobStore::LoadNames(uint64_t id, const JobSpec& spec) {
   return UpdateJobObject<std::string>(engine_, key, list_names);
 }
 
-Result<std::vector<JobRecord>> JobStore::RefreshActiveJobs() {
+Result<std::vector<JobRecord>> JobStore::RefreshActiveJobs(JobActivation& last_activation) {
   std::vector<JobRecord> records;
   const auto remove_stopped_jobs = [&](StoredJobObject<ActiveJobSet>& stored) -> Result<bool> {
     records.clear();
+    const TimePoint now = engine_.GetRuntime().GetTime();
+    if (last_activation.nonce != stored.value.nonce) last_activation = {stored.value.nonce, now};
     bool is_changed = false;
     for (const uint64_t id : std::exchange(stored.value.ids, {})) {
       Result<JobRecord> record = ReadJob(id);
-      if (record.ok() && NeedsCoordinator(*record)) {
+      const bool is_final = record.ok() && record->state >= JobState::kCancelled;
+      if (!record.ok() && record.status().code() != StatusCode::kNotFound) {
+        GetLogger().warn("cannot read job {}: {}", FormatRunId(id), record.status().ToString());
+      } else if (record.ok() && NeedsCoordinator(*record)) {
         records.push_back(*std::move(record));
-      } else if (record.ok() || record.status().code() == StatusCode::kNotFound) {
-        if (!record.ok() || record->state >= JobState::kCancelled) {
+      } else if (is_final || now >= last_activation.time + kJobActivationTimeout) {
+        if (is_final || !record.ok())
           RETURN_IF_ERROR(DeleteJobObject(engine_, kJobNamesPrefix, id));
-        }
         is_changed = true;
         continue;
-      } else {
-        GetLogger().warn("cannot read job {}: {}", FormatRunId(id), record.status().ToString());
       }
       stored.value.ids.insert(id);
     }
@@ -346,7 +378,50 @@ Result<std::vector<JobRecord>> JobStore::RefreshActiveJobs() {
   return records;
 }
 
-Result<std::vector<uint64_t>> JobStore::ListJobIds() {
+Result<uint64_t> JobStore::CreateRestoreRun(const RestoreRun& run) {
+  const uint64_t id = GenerateRunId(engine_);
+  RETURN_IF_ERROR(CreateJobObject(engine_, GetJobKey(kRestoreRunPrefix, id),
+                                  RestoreRunObject{ConvertSpecToJson(run.spec), run.names}));
+  if (const Status status = DeleteOldRestoreRuns(id); !status.ok()) {
+    GetLogger().warn("cannot delete the oldest restore runs: {}", status.ToString());
+  }
+  return id;
+}
+
+Result<RestoreRun> JobStore::ReadRestoreRun(uint64_t id) {
+  ASSIGN_OR_RETURN(auto stored,
+                   ReadJobObject<RestoreRunObject>(engine_, GetJobKey(kRestoreRunPrefix, id)));
+  if (stored.etag.empty()) {
+    return MakeError(StatusCode::kNotFound,
+                     "no run of `restore --all` in this store has the id {}; pass the id that the "
+                     "run printed, or resume a job with `coldpage jobs resume`",
+                     FormatRunId(id));
+  }
+  ASSIGN_OR_RETURN(JobSpec spec, ParseJobSpec(JobKind::kRestore, stored.value.spec));
+  return RestoreRun{std::move(spec), std::move(stored.value.names)};
+}
+
+Status JobStore::CheckRestoreRunExists(uint64_t id) {
+  const Result<JobRecord> job = ReadJob(id);
+  if (job.ok() && job->kind_name == GetJobKindName(JobKind::kRestore)) return {};
+  if (job.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(job);
+  Status status = ReadRestoreRun(id).status();
+  if (status.code() != StatusCode::kNotFound) return status;
+  return MakeError(StatusCode::kNotFound,
+                   "neither the store nor a selected database records a restore with the id {}",
+                   FormatRunId(id));
+}
+
+Status JobStore::DeleteOldRestoreRuns(uint64_t newest_id) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ListIds(kRestoreRunPrefix));
+  for (const uint64_t id : ids) {
+    if (GetRunStartTime(id) >= GetRunStartTime(newest_id) - kRestoreRunRetention) break;
+    RETURN_IF_ERROR(DeleteJobObject(engine_, kRestoreRunPrefix, id));
+  }
+  return {};
+}
+
+Result<std::vector<uint64_t>> JobStore::ListIds(std::string_view prefix) {
   std::vector<uint64_t> ids;
   const auto add_ids = [&](const StoreResponse& page) {
     for (const ListedObject& object : page.objects) {
@@ -355,9 +430,9 @@ Result<std::vector<uint64_t>> JobStore::ListJobIds() {
     }
     return Status();
   };
-  RETURN_IF_ERROR(ListConfirmedPages(
-      engine_.GetScheduler(), {.method = StoreMethod::kList, .key = std::string(kJobRecordPrefix)},
-      MakeJobFetchOptions(), nullptr, add_ids));
+  RETURN_IF_ERROR(ListConfirmedPages(engine_.GetScheduler(),
+                                     {.method = StoreMethod::kList, .key = std::string(prefix)},
+                                     MakeJobFetchOptions(), nullptr, add_ids));
   return ids;
 }
 
@@ -367,13 +442,19 @@ Status JobStore::ActivateJob(uint64_t id) {
     stored.value.nonce = engine_.GetRuntime().GenerateRandom();
     return true;
   };
-  return UpdateJobObject<ActiveJobSet>(engine_, kActiveJobsKey, add_id)
-      .status()
-      .AddContext(fmt::format("job {0} can need `coldpage jobs resume {0}`", FormatRunId(id)));
+  return UpdateJobObject<ActiveJobSet>(engine_, kActiveJobsKey, add_id).status();
+}
+
+// The first activation can have timed out, and release 0.4.0 does not wait for that.
+void JobStore::ReactivateJob(uint64_t id) {
+  if (const Status status = ActivateJob(id); !status.ok()) {
+    GetLogger().warn("cannot add job {} to {} again: {}", FormatRunId(id), kActiveJobsKey,
+                     status.ToString());
+  }
 }
 
 Status JobStore::DeleteOldJobs() {
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ListJobIds());
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ListIds(kJobRecordPrefix));
   for (size_t index = 0; index + kRetainedJobCount < ids.size(); ++index) {
     ASSIGN_OR_RETURN(const JobRecord record, ReadJob(ids[index]));
     if (NeedsCoordinator(record) || record.state == JobState::kPaused) continue;

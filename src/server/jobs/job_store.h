@@ -6,8 +6,10 @@
 // Invariants:
 //  1. A record changes only by a conditional write, and its progress only by its coordinator.
 //  2. Each name before `next_offset` is counted, or is in `pending_names` or `failures`.
-//  3. A job is added to the active set after it is set to running, and removed by a conditional
-//     write on a set that was read before its record. So a running job never drops out.
+//  3. The write of a record is the only commit point of a creation or a command.
+//  4. A job is added to the active set before it is set to running, and again afterwards. It is
+//     removed by a conditional write on a set that was read before its record, and a job that can
+//     still be set to running stays for kJobActivationTimeout. So a running job never drops out.
 
 #include <nlohmann/json_fwd.hpp>
 
@@ -51,6 +53,12 @@ struct JobRecord {
 nlohmann::json ConvertRecordToJson(const JobRecord& record);
 Result<JobRecord> DecodeJobRecord(std::string_view payload);
 
+// A `restore --all` that a command executes itself.
+struct RestoreRun {
+  JobSpec spec;
+  std::vector<std::string> names;
+};
+
 enum class JobCommand { kPause, kResume, kCancel };
 
 std::optional<JobCommand> ParseJobCommand(std::string_view name);
@@ -62,6 +70,15 @@ nlohmann::ordered_json DescribeJob(const JobRecord& record, bool lists_failures)
 // Returns an error if the store allows nodes of release 0.3.0, which run no jobs.
 Status CheckNodesRunJobs(Engine& engine);
 
+// Exceeds the time between the two writes that start or resume a job.
+inline constexpr Duration kJobActivationTimeout = std::chrono::minutes(5);
+
+// When a process first read the last addition to the active set.
+struct JobActivation {
+  uint64_t nonce = 0;
+  TimePoint time;
+};
+
 class JobStore {
  public:
   // Returns whether it has changed the record. It can be called repeatedly.
@@ -69,7 +86,8 @@ class JobStore {
 
   explicit JobStore(Engine& engine) : engine_(engine) {}
 
-  // Also deletes the oldest jobs that have stopped, beyond the newest 100.
+  // Both return kCommitUnknown if the write of the record fails, and save nothing after any other
+  // error. The first also deletes the oldest jobs that have stopped, beyond the newest 100.
   Result<JobRecord> CreateJob(const JobSpec& spec);
   Result<JobRecord> ControlJob(uint64_t id, JobCommand command,
                                std::optional<uint64_t> max_failure_count = {});
@@ -82,11 +100,19 @@ class JobStore {
   Result<std::string> LoadNames(uint64_t id, const JobSpec& spec);
   // Returns the jobs that need a coordinator, and removes the others from the active set. It takes
   // one request if there is none.
-  Result<std::vector<JobRecord>> RefreshActiveJobs();
+  Result<std::vector<JobRecord>> RefreshActiveJobs(JobActivation& last_activation);
+
+  // Returns the run's id. Also deletes the runs that are older than 90 days.
+  Result<uint64_t> CreateRestoreRun(const RestoreRun& run);
+  Result<RestoreRun> ReadRestoreRun(uint64_t id);
+  // Returns kNotFound unless `id` is that of a stored run or a stored restore job.
+  Status CheckRestoreRunExists(uint64_t id);
 
  private:
-  Result<std::vector<uint64_t>> ListJobIds();
+  Result<std::vector<uint64_t>> ListIds(std::string_view prefix);
+  Status DeleteOldRestoreRuns(uint64_t newest_id);
   Status ActivateJob(uint64_t id);
+  void ReactivateJob(uint64_t id);  // Logs a failure.
   Status DeleteOldJobs();
 
   Engine& engine_;

@@ -193,16 +193,14 @@ Result<ItemOutcome> JobWorker::RunItem(const Item& item, RowSink& rows) {
                                             [&] { memory_error = account.GetLastError(); });
     const StatementWatch watch([&] { return !check_is_current().ok(); });
     Result<ItemOutcome> result = operation->RunOnDatabase(context, name);
-    if (result.ok() || result.status().code() == StatusCode::kCommitUnknown) return result;
+    if (result.ok() || CanHaveSavedWrites(result.status())) return result;
     RETURN_IF_ERROR(memory_error);
     RETURN_IF_ERROR(check_is_current());
     return result;
   };
   Result<ItemOutcome> outcome = run_operation();
   node_.quarantine.ReportCompletedRequest(fingerprint);
-  // It was deleted after the listing.
-  if (outcome.status().code() == StatusCode::kNoSuchDatabase) return ItemOutcome::kSkipped;
-  return outcome;
+  return SkipDeletedDatabase(engine, name, std::move(outcome));
 }
 
 }  // namespace coldpage

@@ -13,7 +13,6 @@
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
 #include "util/text.h"
-#include "vfs/migration_log.h"
 
 namespace coldpage {
 namespace {
@@ -160,7 +159,6 @@ Result<StepOutcome> ApplyMigration(const Migration& migration,
   sqlite3* const handle = transaction.connection.GetHandle();
   if (ShouldRecordId(migration, handle)) {
     RETURN_IF_ERROR(transaction.RecordId(migration.ids.front(), migration.sql_hashes.front()));
-    RETURN_IF_ERROR(CheckMigrationIdsAreComplete(handle));
   }
   return StepOutcome::kDone;
 }

@@ -1,16 +1,20 @@
 #include "server/migration/migration_directory.h"
 
 #include <fstream>
+#include <utility>
 
 #include "server/migration/migration_files.h"
 #include "server/migration/migration_sections.h"
 #include "server/migration/script_validation.h"
 #include "sql/analysis.h"
 #include "sql/tokenizer.h"
+#include "store/digests.h"
 #include "util/text.h"
 
 namespace coldpage {
 namespace {
+
+constexpr std::string_view kDrizzleBreakpoint = "--> statement-breakpoint";
 
 // Returns the value that the statement assigns to PRAGMA foreign_keys, if any. The result is never
 // true if further tokens follow the value.
@@ -102,6 +106,44 @@ Status RemoveTransactionStatements(std::string& sql, Status& ambiguity) {
   return open_begin.empty() ? Status() : make_error(open_begin, "BEGIN without COMMIT");
 }
 
+// Returns the offset of the first comment in `text` that is a breakpoint, or npos. `text` has no
+// token.
+size_t FindDrizzleBreakpoint(std::string_view text) {
+  size_t offset = 0;
+  while (offset < text.size() && !text.substr(offset).starts_with(kDrizzleBreakpoint)) {
+    const std::string_view prefix = text.substr(offset, 2);
+    if (prefix == "--") {
+      offset = text.find('\n', offset);
+    } else {
+      offset = prefix == "/*" ? text.find("*/", offset + 2) : offset + 1;
+    }
+  }
+  return offset < text.size() ? offset : std::string_view::npos;
+}
+
+// Drizzle's migrator splits a file at each breakpoint, so no semicolon needs to precede one, and a
+// statement can follow it on its line.
+std::string EndStatementsAtBreakpoints(std::string_view sql) {
+  std::string result;
+  for (bool needs_semicolon = false; !sql.empty();) {
+    const SqlToken token = SqlTokenizer(sql).ReadToken();
+    const size_t token_offset = token ? token.text.data() - sql.data() : sql.size();
+    const size_t offset = FindDrizzleBreakpoint(sql.substr(0, token_offset));
+    if (offset == std::string_view::npos) {
+      result += sql.substr(0, token_offset + token.text.size());
+      sql.remove_prefix(token_offset + token.text.size());
+      needs_semicolon = !token.Matches(";");
+      continue;
+    }
+    result += sql.substr(0, offset);
+    if (std::exchange(needs_semicolon, false)) result += ';';
+    result += kDrizzleBreakpoint;
+    sql.remove_prefix(offset + kDrizzleBreakpoint.size());
+    if (sql.find_first_not_of(" \t\r") != sql.find('\n')) result += '\n';
+  }
+  return result;
+}
+
 // Flyway, whose names are such as V1__init, substitutes variables by default.
 Status CheckHasNoPlaceholder(const DirectoryMigration& migration) {
   const size_t offset = migration.sql.find("${");
@@ -130,7 +172,9 @@ Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file, Status& 
   DirectoryMigration migration{.id = file.id,
                                .alternative_ids = whole_file.ids,
                                .sql = whole_file.sql,
-                               .is_drizzle = file.is_drizzle};
+                               .is_drizzle = file.is_drizzle,
+                               .file_sha256 = ComputeSha256Hex(whole_file.sql),
+                               .journal_time = file.journal_time};
   if (!file.number.empty()) migration.alternative_ids.push_back(file.number);
   migration.alternative_ids.push_back(file.id + ".sql");
   ASSIGN_OR_RETURN(const UpSection section, FindUpSection(migration.sql));
@@ -139,8 +183,9 @@ Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file, Status& 
       section.ambiguity.ok() ? CheckHasNoPlaceholder(migration) : section.ambiguity;
   migration.ambiguity =
       text_ambiguity.ok() ? file.ambiguity : MakeAmbiguityError(file, text_ambiguity);
-  RETURN_IF_ERROR(ValidateScript(migration.sql));
   migration.sql_hashes = Migration(migration.sql).sql_hashes;
+  migration.sql = EndStatementsAtBreakpoints(migration.sql);
+  RETURN_IF_ERROR(ValidateScript(migration.sql));
   std::ranges::copy(whole_file.sql_hashes, std::back_inserter(migration.sql_hashes));
   RETURN_IF_ERROR(RemoveTransactionStatements(migration.sql, pragma_ambiguity));
   return migration;
@@ -156,7 +201,7 @@ bool HasDrizzleSnapshot(const MigrationFile& file) {
 bool HasDrizzleBreakpoint(const DirectoryMigration& migration) {
   for (std::string_view sql = migration.sql; ConsumeStatement(sql).kind != StatementKind::kNone;) {
     sql.remove_prefix(std::min(sql.find_first_not_of(" \t\r\n"), sql.size()));
-    if (sql.starts_with("--> statement-breakpoint")) return true;
+    if (sql.starts_with(kDrizzleBreakpoint)) return true;
   }
   return false;
 }

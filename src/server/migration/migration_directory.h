@@ -15,6 +15,9 @@ struct DirectoryMigration {
   // Not ok if the file can have another meaning. Only a database that lacks the migration fails.
   Status ambiguity;
   bool is_drizzle = false;  // drizzle-kit has written its directory.
+  // Other tools record these two. Each can be empty.
+  std::string file_sha256;
+  std::string journal_time;  // See MigrationFile.
 };
 
 // Reads and validates every migration of `directory`, and returns them in order.

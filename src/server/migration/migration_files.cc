@@ -11,6 +11,9 @@
 namespace coldpage {
 namespace {
 
+// std::regex recurses for each character, and a stored id can have any length.
+constexpr size_t kMaxNumberedNameLength = 255;
+
 using PathSet = std::set<std::filesystem::path>;
 // The digit count and the digits of each part of a number, without leading zeros.
 using MigrationSortKey = std::vector<std::pair<size_t, std::string>>;
@@ -187,12 +190,21 @@ Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths,
   return files;
 }
 
-Result<std::vector<std::string>> ReadJournalTags(const std::filesystem::path& journal_path) {
+Result<std::vector<MigrationFile>> ReadJournalFiles(const std::filesystem::path& directory,
+                                                    const std::filesystem::path& journal_path) {
   try {
     const auto journal = nlohmann::json::parse(std::ifstream(journal_path));
-    std::vector<std::string> tags;
-    for (const auto& entry : journal.at("entries")) tags.push_back(entry.at("tag"));
-    return tags;
+    std::vector<MigrationFile> files;
+    for (const auto& entry : journal.at("entries")) {
+      const std::string tag = entry.at("tag");
+      const bool has_time = entry.contains("when") && entry["when"].is_number_integer();
+      files.push_back({.id = tag,
+                       .number = ParseMigrationNumber(tag),
+                       .path = directory / (tag + ".sql"),
+                       .is_drizzle = true,
+                       .journal_time = has_time ? entry["when"].dump() : ""});
+    }
+    return files;
   } catch (const nlohmann::json::exception& exception) {
     return MakeError(StatusCode::kInvalidArgument, "read Drizzle's journal {}: {}",
                      journal_path.string(), exception.what());
@@ -203,14 +215,11 @@ Result<std::vector<MigrationFile>> OrderByJournal(const std::filesystem::path& d
                                                   PathSet paths,
                                                   const std::filesystem::path& journal_path,
                                                   const WarningReporter& report_warning) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> tags, ReadJournalTags(journal_path));
-  std::vector<MigrationFile> files;
-  for (const std::string& tag : tags) {
-    files.push_back({tag, ParseMigrationNumber(tag), directory / (tag + ".sql")});
-    files.back().is_drizzle = true;
-    if (paths.erase(files.back().path) == 0) {
+  ASSIGN_OR_RETURN(std::vector<MigrationFile> files, ReadJournalFiles(directory, journal_path));
+  for (const MigrationFile& file : files) {
+    if (paths.erase(file.path) == 0) {
       return MakeError(StatusCode::kInvalidArgument, "{} is missing, or is listed twice in {}",
-                       files.back().path.string(), journal_path.string());
+                       file.path.string(), journal_path.string());
     }
   }
   for (const std::filesystem::path& path : paths) {
@@ -227,6 +236,7 @@ Result<std::vector<MigrationFile>> OrderByJournal(const std::filesystem::path& d
 std::string ParseMigrationNumber(const std::string& name) {
   static const std::regex kPattern =
       CompileNamePattern(R"(^[vu]?(\d+(?:[-._t]\d+(?![a-su-z\d]|t\D))*))");
+  if (name.size() > kMaxNumberedNameLength) return "";
   std::smatch match;
   return std::regex_search(name, match, kPattern) ? match.str(1) : "";
 }

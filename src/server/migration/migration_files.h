@@ -16,11 +16,13 @@ struct MigrationFile {
   std::string id;      // The name of the file without its suffix, or that of its directory.
   std::string number;  // The start of `id`, such as "0042" or "2030-01-31". Can be empty.
   std::filesystem::path path;
-  Status ambiguity;         // Not ok if the name can be a down file's, or can imply another order.
-  bool is_drizzle = false;  // Drizzle's journal lists it.
+  Status ambiguity;          // Not ok if the name can be a down file's, or can imply another order.
+  bool is_drizzle = false;   // Drizzle's journal lists it.
+  std::string journal_time;  // Its field `when` in that journal, or empty.
 };
 
-// Returns the number that `name` starts with, or an empty string.
+// Returns the number that `name` starts with, or an empty string. A `name` that is too long
+// for a file has none.
 std::string ParseMigrationNumber(const std::string& name);
 
 // Returns whether `id` can be a later migration of the directory that has `earlier_id`. The id of a

@@ -1,5 +1,7 @@
 #include "server/migration/migration_plan.h"
 
+#include <set>
+
 #include "server/migration/migration_steps.h"
 #include "server/migration/script_validation.h"
 #include "sql/page_limit.h"
@@ -31,6 +33,24 @@ Result<MigrationStep> CreateMigrationStep(const MigrationPlan& plan) {
   }
   return MigrationStep(std::bind_front(MarkMigrationsApplied, migrations,
                                        plan.marked_id.empty() ? 0 : index, index));
+}
+
+MigrationRecordFilter CreateRecordFilter(const MigrationPlan& plan) {
+  std::set<std::string> ids;
+  std::set<std::string> sql_hashes;
+  if (plan.migrations.empty()) {
+    const Migration script(plan.sql, plan.migration_id);
+    ids.insert(script.ids.begin(), script.ids.end());
+  }
+  for (const DirectoryMigration& migration : plan.migrations) {
+    ids.insert(migration.id);
+    ids.insert(migration.alternative_ids.begin(), migration.alternative_ids.end());
+    sql_hashes.insert(migration.sql_hashes.begin(), migration.sql_hashes.end());
+  }
+  return [ids = std::move(ids), sql_hashes = std::move(sql_hashes)](const std::string& id,
+                                                                    const std::string& sql_hash) {
+    return ids.contains(id) || sql_hashes.contains(sql_hash);
+  };
 }
 
 }  // namespace coldpage

@@ -19,5 +19,7 @@ Status CheckScript(const std::string& sql);
 
 // `plan` must outlive the result. Returns kNotFound for an id that no migration has.
 Result<MigrationStep> CreateMigrationStep(const MigrationPlan& plan);
+// Selects the records that have the id or the SQL of a migration of `plan`.
+MigrationRecordFilter CreateRecordFilter(const MigrationPlan& plan);
 
 }  // namespace coldpage

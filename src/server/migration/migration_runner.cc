@@ -92,9 +92,8 @@ class MigrationAttempt {
       MigrationTransaction transaction{context_, *connection_, sandbox_ ? &*sandbox_ : nullptr,
                                        announced_statement_.sql,
                                        std::bind_front(&MigrationAttempt::AddRow, this)};
-      if (ReadMigrationRecords(connection_->GetHandle(), transaction.records) != SQLITE_OK) {
-        return GetConnectionError(*connection_);
-      }
+      ASSIGN_OR_RETURN(transaction.records,
+                       ReadMigrationRecords(*connection_, context_.record_filter));
       record_count_ = transaction.records.size();
       if (!initial_record_count_) initial_record_count_ = record_count_;
       ASSIGN_OR_RETURN(outcome, step_(transaction));
@@ -149,8 +148,26 @@ Status MigrationTransaction::RunSql(const std::string& sql,
 }
 
 Status MigrationTransaction::RecordId(const std::string& id, const std::string& sql_hash) const {
-  if (RecordMigration(connection.GetHandle(), id, sql_hash) == SQLITE_OK) return {};
-  return GetConnectionError(connection);
+  Status unreadable_error(
+      StatusCode::kPreconditionFailed,
+      "table _coldpage_migrations does not keep the migration's record, so nothing is applied; "
+      "drop the triggers on that table, or the view or changed table that has its name");
+  if (RecordMigration(connection.GetHandle(), id, sql_hash) != SQLITE_OK) {
+    const Status error = GetConnectionError(connection);
+    // The message of a tenant's trigger can quote a row.
+    return error.code() == StatusCode::kInvalidArgument && context.omits_values_from_errors &&
+                   sqlite3_errcode(connection.GetHandle()) != SQLITE_INTERRUPT
+               ? unreadable_error
+               : error;
+  }
+  ASSIGN_OR_RETURN(const MigrationRecords stored,
+                   ReadMigrationRecords(connection, context.record_filter));
+  const auto record = stored.find(id);
+  if (record == stored.end() || record->second != sql_hash ||
+      !std::ranges::includes(stored, records, stored.value_comp())) {
+    return unreadable_error;
+  }
+  return CheckMigrationIdsAreComplete(connection.GetHandle());
 }
 
 Result<ItemOutcome> RunMigrationSteps(const MigrationContext& context,
@@ -184,11 +201,13 @@ Result<ItemOutcome> RunMigrationSteps(const MigrationContext& context,
       }
       return has_effect ? ItemOutcome::kDone : ItemOutcome::kSkipped;
     }
-    if (status.code() == StatusCode::kFenced && context.leased_engine == nullptr) return status;
-    if (attempt_count == kMaxMigrationAttemptCount || !IsMigrationRetryable(status.code())) {
+    if (attempt_count == kMaxMigrationAttemptCount || !IsMigrationRetryable(status.code()) ||
+        (status.code() == StatusCode::kFenced && context.leased_engine == nullptr)) {
       // Only a successful attempt resolves the outcome of an earlier one.
       RETURN_IF_ERROR(unknown_outcome);
-      if (!has_effect || !IsRetryableByClient(status.code())) return status;
+      const bool is_transient =
+          IsRetryableByClient(status.code()) || status.code() == StatusCode::kCancelled;
+      if (!has_effect || !is_transient) return status;
       return MakeError(StatusCode::kPartiallySaved,
                        "earlier migrations are saved, and the next failed with {}; run the command "
                        "again to resume",

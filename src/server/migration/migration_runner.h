@@ -2,6 +2,7 @@
 
 #include "db/engine/leased_engine.h"
 #include "server/migration/migration_files.h"
+#include "server/migration/migration_records.h"
 #include "server/migration/row_sink.h"
 #include "server/migration/script.h"
 #include "vfs/migration_log.h"
@@ -25,11 +26,13 @@ struct MigrationContext {
   // is called often while SQL runs, and the second before each commit.
   std::function<Status()> check_progress;
   std::function<Status()> check_commit;
+  MigrationRecordFilter record_filter;  // Selects MigrationTransaction::records.
 };
 
 // An open transaction, which the runner commits.
 struct MigrationTransaction {
   Status RunSql(const std::string& sql, bool disables_foreign_key_actions = false) const;
+  // Fails unless the new record and all of `records` are readable afterwards.
   Status RecordId(const std::string& id, const std::string& sql_hash) const;
 
   const MigrationContext& context;

@@ -1,5 +1,6 @@
 #include "server/migration/migration_steps.h"
 
+#include "server/migration/external_history.h"
 #include "server/migration/migration_files.h"
 #include "sql/analysis.h"
 
@@ -64,11 +65,14 @@ Status MakeOrderError(const std::string& pending_id, const std::string& applied_
 }
 
 // A record without a file can be of another branch.
-Status CheckHasNoLaterRecord(const std::string& pending_id, const MigrationRecords& other_records) {
-  for (const auto& [id, sql_hash] : other_records) {
-    if (IsLaterMigrationId(id, pending_id)) return MakeOrderError(pending_id, id);
-  }
-  return {};
+Status CheckHasNoLaterRecord(const std::string& pending_id, const MigrationRecords& other_records,
+                             const MigrationTransaction& transaction) {
+  const auto is_later = [&](const std::string& id, const std::string&) {
+    return (other_records.contains(id) || !transaction.records.contains(id)) &&
+           IsLaterMigrationId(id, pending_id);
+  };
+  ASSIGN_OR_RETURN(const auto records, ReadMigrationRecords(transaction.connection, is_later));
+  return records.empty() ? Status() : MakeOrderError(pending_id, records.begin()->first);
 }
 
 Status CheckMigrationHistory(std::span<const DirectoryMigration> migrations,
@@ -162,17 +166,22 @@ Result<StepOutcome> ApplyNextMigration(std::span<const DirectoryMigration> migra
   if (std::ranges::count(matches, MigrationState::kApplied, &MigrationMatch::state) == 0) {
     RETURN_IF_ERROR(CheckHasNoOtherHistory(transaction.connection));
   }
+  RETURN_IF_ERROR(CheckIsNotAppliedExternally(
+      transaction.connection, migrations,
+      [&](size_t other_index) { return matches[other_index].state == MigrationState::kPending; }));
   for (size_t later_index = index; later_index < migrations.size(); ++later_index) {
     if (matches[later_index].state != MigrationState::kPending) continue;
     RETURN_IF_ERROR(migrations[later_index].ambiguity);
   }
   const DirectoryMigration& migration = migrations[index];
-  if (!allows_out_of_order) RETURN_IF_ERROR(CheckHasNoLaterRecord(migration.id, other_records));
+  if (!allows_out_of_order) {
+    RETURN_IF_ERROR(CheckHasNoLaterRecord(migration.id, other_records, transaction));
+  }
   Status status = HasStatement(migration.sql)
                       ? transaction.RunSql(migration.sql, migration.is_drizzle)
                       : Status();
+  if (status.ok()) status = AddToDrizzleHistory(migration, transaction);
   if (status.ok()) status = transaction.RecordId(migration.id, migration.sql_hashes.front());
-  if (status.ok()) status = CheckMigrationIdsAreComplete(transaction.connection.GetHandle());
   if (!status.ok()) return status.AddContext("migration " + migration.id);
   return index + 1 == migrations.size() ? StepOutcome::kDone : StepOutcome::kHasNextStep;
 }
@@ -199,7 +208,6 @@ Result<StepOutcome> MarkMigrationsApplied(std::span<const DirectoryMigration> mi
     if (matches[index].state == MigrationState::kApplied) continue;
     RETURN_IF_ERROR(
         transaction.RecordId(migrations[index].id, migrations[index].sql_hashes.front()));
-    RETURN_IF_ERROR(CheckMigrationIdsAreComplete(connection.GetHandle()));
     outcome = StepOutcome::kDone;
   }
   return outcome;

@@ -1,0 +1,89 @@
+"""The resumption and the undo of `restore --all` change only the databases of their run."""
+
+import re
+
+import pytest
+
+from support.deployment import Deployment
+from support.programs import Programs
+
+NAMES = ("acme", "globex", "initech")
+
+
+def create_tenants(programs: Programs) -> str:
+    """Returns a time after which all tenants but initech get the row 'bad'."""
+    for name in NAMES:
+        programs.create_database(name, "CREATE TABLE notes(body); INSERT INTO notes VALUES ('old')")
+    time = str(programs.query_json("versions", NAMES[-1])[-1]["time"])
+    for name in NAMES[:2]:
+        programs.run_sql(name, "INSERT INTO notes VALUES ('bad')")
+    return time
+
+
+def read_notes(deployment: Deployment) -> list[str]:
+    return [deployment.run_sql(name, "SELECT group_concat(body) FROM notes") for name in NAMES]
+
+
+@pytest.mark.parametrize("has_feed", [True, False])
+def test_resume_keeps_unselected_database(deployment: Deployment, has_feed: bool) -> None:
+    command = ["restore", "--all", "--at", create_tenants(deployment)]
+    if not has_feed:
+        deployment.rig.delete_objects("/changes/")
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*-globex/objects/*"):
+        run_id = deployment.run_command(*command, exit_code=1).stdout.strip()
+    for name in ("acme", "initech"):
+        deployment.run_sql(name, "INSERT INTO notes VALUES ('new')")
+    plan = deployment.run_command(*command, "--resume", run_id, "--dry-run").stdout
+    assert [line.partition(":")[0] for line in plan.splitlines()] == ["globex"]
+    deployment.run_command(*command, "--resume", run_id)
+    assert read_notes(deployment) == ["old,new", "old", "old,new"]
+
+
+def test_resume_keeps_options_of_run(deployment: Deployment) -> None:
+    time = create_tenants(deployment)
+    run_id = deployment.run_command("restore", "--all", "--at", time, "--match", "a*").stdout
+    command = ["restore", "--all", "--resume", run_id.strip()]
+    deployment.run_command(*command, "--at", time)
+    assert read_notes(deployment) == ["old", "old,bad", "old"]
+    for options in (["--at", "2020-01-01T00:00:00Z"], ["--at", time, "--match", "g*"],
+                    ["--at", time, "--shard", "1/2"]):
+        assert f"`--at {time}`" in deployment.run_command(*command, *options, exit_code=1).stderr
+
+
+def test_unknown_run_id_is_refused(deployment: Deployment) -> None:
+    command = ["restore", "--all", "--at", create_tenants(deployment)]
+    run_id = deployment.run_command(*command).stdout.strip()
+    empty_run_id = deployment.run_command(*command).stdout.strip()
+    deployment.run_sql("acme", "INSERT INTO notes VALUES ('new')")
+    unknown_id = f"{int(run_id, 16) ^ 1:016x}"
+    deployment.run_command(*command, "--resume", unknown_id, exit_code=3)
+    deployment.run_command("restore", "--all", "--undo", unknown_id, exit_code=3)
+    deployment.run_command("restore", "--all", "--undo", empty_run_id)
+    assert read_notes(deployment) == ["old,new", "old", "old"]
+
+
+def test_slow_job_keeps_unselected_database(deployment: Deployment) -> None:
+    time = create_tenants(deployment)
+    deployment.rig.delete_objects("/changes/")
+    deployment.start_node()
+    job_id = deployment.run_command("restore", "--all", "--at", time, "--on-nodes").stdout.strip()
+    assert deployment.query_json("jobs", "show", job_id)["total"] == 2
+
+
+def test_run_of_previous_release_is_undone(deployment: Deployment, release_0_4_0: Programs) -> None:
+    time = create_tenants(release_0_4_0)
+    run_id = release_0_4_0.run_command("restore", "--all", "--at", time).stdout.strip()
+    for _ in range(2):
+        deployment.run_command("restore", "--all", "--undo", run_id)
+        assert read_notes(deployment) == ["old,bad", "old,bad", "old"]
+
+
+def test_printed_undo_of_unfinalized_store(deployment: Deployment,
+                                           previous_release: Programs) -> None:
+    time = create_tenants(previous_release)
+    restore = deployment.run_command("restore", "--all", "--at", time, "--match", "a*")
+    assert read_notes(deployment) == ["old", "old,bad", "old"]
+    deployment.run_sql("initech", "INSERT INTO notes VALUES ('new')")
+    for arguments in re.findall("`coldpage (restore [^`]*)`", restore.stderr):
+        deployment.run_command(*arguments.split())
+    assert read_notes(deployment) == ["old,bad", "old,bad", "old,new"]
