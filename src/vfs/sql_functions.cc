@@ -36,12 +36,11 @@ TransactionManager* FindSession(sqlite3_context* context, int argument_count,
   return nullptr;
 }
 
-// As FindSession. A commit gets its version when it is saved, so this waits for deferred ones.
+// As FindSession. The session's version number is then final.
 TransactionManager* FindVersionedSession(sqlite3_context* context, int argument_count,
                                          sqlite3_value** arguments) {
   TransactionManager* session = FindSession(context, argument_count, arguments);
-  // After an error, EndRequest fails, and the result is discarded.
-  if (session != nullptr) std::ignore = session->WaitForDeferredCommits();
+  if (session != nullptr) session->WaitForVersionNumber();
   return session;
 }
 

@@ -77,7 +77,7 @@ Status TransactionManager::EndRequest() {
   if (writer_ && !is_base_confirmed_ && confirmation_status_.ok() &&
       (unconfirmed_pages_.size() == kMaxUnconfirmedPageCount ||
        !writer_->ArePagesPublished(unconfirmed_pages_))) {
-    confirmation_status_ = writer_->WaitUntilBaseIsPublished();
+    confirmation_status_ = WaitForBase(*writer_);
     is_base_confirmed_ = confirmation_status_.ok();
   }
   unconfirmed_pages_.clear();
@@ -336,15 +336,33 @@ Status TransactionManager::ResolveDeferredCommits(bool blocks) {
       break;
     }
     ++saved_commit_count_;
-    // Every state that the request has read since includes this commit.
-    const auto raise_version = [&](uint64_t& number, WallTime& time) {
-      if (number < saved->number) std::tie(number, time) = std::tie(saved->number, saved->time);
-    };
-    raise_version(version_number_, version_time_);
-    if (version_) raise_version(version_->version, version_->time);
-    if (request_version_) raise_version(request_version_->version, request_version_->time);
+    RaiseVersionNumber(saved->number, saved->time);
   }
   return failed_commit_count_ == 0 ? Status() : confirmation_status_;
+}
+
+// Every state that the request has read since that version includes it.
+void TransactionManager::RaiseVersionNumber(uint64_t number, WallTime time) {
+  const auto raise_version = [&](uint64_t& known_number, WallTime& known_time) {
+    if (known_number < number) std::tie(known_number, known_time) = std::tie(number, time);
+  };
+  raise_version(version_number_, version_time_);
+  if (version_) raise_version(version_->version, version_->time);
+  if (request_version_) raise_version(request_version_->version, request_version_->time);
+}
+
+Status TransactionManager::WaitForBase(WriteTransaction& writer) {
+  RETURN_IF_ERROR(writer.WaitUntilBaseIsPublished());
+  RaiseVersionNumber(writer.GetBase().version, writer.GetBase().time);
+  return {};
+}
+
+void TransactionManager::WaitForVersionNumber() {
+  ConfirmBases();
+  if (writer_ && !is_base_confirmed_ && confirmation_status_.ok()) {
+    confirmation_status_ = WaitForBase(*writer_);
+    is_base_confirmed_ = confirmation_status_.ok();
+  }
 }
 
 void TransactionManager::EndWrite() {
@@ -368,7 +386,7 @@ void TransactionManager::SetWriter(std::unique_ptr<WriteTransaction> writer) {
 void TransactionManager::ConfirmBases() {
   std::ignore = WaitForDeferredCommits();  // An error becomes `confirmation_status_`.
   for (const std::unique_ptr<WriteTransaction>& writer : unconfirmed_writers_) {
-    if (confirmation_status_.ok()) confirmation_status_ = writer->WaitUntilBaseIsPublished();
+    if (confirmation_status_.ok()) confirmation_status_ = WaitForBase(*writer);
   }
   unconfirmed_writers_.clear();
 }

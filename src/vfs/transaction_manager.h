@@ -93,6 +93,9 @@ class TransactionManager {
   // Returns a thread-safe equivalent of Read that does not prefetch.
   std::function<Status(uint64_t, std::span<char>)> CreateConcurrentReader() const;
 
+  // A commit gets its number and time when it is saved, so this waits for each one that the session
+  // has read. After an error, EndRequest fails.
+  void WaitForVersionNumber();
   uint64_t GetVersionNumber() const { return version_number_; }
   WallTime GetVersionTime() const { return version_time_; }
   uint64_t GetSavedCommitCount() const { return saved_commit_count_; }
@@ -112,6 +115,8 @@ class TransactionManager {
   Status CheckDeferredCommits(const WriteTransaction& writer);
   void RetireWriter();
   void ConfirmBases();
+  Status WaitForBase(WriteTransaction& writer);
+  void RaiseVersionNumber(uint64_t number, WallTime time);
   void SetWriter(std::unique_ptr<WriteTransaction> writer);
   Result<Bytes> ReadObservedPage(PageNumber page_number);
   Result<Bytes> ReadPage(PageNumber page_number);

@@ -24,7 +24,6 @@ struct StoreFeatures {
   bool has_change_feed = false;      // Writers store records for the fleet's change feed.
   bool has_encryption = false;       // A process with a master key encrypts new databases.
   bool has_restore_records = false;  // A manifest lists its restores by `restore --all`.
-  bool has_recovery_counts = false;  // A manifest counts the recoveries from a backup.
 };
 
 constexpr StoreFeatures GetStoreFeatures(StoreFormat format) {
@@ -33,8 +32,7 @@ constexpr StoreFeatures GetStoreFeatures(StoreFormat format) {
           .has_term_sections = format >= 4,
           .has_change_feed = format >= 4,
           .has_encryption = format >= 4,
-          .has_restore_records = format >= 4,
-          .has_recovery_counts = format >= 4};
+          .has_restore_records = format >= 4};
 }
 
 // Bits in the object `format` that depend on a store's history, and not only on its format.

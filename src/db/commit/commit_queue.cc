@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "db/commit/manifest_writer.h"
+#include "db/commit/time_barrier.h"
+#include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/manifest_times.h"
 #include "format/keys.h"
@@ -337,11 +339,12 @@ bool CommitQueue::AdoptBarrier() {
 }
 
 Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t commit_id) {
-  const ManifestPointer base = GetBase();
+  ManifestPointer base = GetBase();
   Manifest next;
   RETURN_IF_ERROR(CatchExceptions([&]() -> Status {
     RETURN_IF_ERROR(engine_.clock_calibrator.CalibrateIfNeeded());
     for (const auto& uploads : group.uploads) uploads->Close();
+    if (ManifestPointer recovered = RecoverBackupCopy(engine_, *base)) base = std::move(recovered);
     next = BuildManifest(*base, group, commit_id);
     return {};
   }));
@@ -385,10 +388,11 @@ Result<ManifestPointer> CommitQueue::WriteAndInstallManifest(const StoredManifes
 }
 
 std::vector<RetainedVersion> CommitQueue::AssignTimes(const std::vector<PageChange>& page_changes,
-                                                      uint64_t base_save_time,
+                                                      const StoredManifest& base,
                                                       Manifest& next) const {
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
-  CorrectTimes(next, base_save_time, clocks);
+  CorrectTimes(next, base.save_time, clocks);
+  RecordTimeCorrection(base.manifest, next);
   const uint64_t settled_time = GetClosedTimestamp(next);
   uint64_t min_time = settled_time;
   if (!page_changes.empty()) {
@@ -432,16 +436,13 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   // A tombstone of format 1 has the time of its deletion in `state_time` only.
   RecordDeletionTime(next);
   const std::vector<RetainedVersion> changes =
-      AssignTimes(group.page_changes, stored.save_time, next);
+      AssignTimes(group.page_changes, stored, next);
   next.set_version(base.version() + 1);
   if (!changes.empty()) RecordChanges(base, changes, next);
   next.set_state_id(group.state_id);
   const uint64_t now = next.write_time();
   next.set_commit_id(commit_id);
   if (base.state() == Manifest::ABSENT) next.set_origin_id(commit_id);
-  if (engine_.store_format.GetFeatures().has_recovery_counts) {
-    next.set_recovery_count(GetRecoveryCount(base));
-  }
   next.clear_reserved_until();
   if (group.request_log.ByteSizeLong() != 0) *next.mutable_request_log() = group.request_log;
   next.set_epoch(epoch_);
@@ -456,6 +457,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   for (const auto& edit : group.edits) edit(next);
   RecordDeletionTime(next);
   RecordCreationsAndRemovals(base, next);
+  RecordHistoryIdentity(base, next);
   // Either clock can be wrong, so retention starts by the later one and ends by the earlier one.
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
   RecordSaveTime(next, clocks.GetLatest());

@@ -141,7 +141,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   // Returns the dimensions and the time of each, and updates the times of `next`. Blocks until
   // the clock is past the settled time of `next`, unless there is no change.
   std::vector<RetainedVersion> AssignTimes(const std::vector<PageChange>& page_changes,
-                                           uint64_t base_save_time, Manifest& next) const;
+                                           const StoredManifest& base, Manifest& next) const;
   Manifest BuildManifest(const StoredManifest& stored, const Group& group,
                          uint64_t commit_id) const;
   void CloseLocked(const Status& reason) REQUIRES(mutex_);

@@ -120,7 +120,14 @@ Status QueuedTransaction::WaitUntilBaseIsPublished() {
               "the request was stopped after it had read an unresolved commit"};
     }
   }
-  Status status = access_.queue->WaitForOutcome(*base_.outcome, start_time).status();
+  const Result<ManifestPointer> saved = access_.queue->WaitForOutcome(*base_.outcome, start_time);
+  if (saved.ok() && base_.version.version < (*saved)->manifest.state_version()) {
+    const RetainedVersion published =
+        FindCommit((*saved)->manifest, base_.version.snapshot->GetContent().commit_number());
+    base_.version.version = published.version();
+    base_.version.time = ToWallTime(published.time());
+  }
+  const Status& status = saved.status();
   if (status.code() != StatusCode::kCommitUnknown) return status;
   // The unknown outcome is that of another transaction.
   return MakeError(StatusCode::kUnavailable, "this transaction read an unresolved commit: {}",

@@ -45,7 +45,7 @@ class QueuedTransaction final : public WriteTransaction {
 
   const std::shared_ptr<DatabaseHandle> database_;
   WriteAccess access_;
-  const QueueHead base_;
+  QueueHead base_;  // Its number and time are final after WaitUntilBaseIsPublished.
   const FetchContext context_;
   WriterContext& session_;
   std::optional<TimePoint> commit_time_;  // When its commit was queued.

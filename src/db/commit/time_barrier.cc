@@ -2,6 +2,7 @@
 
 #include "db/commit/manifest_writer.h"
 #include "db/lease/old_holders.h"
+#include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/version_selector.h"
 #include "fetch/retry_policy.h"
@@ -25,16 +26,30 @@ Status CheckIsNoBackup(FetchScheduler& scheduler, const Manifest& manifest) {
 
 }  // namespace
 
-Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest& base) {
+ManifestPointer RecoverBackupCopy(EngineContext& engine, const StoredManifest& stored) {
+  if (stored.manifest.owner().id() != kBackupOwnerId) return nullptr;
+  auto recovered = std::make_shared<StoredManifest>(stored);
+  StartRecovery(recovered->manifest, ReadClocks(engine.scheduler).store_time,
+                engine.runtime.GenerateRandom());
+  return recovered;
+}
+
+Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest& base,
+                                     bool restarts_replicas) {
   RETURN_IF_ERROR(CheckIsNoBackup(engine.scheduler, base.manifest));
   RETURN_IF_ERROR(engine.probe.WaitForResult());
   RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
+  const ManifestPointer recovered = RecoverBackupCopy(engine, base);
+  const Manifest& previous = recovered ? recovered->manifest : base.manifest;
   const ClockReadings clocks = ReadClocks(engine.scheduler);
-  Manifest next = base.manifest;
+  Manifest next = previous;
   CorrectTimes(next, base.save_time, clocks);
+  RecordTimeCorrection(previous, next);
   next.set_version(next.version() + 1);
   next.set_write_time(
       std::max(GetClosedTimestamp(next), clocks.ChooseTime(GetClosedTimestamp(next))));
+  if (restarts_replicas) RestartReplicaHistory(next);
+  RecordHistoryIdentity(previous, next);
   ASSIGN_OR_RETURN(const StoreRequest request,
                    CreateManifestRequest(base, next, engine.store_format.GetFeatures()));
   ASSIGN_OR_RETURN(const StoreResponse response,

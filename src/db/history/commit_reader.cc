@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/version_history.h"
 #include "format/commit_log.h"
@@ -178,6 +179,10 @@ Result<ManifestPointer> ReadCurrentManifest(DatabaseHandle& database) {
   return stored;
 }
 
+Status ReloadManifest(DatabaseHandle& database) {
+  return database.GetReader().GetTracker().Refresh().status();
+}
+
 Duration GetManifestPollInterval(const DatabaseHandle& database) {
   return database.CanReadUnderLease() ? kOwnerPollInterval : kStorePollInterval;
 }
@@ -194,10 +199,17 @@ Result<std::shared_ptr<Snapshot>> LoadRetainedVersion(DatabaseHandle& database,
 Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
                     const std::function<Status(const VersionChange&)>& visit) {
   if (since_version > manifest.version()) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "database {:?} has version {}, and has not reached version {}; if its store "
-                     "was replaced, discard the copy, and start again with since=0",
+    return MakeError(StatusCode::kSnapshotExpired,
+                     "database {:?} has version {}, and has not reached version {}; its store has "
+                     "lost that version, so discard the copy, and start again with since=0",
                      manifest.database_name(), manifest.version(), since_version);
+  }
+  // A reader of an earlier database of this name gets a first version without a base.
+  if (IsLostVersion(manifest, since_version) && since_version >= GetCreationVersion(manifest)) {
+    return MakeError(StatusCode::kSnapshotExpired,
+                     "database {:?} was recovered from a backup that lacks version {}; discard the "
+                     "copy, and start again with since=0",
+                     manifest.database_name(), since_version);
   }
   if (since_version >= manifest.state_version()) return {};
   return CommitReader(database, manifest, since_version, visit).VisitAllLogs();

@@ -22,6 +22,9 @@ const FetchContext& GetHistoryContext();
 
 // Returns a manifest that includes every commit acknowledged before this call. Blocks.
 Result<ManifestPointer> ReadCurrentManifest(DatabaseHandle& database);
+// The owner learns of a saved manifest after other nodes can. Call this before refusing a position
+// that ReadCurrentManifest does not cover, whose later results then do. Blocks.
+Status ReloadManifest(DatabaseHandle& database);
 // Returns the time after which a reader that waits for commits should call that again.
 Duration GetManifestPollInterval(const DatabaseHandle& database);
 Result<std::shared_ptr<Snapshot>> LoadRetainedVersion(DatabaseHandle& database,
@@ -29,7 +32,8 @@ Result<std::shared_ptr<Snapshot>> LoadRetainedVersion(DatabaseHandle& database,
 
 // Visits each version of `manifest` after `since_version`, oldest first. The first one has no base
 // if `since_version` is zero, or was a version of another database of this name. Returns
-// kSnapshotExpired before any visit if that version is no longer retained. Blocks.
+// kSnapshotExpired before any visit if that version is no longer retained, or is of a lost history.
+// Blocks.
 Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
                     const std::function<Status(const VersionChange&)>& visit);
 

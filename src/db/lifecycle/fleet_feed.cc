@@ -38,9 +38,8 @@ Result<FeedCursor> ParseFeedCursor(std::string_view text) {
       text.substr(0, 80), kLatestFeedCursor);
 }
 
-// Returns zero if `segment` does not have the entry before `position`.
+// `segment` must have the entry before `position`.
 uint64_t HashPreviousEntry(const FeedSegment& segment, uint64_t position) {
-  if (position == segment.start_position) return 0;
   const DatabaseChange& change = segment.changes[position - segment.start_position - 1];
   return static_cast<uint32_t>(ComputeChecksum(change.database_name, change.time)) | 1;
 }
@@ -57,6 +56,18 @@ Status MakeExpiredCursorError(std::string_view cause) {
 
 bool IsLostObject(const Status& status) {
   return status.code() == StatusCode::kNotFound || status.code() == StatusCode::kCorrupt;
+}
+
+// As HashPreviousEntry, also at the start of `segment`. Returns zero if that entry is not stored.
+Result<uint64_t> ReadPreviousHash(FetchScheduler& scheduler, const FeedHead& head,
+                                  const FeedSegment& segment, uint64_t position) {
+  if (position > segment.start_position) return HashPreviousEntry(segment, position);
+  if (position == head.first_position) return 0;
+  const Result<FeedSegment> previous =
+      ReadFeedSegment(scheduler, head.feed_id, position - FeedHead::kSegmentEntryCount);
+  if (IsLostObject(previous.status())) return 0;
+  RETURN_IF_ERROR(previous);
+  return HashPreviousEntry(*previous, position);
 }
 
 // Returns false if a record is damaged.
@@ -137,9 +148,13 @@ Result<FleetChanges> ReadFleetChanges(Engine& engine, std::string_view cursor_te
     return MakeExpiredCursorError("its entries have expired or are damaged");
   }
   RETURN_IF_ERROR(segment);
-  const uint64_t previous_hash = HashPreviousEntry(*segment, position);
-  if (cursor && previous_hash != 0 && cursor->previous_hash != previous_hash) {
-    return MakeExpiredCursorError("the store was rolled back");
+  ASSIGN_OR_RETURN(const uint64_t previous_hash,
+                   ReadPreviousHash(context.scheduler, head, *segment, position));
+  // A cursor has no hash if it was issued at a segment's start without the entry before it.
+  const bool is_comparable = cursor && position > head.first_position &&
+                             (cursor->previous_hash != 0 || position > segment->start_position);
+  if (is_comparable && cursor->previous_hash != previous_hash) {
+    return MakeExpiredCursorError("the store was rolled back, or has lost entries");
   }
   const uint64_t page_end =
       std::min(segment->GetEndPosition(), position + FeedHead::kSegmentEntryCount);
@@ -147,7 +162,8 @@ Result<FleetChanges> ReadFleetChanges(Engine& engine, std::string_view cursor_te
       std::span(segment->changes).subspan(position - segment->start_position, page_end - position);
   return FleetChanges{
       {changes.begin(), changes.end()},
-      FormatFeedCursor({head.feed_id, page_end, HashPreviousEntry(*segment, page_end)}),
+      FormatFeedCursor({head.feed_id, page_end,
+                        changes.empty() ? previous_hash : HashPreviousEntry(*segment, page_end)}),
       /*has_more=*/!is_in_tail || page_end < end_position || feed.has_due_names};
 }
 

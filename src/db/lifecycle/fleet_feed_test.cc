@@ -350,6 +350,23 @@ TEST_F(FleetFeedTest, LostEntriesAreNoSilentGap) {
   EXPECT_EQ(GetReadCode("12"), StatusCode::kInvalidArgument);
 }
 
+TEST_F(FleetFeedTest, CursorAtTheEndOfASegmentExpiresAfterARollback) {
+  const auto fill_segment = [&](const std::string& prefix) {
+    StoreChanges(prefix, FeedHead::kSegmentEntryCount + 10);
+    ASSERT_OK(ReadFleetChanges(*reader_.engine, kLatestFeedCursor));
+    StoreChanges("last", 1);
+    ASSERT_OK(ReadFleetChanges(*reader_.engine, kLatestFeedCursor));
+  };
+  const std::string head_key(kFeedHeadKey);
+  const Bytes head = GetValueOrThrow(store_.ApplyRequest({.key = head_key})).body;
+  fill_segment("lost");
+  const std::string cursor = GetValueOrThrow(ReadFleetChanges(*reader_.engine, "")).cursor;
+  EXPECT_EQ(GetReadCode(cursor), StatusCode::kOk);
+  ASSERT_OK(store_.ApplyRequest({.method = StoreMethod::kPut, .key = head_key, .body = head}));
+  fill_segment("new");
+  EXPECT_EQ(GetReadCode(cursor), StatusCode::kCursorExpired);
+}
+
 TEST_F(FleetFeedTest, MissingHeadCoversNoEarlierTime) {
   const WallTime time = runtime_.GetWallTime();
   StoreChanges("lost", 1);

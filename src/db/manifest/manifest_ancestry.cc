@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_store.h"
 #include "util/checksum.h"
 
@@ -79,10 +80,6 @@ uint64_t GetCreationVersion(const Manifest& manifest) {
   return manifest.creation_lineage_id() == manifest.lineage_id() ? manifest.creation_version() : 0;
 }
 
-uint32_t GetRecoveryCount(const Manifest& manifest) {
-  return manifest.recovery_count() + (manifest.owner().id() == kBackupOwnerId ? 1 : 0);
-}
-
 void RecordEpochStart(const Manifest& base, int history_epoch_count, Manifest& next) {
   next.clear_history();
   if (base.state() != Manifest::ABSENT) next.add_history(base.commit_id());
@@ -107,7 +104,8 @@ bool HasDiverged(const Manifest& earlier, const Manifest& later) {
     return false;
   }
   if (!ContinuesOrigin(earlier, later) || earlier.epoch() > later.epoch() ||
-      earlier.version() > later.version() || HasOtherEpochStart(earlier, later)) {
+      earlier.version() > later.version() || IsLostVersion(later, earlier.version()) ||
+      HasOtherEpochStart(earlier, later)) {
     return true;
   }
   for (const uint64_t epoch : {earlier.epoch(), earlier.epoch() - 1, earlier.first_recorded_epoch(),

@@ -9,9 +9,6 @@ namespace coldpage {
 
 // Returns the version that created the live database, or zero if that is unknown.
 uint64_t GetCreationVersion(const Manifest& manifest);
-// Returns a number that is higher in a backup's copy and its descendants than in the source, whose
-// later versions can have the same numbers with other pages.
-uint32_t GetRecoveryCount(const Manifest& manifest);
 
 // Records that `next`, which has its ids, starts the epoch after that of `base`.
 void RecordEpochStart(const Manifest& base, int history_epoch_count, Manifest& next);

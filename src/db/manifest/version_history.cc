@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "db/manifest/history_identity.h"
 #include "db/manifest/retention.h"
 #include "db/manifest/version_selector.h"
 #include "db/transfer/backup_history.h"
@@ -107,6 +108,12 @@ Result<FoundVersion> FindVersion(ArchiveReader& reader, const Manifest& manifest
     return MakeError(StatusCode::kNotFound,
                      "database {:?} has not reached version {}; a number is never a Unix time, so "
                      "write a time in RFC 3339 form, such as 2030-01-31T12:00:00Z",
+                     manifest.database_name(), position.version);
+  }
+  if (!position.time && IsLostVersion(manifest, position.version)) {
+    return MakeError(StatusCode::kNotFound,
+                     "database {:?} has no version {}: a recovery has skipped that number, because "
+                     "a lost commit can have had it; `coldpage versions` lists the retained ones",
                      manifest.database_name(), position.version);
   }
   ASSIGN_OR_RETURN(const auto found, FindPrecedingVersion(reader, manifest, position));

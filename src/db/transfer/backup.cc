@@ -189,7 +189,10 @@ std::string SerializeStoredState(Manifest manifest) {
   manifest.clear_version();
   manifest.clear_epoch();
   manifest.clear_owner();
-  manifest.clear_recovery_count();
+  manifest.clear_identity_offset();
+  manifest.clear_ended_identities();
+  manifest.clear_lost_versions();
+  manifest.clear_replica_start_time();
   manifest.clear_sealed_sequence();
   manifest.clear_commit_id();
   manifest.clear_history();

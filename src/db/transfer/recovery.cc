@@ -6,6 +6,8 @@
 #include "db/lease/old_holders.h"
 #include "db/lifecycle/cleanup.h"
 #include "db/lifecycle/upgrade.h"
+#include "db/manifest/history_identity.h"
+#include "db/manifest/manifest_times.h"
 #include "db/transfer/import_file.h"
 #include "format/keys.h"
 #include "util/log.h"
@@ -58,8 +60,12 @@ Status PublishRecoveryTombstone(Engine& engine, const ManifestPointer& lost) {
   // A repeated command finds the tombstone, so the steps that can fail precede it.
   ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(context.scheduler, SIZE_MAX));
   RETURN_IF_ERROR(database->GetMaintenance().RequireCleanupMarker());
+  RETURN_IF_ERROR(context.clock_calibrator.CalibrateIfNeeded());
+  const auto base = std::make_shared<StoredManifest>(*lost);
+  StartRecovery(base->manifest, ReadClocks(context.scheduler).store_time,
+                context.runtime.GenerateRandom());
   const auto queue =
-      std::make_shared<CommitQueue>(context, std::make_shared<VersionReader>(context, name), lost,
+      std::make_shared<CommitQueue>(context, std::make_shared<VersionReader>(context, name), base,
                                     Owner(), lost->manifest.epoch() + 1);
   const Result<ManifestPointer> saved = queue->Publish(
       {.state_id = context.runtime.GenerateRandom(), .edit = ConvertToTombstone, .is_final = true});
@@ -75,9 +81,10 @@ Status PublishRecoveryTombstone(Engine& engine, const ManifestPointer& lost) {
 Result<bool> IsNameUnknown(FetchScheduler& scheduler, const std::string& database_name) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadReplaceableManifest(scheduler, database_name));
-  // Only a recovery writes a tombstone as the first version.
-  bool is_unknown = stored->etag.empty() || (stored->manifest.state() == Manifest::DELETED &&
-                                             stored->manifest.version() == 1);
+  // Only a recovery writes a tombstone as the first manifest of an origin.
+  const Manifest& manifest = stored->manifest;
+  const bool is_first = manifest.version() == 1 || manifest.commit_id() == manifest.origin_id();
+  bool is_unknown = stored->etag.empty() || (manifest.state() == Manifest::DELETED && is_first);
   if (!is_unknown) return false;
   RETURN_IF_ERROR(ListDatabaseObjects(scheduler, database_name, [&](const auto& objects) {
     for (const ListedObject& object : objects) {

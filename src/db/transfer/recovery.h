@@ -7,6 +7,7 @@
 //     so cleanup erases them.
 //  2. Which tokens the lost manifest revoked is unknown, so the tombstone revokes all earlier ones.
 //  3. Its owner is unknown too, so every lease holder gets a release request.
+//  4. So is its version, so the tombstone's is above every number that it can have had.
 
 #include "db/lifecycle/lifecycle.h"
 

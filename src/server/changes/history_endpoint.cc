@@ -63,6 +63,10 @@ Status StreamRowFeed(HistoryRequest& request, std::optional<TableNames> table_na
   ASSIGN_OR_RETURN(const bool follows, exchange.GetQueryFlag("follow"));
   if (follows) RETURN_IF_ERROR(request.StartFollowing());
   RETURN_IF_ERROR(request.RefreshManifest());
+  if (since_version > request.GetManifest().version()) {
+    RETURN_IF_ERROR(ReloadManifest(*request.GetDatabase()));
+    RETURN_IF_ERROR(request.RefreshManifest());
+  }
   const uint64_t version = request.GetManifest().state_version();
   RowFeed feed(request.GetDatabase(), {since_version.value_or(version), std::move(table_names),
                                        std::bind_front(&HistoryRequest::CheckProgress, &request),

@@ -5,6 +5,8 @@
 #include <span>
 
 #include "btree/sqlite_coding.h"
+#include "db/commit/time_barrier.h"
+#include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/version_history.h"
@@ -16,20 +18,19 @@ namespace coldpage {
 namespace {
 
 // A generation's number has 32 bits. The low ones count intervals since 1970, which lasts until
-// 2089. The others identify the database, so that a replica of another one is refused.
-constexpr uint64_t kIntervalMilliseconds = uint64_t{15} * 60 * 1000;
+// 2089. The others are the tag of the history, so that a replica of another one is refused.
 constexpr uint32_t kIntervalCount = 1U << 22;
-constexpr uint32_t kDatabaseTagCount = (1U << 10) - 1;
 
 constexpr size_t kFrameHeaderSize = 24;
 constexpr uint64_t kMaxResponseFrameCount = 1024;
 constexpr size_t kPrefetchedFrameCount = 2048;
 constexpr size_t kMaxCachedPositionCount = 16384;
+constexpr int kMaxRestartAttemptCount = 8;
 
 uint32_t GetGeneration(const Manifest& manifest, uint64_t time) {
-  const uint64_t tag = 1 + ComputeDatabaseIdentity(manifest) % kDatabaseTagCount;
+  const uint64_t tag = 1 + ComputeHistoryIdentity(manifest) % kIdentityTagCount;
   return static_cast<uint32_t>(tag * kIntervalCount +
-                               time / kIntervalMilliseconds % kIntervalCount);
+                               time / kReplicaIntervalMilliseconds % kIntervalCount);
 }
 
 // No later commit belongs to an earlier generation than this one.
@@ -57,11 +58,19 @@ Result<RetainedVersion> FindFirstVersion(ArchiveReader& reader, const Manifest& 
 
 // Returns the version at the start of `generation`. If the database did not exist then, that is its
 // creation in that generation, or its undelete, which has the pages of its last version.
+// It is never before the `replica_start_version`.
 Result<uint64_t> FindBaseVersion(DatabaseHandle& database, const Manifest& manifest,
                                  uint32_t generation) {
-  const uint64_t base_time = generation % kIntervalCount * kIntervalMilliseconds - 1;
+  const uint64_t base_time = generation % kIntervalCount * kReplicaIntervalMilliseconds - 1;
   const std::string time = FormatWallTime(ToWallTime(base_time));
   ArchiveReader reader(database.GetEngine().scheduler, GetHistoryContext(), /*caches_nodes=*/true);
+  if (manifest.replica_start_version() != 0 && base_time < manifest.replica_start_time()) {
+    const Result<FoundVersion> start =
+        FindVersion(reader, manifest, std::to_string(manifest.replica_start_version()));
+    if (start.ok()) return start->retained.version();
+    if (start.status().code() != StatusCode::kNotFound) return start.status();
+    return MakeReplicaError(manifest, "is older than the retained history of");
+  }
   const Result<FoundVersion> found = FindVersion(reader, manifest, time);
   if (found.ok()) return found->retained.version();
   if (found.status().code() != StatusCode::kNotFound) return found.status();
@@ -76,7 +85,7 @@ Result<uint64_t> FindBaseVersion(DatabaseHandle& database, const Manifest& manif
     return MakeError(StatusCode::kSnapshotExpired,
                      "database {:?} no longer retains its version of {}; libSQL's replicas need a "
                      "--restore-window of more than {} minutes",
-                     manifest.database_name(), time, kIntervalMilliseconds / 60'000);
+                     manifest.database_name(), time, kReplicaIntervalMilliseconds / 60'000);
   }
   return MakeReplicaError(manifest, "is older than the retained history of");
 }
@@ -100,7 +109,7 @@ class FrameReader {
               uint64_t first_index, uint64_t max_frame_count)
       : request_(request),
         positions_(positions),
-        key_{ComputeDatabaseIdentity(manifest_), generation},
+        key_{ComputeHistoryIdentity(manifest_), generation},
         next_index_(first_index),
         end_index_(first_index + max_frame_count) {}
 
@@ -191,6 +200,100 @@ Result<std::vector<uint32_t>> ParseReplicationPath(std::string_view endpoint) {
                 "numbers from 1");
 }
 
+// Answers /export or /sync.
+Result<HttpResponse> SendPages(HistoryRequest& request, std::span<const uint32_t> numbers,
+                               FramePositionCache& positions, const Task& record_export) {
+  const Manifest& manifest = request.GetManifest();
+  const uint32_t current_generation = GetCurrentGeneration(manifest);
+  const uint32_t generation = numbers[0];
+  if (generation > current_generation || generation <= GetGeneration(manifest, 0) ||
+      generation < GetGeneration(manifest, manifest.replica_start_time())) {
+    return MakeReplicaError(manifest, "was not made from");
+  }
+  HttpResponse response;
+  RETURN_IF_ERROR(request.RunAdmitted([&]() -> Status {
+    if (numbers.size() == 1) return StreamBaseFile(request, generation, record_export);
+    const uint64_t frame_count =
+        std::min<uint64_t>(numbers[2] - numbers[1], kMaxResponseFrameCount);
+    RETURN_IF_ERROR(request.ReserveMemory(frame_count * kReplicaPageSize));
+    ASSIGN_OR_RETURN(
+        response.body,
+        FrameReader(request, positions, generation, numbers[1] - 1, frame_count).ReadFrames());
+    if (response.body.empty()) {
+      response = {.status_code = 400,
+                  .body = fmt::format(R"({{"generation":{}}})", current_generation)};
+    } else {
+      response.content_type = "application/octet-stream";
+      record_export();
+    }
+    return {};
+  }));
+  return response;
+}
+
+// The version is damaged, or the client would misread it.
+bool IsUnreadableVersion(const Status& status) {
+  return status.code() == StatusCode::kCorrupt || status.code() == StatusCode::kUnsupported;
+}
+
+// Reads the header and the schema as a replica gets them.
+Status CheckVersionIsReadable(HistoryRequest& request, uint64_t version) {
+  return request.RunAdmitted([&]() -> Status {
+    ASSIGN_OR_RETURN(const auto snapshot,
+                     LoadRetainedVersion(*request.GetDatabase(), request.GetManifest(), version));
+    return ReadReplicaPages(request, snapshot, std::array<PageNumber, 1>{1},
+                            [](PageNumber, const Bytes&) { return Status(); });
+  });
+}
+
+// Returns whether a new history would need fewer versions, and start with a readable one.
+bool CanSkipPastVersions(HistoryRequest& request) {
+  const Manifest& manifest = request.GetManifest();
+  return manifest.replica_start_version() < manifest.state_version() &&
+         CheckVersionIsReadable(request, manifest.state_version()).ok();
+}
+
+// Ends the identity of the request's manifest. Replicas of the next one start at the current
+// version.
+Status StartNewHistory(HistoryRequest& request, uint64_t settled_time) {
+  DatabaseHandle& database = *request.GetDatabase();
+  ManifestTracker& tracker = database.GetReader().GetTracker();
+  const uint64_t identity = ComputeHistoryIdentity(request.GetManifest());
+  for (int attempt_count = 0; attempt_count < kMaxRestartAttemptCount; ++attempt_count) {
+    ASSIGN_OR_RETURN(const ManifestPointer stored, tracker.Refresh());
+    RETURN_IF_ERROR(CheckIsLive(stored->manifest));
+    if (ComputeHistoryIdentity(stored->manifest) == identity) {
+      const bool is_recovery = stored->manifest.owner().id() == kBackupOwnerId;
+      const Result<ManifestPointer> barrier =
+          WriteBarrier(database.GetEngine(), *stored, /*restarts_replicas=*/!is_recovery);
+      if (barrier.status().code() == StatusCode::kPreconditionFailed) continue;
+      RETURN_IF_ERROR(barrier);
+      tracker.Install(*barrier);
+    }
+    return request.RefreshManifest(settled_time);
+  }
+  return MakeError(StatusCode::kUnavailable,
+                   "other writes kept replacing the manifest of database {:?}; connect again",
+                   database.GetName());
+}
+
+// Answers /info. The client keeps this generation, so an unreadable base must be skipped now.
+Result<HttpResponse> DescribeCurrentGeneration(HistoryRequest& request, uint64_t settled_time) {
+  const auto check_base = [&]() -> Status {
+    const Manifest& manifest = request.GetManifest();
+    ASSIGN_OR_RETURN(const uint64_t version, FindBaseVersion(*request.GetDatabase(), manifest,
+                                                             GetCurrentGeneration(manifest)));
+    return version == manifest.state_version() ? Status()
+                                               : CheckVersionIsReadable(request, version);
+  };
+  // The client hides an error of /info, and /export reports the same one.
+  if (IsUnreadableVersion(check_base()) && CanSkipPastVersions(request)) {
+    RETURN_IF_ERROR(StartNewHistory(request, settled_time));
+  }
+  return HttpResponse{.body = fmt::format(R"({{"current_generation":{}}})",
+                                          GetCurrentGeneration(request.GetManifest()))};
+}
+
 }  // namespace
 
 std::optional<FramePositionCache::Position> FramePositionCache::FindPosition(
@@ -213,38 +316,32 @@ Result<HttpResponse> HandleLibsqlReplication(HistoryRequest& request, std::strin
                                              const Task& record_export) {
   ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers, ParseReplicationPath(endpoint));
   uint64_t interval =
-      request.GetDatabase()->GetEngine().GetUnixMilliseconds() / kIntervalMilliseconds;
+      request.GetDatabase()->GetEngine().GetUnixMilliseconds() / kReplicaIntervalMilliseconds;
   // A node whose clock is slightly ahead can have started the next generation.
   if (!numbers.empty() && numbers[0] % kIntervalCount == interval + 1) ++interval;
-  RETURN_IF_ERROR(request.RefreshManifest(interval * kIntervalMilliseconds));
-  const Manifest& manifest = request.GetManifest();
-  const uint32_t current_generation = GetCurrentGeneration(manifest);
-  if (numbers.empty()) {
-    return HttpResponse{.body = fmt::format(R"({{"current_generation":{}}})", current_generation)};
+  const uint64_t settled_time = interval * kReplicaIntervalMilliseconds;
+  RETURN_IF_ERROR(request.RefreshManifest(settled_time));
+  // The first write after a recovery changes the identity, so it must precede every replica.
+  if (request.GetManifest().owner().id() == kBackupOwnerId) {
+    RETURN_IF_ERROR(StartNewHistory(request, settled_time));
   }
-  const uint32_t generation = numbers[0];
-  if (generation > current_generation || generation <= GetGeneration(manifest, 0)) {
-    return MakeReplicaError(manifest, "was not made from");
+  if (numbers.empty()) return DescribeCurrentGeneration(request, settled_time);
+
+  Result<HttpResponse> response = SendPages(request, numbers, positions, record_export);
+  if (response.status().code() == StatusCode::kSnapshotExpired &&
+      !request.GetExchange().IsResponseStreamed()) {
+    RETURN_IF_ERROR(ReloadManifest(*request.GetDatabase()));
+    RETURN_IF_ERROR(request.RefreshManifest(settled_time));
+    response = SendPages(request, numbers, positions, record_export);
   }
-  HttpResponse response;
-  RETURN_IF_ERROR(request.RunAdmitted([&]() -> Status {
-    if (numbers.size() == 1) return StreamBaseFile(request, generation, record_export);
-    const uint64_t frame_count =
-        std::min<uint64_t>(numbers[2] - numbers[1], kMaxResponseFrameCount);
-    RETURN_IF_ERROR(request.ReserveMemory(frame_count * kReplicaPageSize));
-    ASSIGN_OR_RETURN(
-        response.body,
-        FrameReader(request, positions, generation, numbers[1] - 1, frame_count).ReadFrames());
-    if (response.body.empty()) {
-      response = {.status_code = 400,
-                  .body = fmt::format(R"({{"generation":{}}})", current_generation)};
-    } else {
-      response.content_type = "application/octet-stream";
-      record_export();
-    }
-    return {};
-  }));
-  return response;
+  if (!IsUnreadableVersion(response.status()) || !CanSkipPastVersions(request)) return response;
+  const Status error =
+      MakeReplicaError(request.GetManifest(), "needs an unreadable past version of");
+  // Otherwise a new replica would need that version too.
+  if (numbers[0] == GetCurrentGeneration(request.GetManifest())) {
+    RETURN_IF_ERROR(StartNewHistory(request, settled_time));
+  }
+  return error;
 }
 
 }  // namespace coldpage

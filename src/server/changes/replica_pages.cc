@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "btree/sqlite_coding.h"
-#include "db/manifest/manifest_ancestry.h"
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -53,11 +52,6 @@ Result<Bytes> ReadFirstReplicaPage(PageSource& pages) {
 }
 
 }  // namespace
-
-uint64_t ComputeDatabaseIdentity(const Manifest& manifest) {
-  return ComputeChecksum(manifest.database_name(), manifest.origin_id()) / 2 +
-         GetCreationVersion(manifest) + GetRecoveryCount(manifest);
-}
 
 Status CheckReplicaPageSize(const std::string& database_name, const Content& content) {
   if (content.page_count() == 0 || content.page_size() == kReplicaPageSize) return {};

@@ -14,8 +14,6 @@ inline uint32_t GetReplicaPageCount(const Snapshot& snapshot) {
   return std::max(snapshot.GetPageCount(), 1U);
 }
 
-// Returns a value that tells the databases of one name apart, and those of different names.
-uint64_t ComputeDatabaseIdentity(const Manifest& manifest);
 Status CheckReplicaPageSize(const std::string& database_name, const Content& content);
 // Returns the pages that a replica must write to get from the previous version to `change`.
 std::vector<PageNumber> ListReplicatedPages(const VersionChange& change);

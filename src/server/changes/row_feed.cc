@@ -1,6 +1,7 @@
 #include "server/changes/row_feed.h"
 
 #include "db/commit/replay_memory.h"
+#include "util/log.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -47,6 +48,15 @@ class CheckedPageSource final : public PageSource {
   const std::function<Status()>& check_progress_;
 };
 
+// A commit that replaces the whole file can change the encoding, and then no row is comparable.
+Result<bool> HaveSameEncoding(PageSource& base, PageSource& next) {
+  if (base.GetPageCount() == 0) return true;
+  ASSIGN_OR_RETURN(const DatabaseHeader base_header, ReadDatabaseHeader(base));
+  if (next.GetPageCount() == 0) return base_header.encoding == TextEncoding::kUtf8;
+  ASSIGN_OR_RETURN(const DatabaseHeader next_header, ReadDatabaseHeader(next));
+  return base_header.encoding == next_header.encoding;
+}
+
 }  // namespace
 
 Result<std::optional<uint64_t>> ParseSinceVersion(std::string_view text,
@@ -60,43 +70,72 @@ Result<std::optional<uint64_t>> ParseSinceVersion(std::string_view text,
 }
 
 RowFeed::RowFeed(std::shared_ptr<DatabaseHandle> database, RowFeedOptions options)
-    : database_(std::move(database)),
-      options_(std::move(options)),
-      differ_(options_.table_names, [this](uint64_t record_bytes) {
-        return options_.reserve_memory(kMemoryBytesPerRecordByte * record_bytes);
-      }) {}
+    : database_(std::move(database)), options_(std::move(options)) {
+  ResetDiffer();
+}
+
+void RowFeed::ResetDiffer() {
+  differ_.emplace(options_.table_names, [this](uint64_t record_bytes) {
+    return options_.reserve_memory(kMemoryBytesPerRecordByte * record_bytes);
+  });
+}
 
 Status RowFeed::WriteChanges(const Manifest& manifest, const BodyConsumer& write) {
+  // The store has lost the manifest since the last call, so its versions are those of another one.
+  if (origin_id_.value_or(manifest.origin_id()) != manifest.origin_id()) options_.since_version = 0;
+  origin_id_ = manifest.origin_id();
   std::shared_ptr<PageSource> layout_source;
-  const auto write_change = [&](const VersionChange& change) -> Status {
-    RETURN_IF_ERROR(options_.reserve_memory(kReplayCopyCount *
-                                            change.pages->GetView().GetLogSize().byte_count));
-    RETURN_IF_ERROR(change.pages->LoadBootParts(GetHistoryContext()));
-    const std::shared_ptr<PageSource> pages = CreatePageSource(change.pages, GetHistoryContext());
-    const std::shared_ptr<PageSource> base_pages =
-        change.base ? CreatePageSource(change.base, GetHistoryContext()) : pages;
-    if (!layout_source || !change.base) layout_source = base_pages;
-    CheckedPageSource base(base_pages, layout_source, options_.check_progress);
-    // A large commit has stored its pages in new objects.
-    if (pages->GetPageCount() < layout_source->GetPageCount() ||
-        (change.base && change.pages->GetContent().log().rbegin()->has_segment())) {
-      layout_source = pages;
-    }
-    CheckedPageSource next(pages, layout_source, options_.check_progress);
-    RETURN_IF_ERROR(differ_.WriteChange(
-        {.version = change.version,
-         .time = ToWallTime(change.time),
-         .base = change.base ? &base : nullptr,
-         .pages = next,
-         .changed_pages = change.changed_pages,
-         .list_recently_changed_pages =
-             [&] { return change.pages->GetView().ListPagesChangedSinceBoot(); },
-         .is_reset = !change.base && options_.since_version != 0},
-        write));
-    options_.since_version = change.version;
-    return options_.check_progress();
-  };
-  return VisitCommits(*database_, manifest, options_.since_version, write_change);
+  bool has_read_current_pages = false;
+  Status status =
+      VisitCommits(*database_, manifest, options_.since_version, [&](const VersionChange& change) {
+        has_read_current_pages = !change.base && change.version == manifest.state_version();
+        return WriteVersion(change, layout_source, write);
+      });
+  if (status.code() != StatusCode::kCorrupt || has_read_current_pages) return status;
+  GetLogger().warn("the row feed of database {} skips from version {} to {}: {}",
+                   manifest.database_name(), options_.since_version, manifest.state_version(),
+                   status.ToString());
+  ResetDiffer();
+  ASSIGN_OR_RETURN(const auto snapshot,
+                   LoadRetainedVersion(*database_, manifest, manifest.state_version()));
+  return WriteVersion(
+      {.version = manifest.state_version(), .time = manifest.state_time(), .pages = snapshot},
+      layout_source, write);
+}
+
+Status RowFeed::WriteVersion(const VersionChange& change,
+                             std::shared_ptr<PageSource>& layout_source,
+                             const BodyConsumer& write) {
+  RETURN_IF_ERROR(
+      options_.reserve_memory(kReplayCopyCount * change.pages->GetView().GetLogSize().byte_count));
+  RETURN_IF_ERROR(change.pages->LoadBootParts(GetHistoryContext()));
+  const std::shared_ptr<PageSource> pages = CreatePageSource(change.pages, GetHistoryContext());
+  std::shared_ptr<PageSource> base_pages =
+      change.base ? CreatePageSource(change.base, GetHistoryContext()) : pages;
+  ASSIGN_OR_RETURN(const bool has_same_encoding, HaveSameEncoding(*base_pages, *pages));
+  const bool has_base = change.base && has_same_encoding;
+  if (!has_base) base_pages = pages;
+  if (!layout_source || !has_base) layout_source = base_pages;
+  CheckedPageSource base(base_pages, layout_source, options_.check_progress);
+  // A large commit has stored its pages in new objects.
+  if (pages->GetPageCount() < layout_source->GetPageCount() ||
+      (has_base && change.pages->GetContent().log().rbegin()->has_segment())) {
+    layout_source = pages;
+  }
+  CheckedPageSource next(pages, layout_source, options_.check_progress);
+  const bool is_reset = std::exchange(has_reader_copy_, true) && !has_base;
+  RETURN_IF_ERROR(differ_->WriteChange(
+      {.version = change.version,
+       .time = ToWallTime(change.time),
+       .base = has_base ? &base : nullptr,
+       .pages = next,
+       .changed_pages = has_base ? change.changed_pages : std::span<const PageNumber>(),
+       .list_recently_changed_pages =
+           [&] { return change.pages->GetView().ListPagesChangedSinceBoot(); },
+       .is_reset = is_reset},
+      write));
+  options_.since_version = change.version;
+  return options_.check_progress();
 }
 
 }  // namespace coldpage

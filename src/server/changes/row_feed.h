@@ -25,13 +25,21 @@ class RowFeed {
  public:
   RowFeed(std::shared_ptr<DatabaseHandle> database, RowFeedOptions options);
 
-  // Writes the versions of `manifest` that it has not written yet. An error ends the feed.
+  // Writes the versions of `manifest` that it has not written yet. From a damaged one, it skips to
+  // the current one with a reset. An error ends the feed.
   Status WriteChanges(const Manifest& manifest, const BodyConsumer& write);
 
  private:
+  void ResetDiffer();
+  // `layout_source` is that of the previous version of this response, or null.
+  Status WriteVersion(const VersionChange& change, std::shared_ptr<PageSource>& layout_source,
+                      const BodyConsumer& write);
+
   const std::shared_ptr<DatabaseHandle> database_;
   RowFeedOptions options_;
-  VersionDiffer differ_;
+  std::optional<VersionDiffer> differ_;
+  std::optional<uint64_t> origin_id_;  // Of the last manifest.
+  bool has_reader_copy_ = options_.since_version != 0;
 };
 
 }  // namespace coldpage

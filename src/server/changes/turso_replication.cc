@@ -1,5 +1,6 @@
 #include "server/changes/turso_replication.h"
 
+#include "db/manifest/history_identity.h"
 #include "server/changes/replica_pages.h"
 #include "server/changes/turso_sync.pb.h"
 #include "util/coding.h"
@@ -35,7 +36,11 @@ Result<TursoPullRequest> ReadPullRequest(HttpExchange& exchange) {
 
 // A store that was rolled back repeats version numbers, but not their times.
 std::string FormatRevision(const Manifest& manifest, uint64_t version, uint64_t time) {
-  return fmt::format("{}-{:x}-{}", version, ComputeDatabaseIdentity(manifest), time);
+  return fmt::format("{}-{:x}-{}", version, ComputeHistoryIdentity(manifest), time);
+}
+
+uint64_t ParseRevisionVersion(std::string_view revision) {
+  return ParseUnsigned(revision.substr(0, revision.find('-'))).value_or(0);
 }
 
 // Returns nullopt if the replica needs all pages.
@@ -43,7 +48,7 @@ Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& 
                                                                 std::string_view revision) {
   const Manifest& manifest = request.GetManifest();
   const uint32_t page_count = manifest.content().page_count();
-  const uint64_t version = ParseUnsigned(revision.substr(0, revision.find('-'))).value_or(0);
+  const uint64_t version = ParseRevisionVersion(revision);
   if (version == 0 || version >= manifest.state_version() ||
       manifest.state_version() - version > kMinReplayedVersionCount + page_count) {
     return std::nullopt;
@@ -61,7 +66,9 @@ Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& 
         }
         return request.CheckProgress();
       });
-  if (status.code() == StatusCode::kSnapshotExpired) return std::nullopt;
+  if (status.code() == StatusCode::kSnapshotExpired || status.code() == StatusCode::kCorrupt) {
+    return std::nullopt;
+  }
   RETURN_IF_ERROR(status);
   std::vector<PageNumber> page_numbers;
   for (PageNumber page = 1; page < is_updated.size(); ++page) {
@@ -86,6 +93,10 @@ Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
     return FormatRevision(manifest, manifest.state_version(), manifest.state_time());
   };
   RETURN_IF_ERROR(request.RefreshManifest());
+  if (ParseRevisionVersion(pull.client_revision()) > request.GetManifest().version()) {
+    RETURN_IF_ERROR(ReloadManifest(*request.GetDatabase()));
+    RETURN_IF_ERROR(request.RefreshManifest());
+  }
   if (pull.client_revision() == get_revision() && pull.wait_milliseconds() > 0) {
     RETURN_IF_ERROR(request.StartFollowing());
     const Duration wait_time = std::chrono::milliseconds(pull.wait_milliseconds());
