@@ -253,7 +253,9 @@ def test_owner_accepts_version_before_its_reply(deployment: Deployment) -> None:
     owner, other_node = deployment.start_nodes(2)
     name = owner.find_placed_name()
     owner.create_database(name, NOTES_SCHEMA)
-    deployment.rig.add_fault("delay_reply", method="PUT", key="*/manifest", delay_ms=1500)
+    deployment.rig.add_fault("lost_reply", method="PUT", key="*/manifest", count=1)
+    deployment.rig.add_fault("delay", user_agent=f"coldpage/{owner.node_id}", method="GET",
+                             key="*/manifest", delay_ms=1500)
     with ThreadPoolExecutor() as executor:
         executor.submit(owner.run_sql, name, "INSERT INTO notes VALUES (1, 'text')")
         wait_until(lambda: read_changes(other_node, name, "since=0")[-1]["operation"] == "insert")
