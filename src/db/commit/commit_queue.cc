@@ -435,8 +435,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   engine_.store_format.ExtendRestoreWindow(next);
   // A tombstone of format 1 has the time of its deletion in `state_time` only.
   RecordDeletionTime(next);
-  const std::vector<RetainedVersion> changes =
-      AssignTimes(group.page_changes, stored, next);
+  const std::vector<RetainedVersion> changes = AssignTimes(group.page_changes, stored, next);
   next.set_version(base.version() + 1);
   if (!changes.empty()) RecordChanges(base, changes, next);
   next.set_state_id(group.state_id);
