@@ -146,10 +146,15 @@ def test_command_prints_the_same_lines(module_cluster: Cluster, node: Node, name
             process.terminate()
 
 
+def test_future_version_has_expired(node: Node, name: str) -> None:
+    response = node.send_request("GET", f"/db/{name}/changes?since=999")
+    assert response.status == 410
+    assert "has not reached version 999" in response.parse_json()["message"]
+
+
 @pytest.mark.parametrize("query, message", [
     ("", "0 for all rows"), ("since=yesterday", "0 for all rows"),
-    ("since=999", "has not reached version 999"), ("since=0&follow=yes", "follow"),
-    ("since=0&cursor=1", "no parameter")])
+    ("since=0&follow=yes", "follow"), ("since=0&cursor=1", "no parameter")])
 def test_bad_parameters_are_refused(node: Node, name: str, query: str, message: str) -> None:
     response = node.send_request("GET", f"/db/{name}/changes?{query}")
     assert response.status == 400

@@ -95,6 +95,17 @@ def test_recovered_name_continues_above_lost_versions(deployment: Deployment) ->
         assert copy.version < 2**53
 
 
+def test_row_feed_continues_after_plain_creation_of_lost_name(deployment: Deployment) -> None:
+    deployment.create_database("acme", NOTES_SCHEMA)
+    last_line = deployment.run_command("changes", "acme", "--since", "0").stdout.splitlines()[-1]
+    deployment.rig.delete_objects("-acme/")
+    deployment.create_database("acme", "CREATE TABLE other(a)")
+    deployment.run_sql("acme", "INSERT INTO other VALUES (1)")
+    completed = deployment.try_command("changes", "acme", "--since",
+                                       str(json.loads(last_line)["version"]))
+    assert completed.returncode != 0 or '"reset"' in completed.stdout
+
+
 @pytest.mark.parametrize("first_write", ["commit", "barrier"])
 def test_lost_version_selects_nothing(deployment: Deployment, first_write: str) -> None:
     node = deployment.start_node()
