@@ -25,14 +25,17 @@ Status RotateAllKeys(Engine& engine, const KeyArguments& arguments) {
     names.insert(names.end(), batch.names.begin(), batch.names.end());
     return Status();
   }));
-  Status status = RunBulkJob(names, arguments.bulk, {"key rotation", "without a manifest"},
-                             [&](const std::string& name) -> Result<ItemOutcome> {
-                               const Status rotation = RotateDatabaseKey(engine, name);
-                               if (rotation.code() == StatusCode::kNoSuchDatabase)
-                                 return ItemOutcome::kSkipped;
-                               RETURN_IF_ERROR(rotation);
-                               return ItemOutcome::kDone;
-                             });
+  Status status =
+      RunBulkJob(names, arguments.bulk, {"key rotation", "deleted"},
+                 [&](const std::string& name) -> Result<ItemOutcome> {
+                   const Status rotation = RotateDatabaseKey(engine, name);
+                   if (rotation.code() == StatusCode::kNoSuchDatabase) {
+                     RETURN_IF_ERROR(CheckManifestIsNotLost(engine.GetScheduler(), name));
+                     return ItemOutcome::kSkipped;
+                   }
+                   RETURN_IF_ERROR(rotation);
+                   return ItemOutcome::kDone;
+                 });
   RETURN_IF_ERROR(RotateFleetKey(engine));
   RETURN_IF_ERROR(engine.GetContext().options.keys->RewrapRings(
       [&](const std::string& name) { return shard.ContainsDatabase(name); }));

@@ -57,13 +57,17 @@ std::string ResultFile::FormatRow(sqlite3_stmt* statement, std::string_view data
 
 void ResultFile::AddRow(std::string_view row) {
   const MutexLock lock(mutex_);
-  if (error_.ok()) error_ = InsertRow(row);
+  if (!error_.ok()) return;
+  const Status status = InsertRow(row);
+  const bool is_row_error = status.code() == StatusCode::kLimitExceeded;
+  (is_row_error ? row_errors_[std::this_thread::get_id()] : error_) = status;
 }
 
 Status ResultFile::FlushRows() {
   const MutexLock lock(mutex_);
   if (error_.ok()) error_ = RunSql("COMMIT; BEGIN");
-  return error_;
+  const auto row_error = row_errors_.extract(std::this_thread::get_id());
+  return error_.ok() && row_error ? row_error.mapped() : error_;
 }
 
 Status ResultFile::Close(bool keeps_empty_file) {
@@ -87,12 +91,6 @@ Status ResultFile::MakeSqliteError() const {
 
 // ALTER TABLE refuses the names rowid and oid, which a query can return.
 Status ResultFile::AddColumn(const std::string& quoted_name) {
-  const int max_column_count = sqlite3_limit(handle_.get(), SQLITE_LIMIT_COLUMN, -1);
-  if (std::cmp_greater(column_names_.size(), max_column_count)) {
-    return MakeError(StatusCode::kLimitExceeded,
-                     "{} cannot have more than {} columns; name those that the query returns",
-                     path_, max_column_count);
-  }
   return RunSql(
       fmt::format("PRAGMA writable_schema = ON; "
                   "UPDATE sqlite_schema SET sql = substr(sql, 1, length(sql) - 1) || ', {})'; "
@@ -101,10 +99,12 @@ Status ResultFile::AddColumn(const std::string& quoted_name) {
 }
 
 Result<sqlite3_stmt*> ResultFile::PrepareInsert(const std::vector<std::string>& names) {
-  StatementHandle& insert = inserts_[names];
-  if (insert) return insert.get();
+  if (const auto insert = inserts_.find(names); insert != inserts_.end()) {
+    return insert->second.get();
+  }
   std::set<std::string> used_names;
   std::vector<std::string> columns;
+  std::vector<std::string> new_columns;
   for (const std::string& name : names) {
     // SQLite renames a view's repeated columns in this way.
     std::string column = name;
@@ -112,17 +112,25 @@ Result<sqlite3_stmt*> ResultFile::PrepareInsert(const std::vector<std::string>& 
       column = fmt::format("{}:{}", name, suffix);
     }
     columns.push_back(QuoteIdentifier(column));
-    if (column_names_.insert(ConvertToLowerCase(column)).second) {
-      RETURN_IF_ERROR(AddColumn(columns.back()));
-    }
+    if (!column_names_.contains(ConvertToLowerCase(column))) new_columns.push_back(column);
+  }
+  const int max_column_count = sqlite3_limit(handle_.get(), SQLITE_LIMIT_COLUMN, -1);
+  if (std::cmp_greater(column_names_.size() + new_columns.size(), max_column_count)) {
+    return MakeError(StatusCode::kLimitExceeded,
+                     "{} cannot have more than {} columns; name those that the query returns",
+                     path_, max_column_count);
+  }
+  for (const std::string& column : new_columns) {
+    column_names_.insert(ConvertToLowerCase(column));
+    RETURN_IF_ERROR(AddColumn(QuoteIdentifier(column)));
   }
   const std::string sql =
       fmt::format("INSERT INTO results({}) VALUES ({})", fmt::join(columns, ","),
                   fmt::join(std::string(columns.size(), '?'), ","));
   sqlite3_stmt* statement = nullptr;
   sqlite3_prepare_v2(handle_.get(), sql.c_str(), -1, &statement, nullptr);
-  insert.reset(statement);
   if (statement == nullptr) return MakeSqliteError();
+  inserts_[names].reset(statement);
   return statement;
 }
 

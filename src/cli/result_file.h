@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 #include <vector>
 
 #include "server/migration/row_sink.h"
@@ -35,6 +36,8 @@ class ResultFile final : public RowSink {
   std::set<std::string> column_names_ GUARDED_BY(mutex_);  // In lower case.
   std::map<std::vector<std::string>, StatementHandle> inserts_ GUARDED_BY(mutex_);
   Status error_ GUARDED_BY(mutex_);
+  // A row with too many columns fails only its database, whose thread calls FlushRows next.
+  std::map<std::thread::id, Status> row_errors_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

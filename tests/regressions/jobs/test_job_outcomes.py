@@ -8,6 +8,7 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
+from support.encryption import MASTER_KEY
 from support.hrana import HttpResponse
 from support.http_mock import MockRequest, MockResponse, forward_request
 from support.processes import wait_until
@@ -169,3 +170,25 @@ def test_repeated_prefix_is_listed_once(deployment: Deployment) -> None:
 
     deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(repeat_page).url
     assert deployment.run_command("list").stdout.split() == ["acme"]
+
+
+def test_rotation_fails_for_lost_database(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+    for name in ("acme", "globex"):
+        deployment.import_database(name, NOTES_SQL)
+    deployment.rig.delete_objects("globex/manifest")
+    errors = deployment.run_command("key", "rotate", "--all", exit_code=1).stderr
+    assert "coldpage: globex: CORRUPT" in errors and "1 done" in errors
+
+
+def test_column_limit_fails_one_database(deployment: Deployment) -> None:
+    names = ["acme", "globex", "initech"]
+    for name in names:
+        deployment.import_database(name, NOTES_SQL)
+    first_name = deployment.run_command("sql", "--all", "SELECT 1", "--jobs", "1").stdout
+    columns = ", ".join(f"1 AS column{index}" for index in range(2000))
+    deployment.run_sql(first_name.partition("|")[0],
+                       f"DROP TABLE notes; CREATE TABLE notes AS SELECT {columns}")
+    errors = deployment.run_command("sql", "--all", "SELECT * FROM notes", "--jobs", "1", "--into",
+                                    deployment.work_directory / "results.db", exit_code=1).stderr
+    assert "more than 2000 columns" in errors and "2 done" in errors

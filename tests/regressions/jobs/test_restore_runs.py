@@ -1,6 +1,7 @@
 """The resumption and the undo of `restore --all` change only the databases of their run."""
 
 import re
+from datetime import datetime
 
 import pytest
 
@@ -62,7 +63,17 @@ def test_unknown_run_id_is_refused(deployment: Deployment) -> None:
     assert read_notes(deployment) == ["old,new", "old", "old"]
 
 
-def test_slow_job_keeps_unselected_database(deployment: Deployment) -> None:
+def test_run_with_wrong_clock_is_undone(deployment: Deployment) -> None:
+    time = create_tenants(deployment)
+    run = deployment.run_process([*deployment.make_clock_prefix(720), deployment.executable,
+                                  "restore", "--all", "--at", time])
+    assert read_notes(deployment) == ["old"] * 3
+    assert abs((int(run.stdout, 16) >> 20) / 1000 - datetime.now().timestamp()) < 120
+    deployment.run_command("restore", "--all", "--undo", run.stdout.strip())
+    assert read_notes(deployment) == ["old,bad", "old,bad", "old"]
+
+
+def test_job_selects_only_changed_databases(deployment: Deployment) -> None:
     time = create_tenants(deployment)
     deployment.rig.delete_objects("/changes/")
     deployment.start_node()
