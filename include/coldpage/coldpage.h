@@ -19,6 +19,8 @@ extern "C" {
 /* Flags of coldpage_delete_v2 and coldpage_undelete. */
 #define COLDPAGE_FORCE COLDPAGE_OVERWRITE
 #define COLDPAGE_PURGE 2
+/* An import stores a file with which nodes can give other answers than its application. */
+#define COLDPAGE_ACCEPT_DIFFERENCES 4
 
 /* The entry point of the loadable extension. It registers the VFS "coldpage". */
 COLDPAGE_API int sqlite3_coldpage_init(sqlite3* connection, char** error_message,

@@ -37,4 +37,4 @@ The CLI warns, and names `REINDEX`.
 **Full-text real numbers.** A model testing the operator's tools found `exported_import_works_in_original_sqlite`: after import had
 [rebuilt such an index](full-text-real-numbers.md), 3.40.1 deleted other tokens in its export, and the documented `REINDEX` did not help. No export is right here either:
 15 digits would break a reader of 3.52 or later in the same way. The CLI now names these tables and their `rebuild` command, for two scans of their content. The test of that name follows this advice.
-`test_older_sqlite_opens_file` does not, and gets the same result from a local file.
+`test_older_sqlite_opens_file` does not, and is an expected failure.

@@ -24,5 +24,5 @@ Restores, deletes and undeletes upload only manifest copies.
 
 **Cost.** None.
 
-**Tests.** `long_transfer_test.cc`, `models/replacement.pml`, and the simulator, whose renewal interval is now 20 ms to
+**Tests.** `long_transfer_test.cc`, `models/replacement.pml`, and the simulator, whose renewal interval is now 0 to
 6 s. Its mutant `COPIES_WITHOUT_BATCH` is this bug.

@@ -283,6 +283,15 @@ std::vector<ExpressionTraits> ClassifyExpressions(std::string_view table_sql,
   return traits;
 }
 
+bool MayUseReplaceableFunction(std::string_view table_sql, std::string_view index_sql) {
+  if (MayHaveExpression(index_sql)) return true;
+  SqlTokenizer tokenizer(table_sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"AS", "COLLATE"})) return true;
+  }
+  return false;
+}
+
 IndexExpressions ParseIndexExpressions(std::string_view sql) {
   SqlTokenizer tokenizer(sql);
   IndexExpressions expressions{.keys = ReadListItems(tokenizer)};
@@ -305,16 +314,18 @@ IndexExpressions ParseIndexExpressions(std::string_view sql) {
 std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
   std::vector<DeclaredColumn> columns;
   std::set<std::string> unique_names;
+  std::set<std::string> child_key_names;
   SqlTokenizer table_tokenizer(sql);
   for (const std::string_view item : ReadListItems(table_tokenizer)) {
     SqlTokenizer tokenizer(item);
     if (tokenizer.PeekToken().MatchesAny({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
       while (const SqlToken token = tokenizer.ReadToken()) {
-        if (!token.Matches("UNIQUE")) continue;
+        if (!token.MatchesAny({"UNIQUE", "FOREIGN"})) continue;
+        std::set<std::string>& names = token.Matches("UNIQUE") ? unique_names : child_key_names;
         for (const std::string_view key : ReadListItems(tokenizer)) {
           SqlTokenizer key_tokenizer(key);
           while (key_tokenizer.SkipToken("(")) continue;
-          unique_names.insert(ConvertToLowerCase(key_tokenizer.ReadToken().GetUnquotedText()));
+          names.insert(ConvertToLowerCase(key_tokenizer.ReadToken().GetUnquotedText()));
         }
       }
       continue;
@@ -324,6 +335,7 @@ std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
     ReadColumnType(tokenizer, column);
     while (const SqlToken token = tokenizer.ReadToken()) {
       column.is_in_unique_constraint |= token.Matches("UNIQUE");
+      column.is_child_key |= token.Matches("REFERENCES");
       if (token.Matches("DEFAULT"))
         column.has_unstable_default |= IsUnstableDefault(tokenizer, column);
       if (!token.Matches("AS") || !tokenizer.PeekToken().Matches("(")) continue;
@@ -333,6 +345,7 @@ std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
   }
   for (DeclaredColumn& column : columns) {
     column.is_in_unique_constraint |= unique_names.contains(ConvertToLowerCase(column.name));
+    column.is_child_key |= child_key_names.contains(ConvertToLowerCase(column.name));
   }
   return columns;
 }

@@ -41,6 +41,9 @@ struct ExpressionTraits {
 std::vector<ExpressionTraits> ClassifyExpressions(std::string_view table_sql,
                                                   std::span<const std::string> expressions);
 
+// Returns false only if the index needs no function or collation, which an application can replace.
+bool MayUseReplaceableFunction(std::string_view table_sql, std::string_view index_sql);
+
 // The parts of a CREATE INDEX statement. They refer to its text.
 struct IndexExpressions {
   std::vector<std::string_view> keys;  // Without ASC and DESC.
@@ -54,6 +57,7 @@ struct DeclaredColumn {
   bool has_text_affinity = false;
   bool has_numeric_affinity = false;
   bool is_in_unique_constraint = false;
+  bool is_child_key = false;
   std::string_view expression;  // Empty unless the column is generated.
   bool is_stored = false;
   // Rows that are older than an added column compute its default whenever they are read.

@@ -263,26 +263,48 @@ Result<std::string> ReadPayload(PageSource& pages, uint32_t usable_size, const C
   return payload;
 }
 
-Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHeader& header) {
+uint64_t GetSchemaBytes(std::span<const SchemaEntry> entries) {
+  uint64_t byte_count = 0;
+  for (const SchemaEntry& entry : entries) {
+    byte_count += sizeof(entry) + entry.name.size() + entry.table_name.size() + entry.sql.size();
+  }
+  return byte_count;
+}
+
+Status MakeSchemaSizeError(uint64_t max_bytes) {
+  return MakeError(StatusCode::kLimitExceeded,
+                   "the schema exceeds the limit of {} bytes; drop or shorten some of its tables, "
+                   "views or triggers",
+                   max_bytes);
+}
+
+Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHeader& header,
+                                            uint64_t max_bytes) {
   ASSIGN_OR_RETURN(const TreePages tree, ListTreePages(pages, header.usable_size, 1));
   std::vector<SchemaEntry> entries;
   uint64_t schema_bytes = 0;
+  uint64_t record_bytes = 0;
   const auto add_entries = [&](PageNumber page_number, const Bytes& image) -> Status {
     const auto page = BtreePage::Parse(image.view(), page_number, header.usable_size);
     if (!page || page->GetType() != PageType::kTableLeaf) return MakePageError(page_number);
     for (size_t index = 0; index < page->GetCellCount(); ++index) {
       const std::optional<Cell> cell = page->GetCell(index);
       if (!cell) return MakePageError(page_number);
-      schema_bytes += sizeof(SchemaEntry) + cell->payload_size;
-      if (schema_bytes > kMaxSchemaBytes) {
-        return MakeError(StatusCode::kCorrupt, "the schema exceeds {} bytes", kMaxSchemaBytes);
+      // Only cells that share bytes can exceed the file.
+      record_bytes += kCellPointerSize + cell->payload_size;
+      if (record_bytes > uint64_t{pages.GetPageCount()} * header.page_size) {
+        return MakePageError(page_number);
       }
+      // A record is less than four times as large as its entry, also in UTF-16.
+      if (cell->payload_size / 4 > max_bytes) return MakeSchemaSizeError(max_bytes);
       std::string long_record;
       if (cell->overflow_page_count > 0) {
         ASSIGN_OR_RETURN(long_record, ReadPayload(pages, header.usable_size, *cell));
       }
       entries.push_back(
           ParseSchemaRow(long_record.empty() ? cell->local_payload : long_record, header.encoding));
+      schema_bytes += GetSchemaBytes({&entries.back(), 1});
+      if (schema_bytes > max_bytes) return MakeSchemaSizeError(max_bytes);
     }
     return {};
   };

@@ -12,7 +12,8 @@
 namespace coldpage {
 
 inline constexpr size_t kMaxTreeDepth = 20;  // As in SQLite.
-// A database with a larger schema works, but without a join index or planning.
+// No import or commit grows a schema beyond this. A database that an earlier release gave a larger
+// one works, but without a join index or planning.
 inline constexpr uint64_t kMaxSchemaBytes = 16 * kMiB;
 
 struct TreeLeaf {
@@ -69,7 +70,11 @@ struct SchemaEntry {
 };
 
 // Returns the rows in rowid order. sqlite_schema itself, whose root is page 1, is not among them.
-// A schema above kMaxSchemaBytes counts as malformed.
-Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHeader& header);
+// Returns kLimitExceeded if their size exceeds `max_bytes`, which only optional work may set.
+Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHeader& header,
+                                            uint64_t max_bytes = UINT64_MAX);
+// Returns the size that kMaxSchemaBytes limits: that of the entries and their texts.
+uint64_t GetSchemaBytes(std::span<const SchemaEntry> entries);
+Status MakeSchemaSizeError(uint64_t max_bytes);
 
 }  // namespace coldpage

@@ -126,6 +126,8 @@ void AddImportCommand(CommandLine& command_line) {
                    "Upload only the pages that changed since the last import");
   command.add_flag("--keep-indexes", arguments->options.keeps_indexes,
                    "Rebuild no index, because the application replaces a built-in function");
+  command.add_flag("--accept-differences", arguments->options.accepts_differences,
+                   "Import a file with which nodes can give other answers, also in later updates");
   command
       .add_option("--rebuild-full-text", arguments->options.full_text.rebuilt_tables,
                   "Rebuild a full-text index from its content, also in later updates. Repeatable")

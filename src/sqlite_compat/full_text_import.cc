@@ -56,16 +56,13 @@ Status MakeFullTextError(sqlite3* connection) {
                    std::string_view(sqlite3_errmsg(connection)));
 }
 
-// Returns whether an import keeps the index after `status`, with a warning.
+// Returns whether a repetition of the check would fail too.
 bool IsCheckImpossible(const Status& status) {
   return status.code() == StatusCode::kUnsupported || status.code() == StatusCode::kLimitExceeded;
 }
 
 std::string DescribeUncheckedIndex(const SchemaEntry& table, const Status& cause) {
-  return fmt::format(
-      "cannot check full-text table {:?}: {}; SQLite before 3.52 indexes other tokens for real "
-      "numbers and for some dates and JSON, so if it has any, index its rows again on a node",
-      table.name, cause.message());
+  return fmt::format("cannot check full-text table {:?}: {}", table.name, cause.message());
 }
 
 Status VisitFullTextRows(sqlite3* connection, const std::string& sql,
@@ -102,18 +99,26 @@ Result<bool> HasVersionDependentContent(sqlite3* connection, const SchemaEntry& 
   const std::optional<std::string> content_name = definition.FindOption("content");
   if (content_name == "") return false;
   std::vector<std::string> columns;
+  std::vector<std::string> stored_reals;  // Reading no other value bounds the memory.
   const Status status =
       VisitFullTextRows(connection, "PRAGMA main.table_info(" + QuoteIdentifier(table.name) + ")",
                         [&](sqlite3_stmt* row) {
                           const std::string_view name = GetColumnText(row, 1);
-                          if (IsColumnIndexed(definition, name))
-                            columns.push_back(QuoteIdentifier(name));
+                          if (!IsColumnIndexed(definition, name)) return;
+                          columns.push_back(QuoteIdentifier(name));
+                          stored_reals.push_back(fmt::format(
+                              "CASE typeof({0}) WHEN 'real' THEN {0} END",
+                              QuoteIdentifier(fmt::format("c{}{}", GetColumnText(row, 0),
+                                                          definition.IsFts5() ? "" : name))));
                         });
   // ListSchemaProblems reports a table that does not open.
   if (!status.ok() && sqlite3_errcode(connection) != SQLITE_ERROR) return status;
   if (columns.empty()) return false;
-  const std::string query = fmt::format("SELECT t.{} FROM main.{} t", fmt::join(columns, ", t."),
-                                        QuoteIdentifier(content_name.value_or(table.name)));
+  const std::string query =
+      content_name ? fmt::format("SELECT t.{} FROM main.{} t", fmt::join(columns, ", t."),
+                                 QuoteIdentifier(*content_name))
+                   : fmt::format("SELECT {} FROM main.{}", fmt::join(stored_reals, ", "),
+                                 QuoteIdentifier(table.name + "_content"));
   // The bytecode shows the functions of views and VIRTUAL columns, also table-valued ones.
   bool calls_function = false;
   if (content_name) {
@@ -131,10 +136,10 @@ Result<bool> HasVersionDependentContent(sqlite3* connection, const SchemaEntry& 
   return hash != old_hash;
 }
 
-// Removes the other members of `tables`.
+// Removes the other members of `tables`, and adds a problem for each that cannot be checked.
 Status SelectVersionDependentTables(PageSource& pages, Duration max_cpu_time,
                                     std::vector<SchemaEntry>& tables,
-                                    std::vector<std::string>& warnings) {
+                                    std::vector<std::string>& problems) {
   // A host with an older SQLite cannot compute the tokens of nodes.
   if (sqlite3_libversion_number() < kRealDigitsVersion) tables.clear();
   if (tables.empty()) return {};
@@ -143,7 +148,7 @@ Status SelectVersionDependentTables(PageSource& pages, Duration max_cpu_time,
     for (SchemaEntry& table : std::exchange(tables, {})) {
       const Result<bool> is_dependent = HasVersionDependentContent(connection.get(), table);
       if (IsCheckImpossible(is_dependent.status())) {
-        warnings.push_back(DescribeUncheckedIndex(table, is_dependent.status()));
+        problems.push_back(DescribeUncheckedIndex(table, is_dependent.status()));
       } else if (!is_dependent.ok() || *is_dependent) {  // The comparison reports other errors.
         tables.push_back(std::move(table));
       }
@@ -219,7 +224,7 @@ Result<std::unique_ptr<PageSource>> RebuildIfDifferent(PageSource& pages,
     // An index with the correct checksum must not need space in TMPDIR.
     ASSIGN_OR_RETURN(const SqliteHandle source, OpenIntegrityCheckConnection(pages));
     if (RunFullTextCommand(source.get(), table, "integrity-check").ok()) {
-      return MakeError(StatusCode::kUnsupported, "{}", copy.status().message());
+      return std::unique_ptr<PageSource>();
     }
   }
   if (is_equal.value_or(false)) return std::unique_ptr<PageSource>();
@@ -267,9 +272,9 @@ Status CheckChosenTablesExist(PageSource& pages, const FullTextChoices& choices)
 
 Result<std::vector<SchemaEntry>> ListFullTextTablesWithReals(PageSource& pages,
                                                              Duration max_cpu_time) {
-  std::vector<std::string> warnings;
+  std::vector<std::string> problems;
   ASSIGN_OR_RETURN(std::vector<SchemaEntry> tables, ListFullTextTables(pages));
-  RETURN_IF_ERROR(SelectVersionDependentTables(pages, max_cpu_time, tables, warnings));
+  RETURN_IF_ERROR(SelectVersionDependentTables(pages, max_cpu_time, tables, problems));
   return tables;
 }
 
@@ -296,12 +301,13 @@ Status PrepareFullTextIndexes(std::unique_ptr<PageSource>& pages, const FullText
       tables.push_back(table);
     }
   }
-  RETURN_IF_ERROR(SelectVersionDependentTables(*pages, max_cpu_time, tables, warnings));
+  std::vector<std::string> problems;
+  RETURN_IF_ERROR(SelectVersionDependentTables(*pages, max_cpu_time, tables, problems));
   std::vector<std::string> undecided_names;
   for (const SchemaEntry& table : tables) {
     auto copy = RebuildWithCpuLimit(RebuildIfDifferent, *pages, table, remaining_cpu_time);
     if (IsCheckImpossible(copy.status())) {
-      warnings.push_back(DescribeUncheckedIndex(table, copy.status()));
+      problems.push_back(DescribeUncheckedIndex(table, copy.status()));
       continue;
     }
     RETURN_IF_ERROR(
@@ -312,6 +318,15 @@ Status PrepareFullTextIndexes(std::unique_ptr<PageSource>& pages, const FullText
     } else {
       use_copy(table, *std::move(copy));
     }
+  }
+  if (!problems.empty()) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "{}; SQLite before 3.52 indexes other tokens for real numbers and for some dates and JSON, "
+        "so "
+        "pass --keep-full-text TABLE (keep_full_text in the APIs), and if the table has any, index "
+        "its rows again on a node",
+        fmt::join(problems, "; "));
   }
   if (undecided_names.empty()) return {};
   return MakeError(

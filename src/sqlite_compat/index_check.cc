@@ -109,10 +109,11 @@ class IndexChecker {
   }
 
   // Unlike CheckIndex, it also compares the order of keys, and only a finished check can fail.
-  IndexMismatch CheckOrdinaryIndex(const ComputedIndex& index) {
+  Result<IndexMismatch> CheckOrdinaryIndex(const ComputedIndex& index) {
     IndexMismatch mismatch{index};
-    const bool is_checked = FindMismatch(mismatch, /*checks_order=*/true).ok();
-    mismatch.has_other_keys &= is_checked;
+    const Status status = FindMismatch(mismatch, /*checks_order=*/true);
+    if (status.code() != StatusCode::kInvalidArgument) RETURN_IF_ERROR(status);
+    mismatch.has_other_keys &= status.ok();
     return mismatch;
   }
 
@@ -419,7 +420,8 @@ Result<std::vector<KeyDifference>> ListKeyDifferences(PageSource& pages,
   return differences;
 }
 
-Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pages) {
+Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pages,
+                                                                 OrdinaryIndexKind kind) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
   std::set<size_t> computed_entries;
@@ -436,12 +438,17 @@ Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pag
     if (entry.type == "table") table_entries[ConvertToLowerCase(entry.name)] = entry_index;
     if (entry.type != "index" || computed_entries.contains(entry_index)) continue;
     const auto table = table_entries.find(ConvertToLowerCase(entry.table_name));
-    if (table == table_entries.end()) continue;
-    IndexMismatch index =
+    if (table == table_entries.end() ||
+        MayUseReplaceableFunction(schema[table->second].sql, entry.sql) !=
+            (kind == OrdinaryIndexKind::kReplaceable)) {
+      continue;
+    }
+    Result<IndexMismatch> index =
         checker.CheckOrdinaryIndex({entry.name, entry.root_page, entry_index, table->second,
                                     !ParseIndexExpressions(entry.sql).condition.empty()});
     RETURN_IF_ERROR(source.GetReadStatus());
-    if (index.has_other_keys) return std::optional(std::move(index));
+    RETURN_IF_ERROR(index);
+    if (index->has_other_keys) return std::optional(*std::move(index));
   }
   return std::nullopt;
 }

@@ -55,9 +55,14 @@ Result<std::vector<KeyDifference>> ListKeyDifferences(PageSource& pages,
                                                       std::span<const IndexPages> parts,
                                                       const KeyCheckOptions& options);
 
-// Returns the first index that is not computed, and differs from its table or has keys out of order
-// in a page. It skips those that cannot be checked. Scans each index and its table.
-Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pages);
+// See MayUseReplaceableFunction. Only damage explains a mismatch of a plain index.
+enum class OrdinaryIndexKind : uint8_t { kPlain, kReplaceable };
+
+// Returns the first index of `kind` that is not computed, and differs from its table or has keys
+// out of order in a page. It skips those that this SQLite cannot use. Scans each index and its
+// table.
+Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pages,
+                                                                 OrdinaryIndexKind kind);
 
 // Describes an index with `needs_application`, and the remedy.
 std::string DescribeApplicationIndex(const IndexMismatch& index);

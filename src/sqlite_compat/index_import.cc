@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "btree/error_recording_source.h"
 #include "btree/page_source_connection.h"
 #include "btree/virtual_table_definition.h"
 #include "sql/cpu_limit.h"
@@ -9,6 +10,7 @@
 #include "sqlite_compat/index_version.h"
 #include "sqlite_compat/replaced_functions.h"
 #include "sqlite_compat/stored_columns.h"
+#include "sqlite_compat/version_differences.h"
 #include "sqlite_file/sqlite_file.h"
 #include "util/text.h"
 
@@ -128,10 +130,46 @@ Result<std::optional<std::string>> RunQuickCheck(PageSource& pages) {
 
 std::string DescribeMismatchedOrdinaryIndex(const IndexMismatch& index) {
   return fmt::format(
-      "{}the file is damaged, and was stored unchanged; index {:?} differs from its table, so "
-      "queries on nodes can miss rows until REINDEX rebuilds it",
-      index.needs_application ? "the application has replaced a built-in function, or " : "",
+      "index {:?} differs from its table, so queries on nodes can miss rows until REINDEX rebuilds "
+      "it",
       index.name);
+}
+
+// Returns a message if nodes can miss rows of an index that the application finds.
+Result<std::optional<std::string>> CheckReplaceableIndexes(PageSource& pages) {
+  std::optional<IndexMismatch> index;
+  const Status status = RunWithIndexCpuLimit(pages, [&]() -> Status {
+    ASSIGN_OR_RETURN(index, ReadUnlessMalformed(pages, [](PageSource& source) {
+                       return FindMismatchedOrdinaryIndex(source, OrdinaryIndexKind::kReplaceable);
+                     }));
+    return {};
+  });
+  if (status.code() == StatusCode::kLimitExceeded) {
+    return std::optional("the indexes were not checked: " + status.message());
+  }
+  RETURN_IF_ERROR(status);
+  if (!index) return std::nullopt;
+  return std::optional(
+      "the application has replaced a built-in function or collation, or the file is damaged: " +
+      DescribeMismatchedOrdinaryIndex(*index));
+}
+
+// Adds each difference that no rebuild removes to `warnings`, or refuses it.
+Status CheckUnconvertibleDifferences(PageSource& pages, const IndexChoices& choices,
+                                     std::vector<std::string>& warnings) {
+  if (pages.GetPageCount() == 0) return {};
+  ASSIGN_OR_RETURN(std::vector<std::string> messages, ListVersionDifferences(pages));
+  ASSIGN_OR_RETURN(std::optional<std::string> index_message, CheckReplaceableIndexes(pages));
+  if (index_message)
+    (choices.keeps_indexes ? warnings : messages).push_back(*std::move(index_message));
+  if (messages.empty() || choices.accepts_differences) {
+    std::ranges::move(messages, std::back_inserter(warnings));
+    return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{}. Correct the file, or import it unchanged with --accept-differences "
+                   "(accept_differences=true or COLDPAGE_ACCEPT_DIFFERENCES in the APIs)",
+                   fmt::join(messages, ". Also, "));
 }
 
 }  // namespace
@@ -153,8 +191,11 @@ std::optional<std::string> FindFileDamage(PageSource& pages) {
                       message->substr(0, kMaxMessageLength));
       return {};
     }
-    ASSIGN_OR_RETURN(const std::optional<IndexMismatch> index, FindMismatchedOrdinaryIndex(pages));
-    if (index) damage = DescribeMismatchedOrdinaryIndex(*index);
+    ASSIGN_OR_RETURN(const std::optional<IndexMismatch> index,
+                     FindMismatchedOrdinaryIndex(pages, OrdinaryIndexKind::kPlain));
+    if (index)
+      damage = "the file is damaged, and was stored unchanged; " +
+               DescribeMismatchedOrdinaryIndex(*index);
     return {};
   });
   return status.ok() ? damage : std::nullopt;
@@ -164,7 +205,9 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
                                                             const FullTextChoices& full_text,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency,
-                                                            bool keeps_indexes) {
+                                                            const IndexChoices& choices) {
+  const bool keeps_indexes = choices.keeps_indexes;
+  RETURN_IF_ERROR(CheckUnconvertibleDifferences(*pages, choices, warnings));
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
   ASSIGN_OR_RETURN(auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));
   RETURN_IF_ERROR(RunWithIndexCpuLimit(*pages, [&]() -> Status {

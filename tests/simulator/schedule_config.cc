@@ -99,8 +99,8 @@ EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
       .reader_grace_period =
           config.reader_grace_period.value_or(random.DrawOneOf<Duration>({0s, 0s, 0s, 500ms, 3s})),
       .cleanup_interval = random.DrawOneOf<Duration>({1s, 3s, 5min})};
-  // Some imports and forks outlast several renewals.
-  options.limits.takeover_renewal_interval = options.retention.cleanup_interval / 50;
+  // Some imports and forks renew their takeover before each upload.
+  options.limits.takeover_renewal_interval = (options.retention.cleanup_interval - 1s) / 50;
   options.is_short_lived = random.DrawChance(0.7);
   options.loads_fleet_state = random.DrawChance(0.05);
   options.transfer_concurrency = random.DrawOneOf<size_t>({1, 1, 3});

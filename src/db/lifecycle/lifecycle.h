@@ -60,8 +60,9 @@ struct TransferOptions {
   bool prefers_fast_compression = false;
   // Import: the result of HashFileMetadata before the call, or zero.
   uint64_t file_metadata_hash = 0;
-  bool keeps_indexes = false;  // Import: see PrepareIndexesForImport.
-  FullTextChoices full_text;   // Import: an update adds those of the earlier imports.
+  bool keeps_indexes = false;        // Import: see IndexChoices.
+  bool accepts_differences = false;  // Likewise.
+  FullTextChoices full_text;         // Import: an update adds those of the earlier imports.
   // Import: `full_text` can name tables that the file lacks, because it applies to many files.
   bool allows_missing_tables = false;
   // Optional. An import copies its file into this memory, and then neither locks it nor uses

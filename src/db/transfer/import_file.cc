@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <numeric>
 
+#include "btree/error_recording_source.h"
+#include "btree/tree.h"
 #include "sqlite_compat/index_import.h"
 #include "sqlite_compat/schema_check.h"
 #include "sqlite_file/sqlite_file.h"
@@ -11,6 +13,21 @@
 #include "util/text.h"
 
 namespace coldpage {
+namespace {
+
+// A malformed file is stored, with a warning.
+Status CheckSchemaSize(PageSource& pages) {
+  if (pages.GetPageCount() == 0) return {};
+  return ReadUnlessMalformed(pages,
+                             [](PageSource& source) -> Result<std::vector<SchemaEntry>> {
+                               ASSIGN_OR_RETURN(const DatabaseHeader header,
+                                                ReadDatabaseHeader(source));
+                               return ReadSchema(source, header, kMaxSchemaBytes);
+                             })
+      .status();
+}
+
+}  // namespace
 
 Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::string& path,
                                     const TransferOptions& options, bool can_block_writers,
@@ -36,6 +53,7 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
   }
   ASSIGN_OR_RETURN(file.pages, temporary_file ? OpenTemporaryPages(temporary_file)
                                               : OpenSqliteFile(path, file_options));
+  RETURN_IF_ERROR(CheckSchemaSize(*file.pages));
   if (!options.allows_missing_tables) {
     RETURN_IF_ERROR(CheckChosenTablesExist(*file.pages, options.full_text));
   }
@@ -58,9 +76,10 @@ Status ImportFile::PrepareIndexes(EngineContext& engine) {
         .push_back(choice.table_name());
   }
   // A node limits SQLite's memory for the request's own thread only.
-  ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), full_text, warnings,
-                                                  engine.options.is_short_lived ? concurrency : 1,
-                                                  source.keeps_indexes()));
+  ASSIGN_OR_RETURN(pages,
+                   PrepareIndexesForImport(std::move(pages), full_text, warnings,
+                                           engine.options.is_short_lived ? concurrency : 1,
+                                           {source.keeps_indexes(), source.accepts_differences()}));
   if (warnings.empty()) return {};
   ASSIGN_OR_RETURN(page_checksums, ComputePageChecksums(engine.runtime, *pages, concurrency));
   return {};
@@ -85,6 +104,7 @@ void ImportFile::ReportWarnings(const TransferOptions& options) const {
 bool AddIndexChoices(const TransferOptions& options, ImportSource& source) {
   const std::string previous_bytes = source.SerializeAsString();
   if (options.keeps_indexes) source.set_keeps_indexes(true);
+  if (options.accepts_differences) source.set_accepts_differences(true);
   const FullTextChoices& choices = options.full_text;
   auto& stored = *source.mutable_full_text_choices();
   for (const bool is_rebuilt : {true, false}) {

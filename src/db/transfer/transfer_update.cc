@@ -92,6 +92,7 @@ class DatabaseUpdate {
     RETURN_IF_ERROR(ReadFileAndBase(file_path));
     *file_.source.mutable_full_text_choices() = chosen.full_text_choices();
     file_.source.set_keeps_indexes(chosen.keeps_indexes());
+    file_.source.set_accepts_differences(chosen.accepts_differences());
     // `file_path` can have named another file when the caller computed `file_metadata_hash`.
     if (HashFileMetadata(file_path) != options_.file_metadata_hash)
       file_.source.clear_metadata_hash();

@@ -210,7 +210,7 @@ Result<std::vector<TreeSchema>> ReadTreeSchemas(PageSource& pages,
   }
   const Result<DatabaseHeader> header = ReadDatabaseHeader(pages);
   if (!header.ok()) return std::vector<TreeSchema>();
-  const Result<std::vector<SchemaEntry>> entries = ReadSchema(pages, *header);
+  const Result<std::vector<SchemaEntry>> entries = ReadSchema(pages, *header, kMaxSchemaBytes);
   Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
   if (!entries.ok() || !connection.ok()) return std::vector<TreeSchema>();
 

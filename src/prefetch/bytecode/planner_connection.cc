@@ -193,7 +193,7 @@ void PlannerConnection::CloseConnection() {
 bool PlannerConnection::LoadSchema() {
   SharedSchema schema = snapshot_->FindSharedSchema();
   if (!schema) {
-    Result<std::vector<SchemaEntry>> entries = ReadSchema(*this, header_);
+    Result<std::vector<SchemaEntry>> entries = ReadSchema(*this, header_, kMaxSchemaBytes);
     if (!entries.ok()) return false;
     schema = std::make_shared<const std::vector<SchemaEntry>>(*std::move(entries));
   }

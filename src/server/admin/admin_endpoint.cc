@@ -263,6 +263,7 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
   TransferOptions import_options = options;
   import_options.full_text = {exchange.GetQueryValues("rebuild_full_text"),
                               exchange.GetQueryValues("keep_full_text")};
+  ASSIGN_OR_RETURN(import_options.accepts_differences, exchange.GetQueryFlag("accept_differences"));
   import_options.verify_file = [&file] { return file.Verify(); };
   nlohmann::json reply = nlohmann::json::object();
   import_options.report_warning = [&](const std::string& text) {

@@ -14,7 +14,7 @@ bool HasOnlyParameters(const HttpExchange& exchange,
 // Returns whether the request can only create a database, and neither read nor replace one.
 bool IsCreation(const HttpExchange& exchange, std::string_view route) {
   return (route == "PUT NAME" || route == "PUT NAME/file") &&
-         HasOnlyParameters(exchange, {"rebuild_full_text", "keep_full_text"});
+         HasOnlyParameters(exchange, {"accept_differences", "rebuild_full_text", "keep_full_text"});
 }
 
 // Returns an empty string if only COLDPAGE_TOKEN allows the request.

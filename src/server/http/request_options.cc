@@ -13,7 +13,8 @@ constexpr std::string_view kAdminDatabasePrefix = "/admin/databases/";
 
 // `route` has the form "POST NAME/fork".
 std::vector<std::string_view> GetDatabaseRouteParameters(std::string_view route) {
-  if (route == "PUT NAME/file") return {"force", "rebuild_full_text", "keep_full_text"};
+  if (route == "PUT NAME/file")
+    return {"force", "accept_differences", "rebuild_full_text", "keep_full_text"};
   if (route == "DELETE NAME") return {"force", "purge"};
   if (route == "POST NAME/undelete") return {"version", "force"};
   if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};

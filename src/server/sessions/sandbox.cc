@@ -45,6 +45,10 @@ constexpr SqlNames kSessionPragmas = {"analysis_limit",
                                       "secure_delete",
                                       "short_column_names"};
 
+// The session pragmas that change what a constraint or an index computes, so that a commit can
+// violate the schema for other connections.
+constexpr SqlNames kConstraintPragmas = {"case_sensitive_like", "ignore_check_constraints"};
+
 // Tuning of local files and locks. Applications set these at start-up, so they succeed and do
 // nothing. cache_spill and temp_store could keep a whole database in memory.
 constexpr SqlNames kIgnoredPragmas = {
@@ -221,8 +225,8 @@ int Sandbox::AuthorizeJournalMode(const char* argument) {
 
 int Sandbox::AuthorizePragma(const char* name, const char* argument) {
   if (is_resetting_schemas_ || ContainsName(kStatelessPragmas, name)) return SQLITE_OK;
-  if (has_sql_limits_ && argument != nullptr && ContainsName({"ignore_check_constraints"}, name)) {
-    return Deny("the token does not allow PRAGMA ignore_check_constraints");
+  if (has_sql_limits_ && argument != nullptr && ContainsName(kConstraintPragmas, name)) {
+    return Deny(fmt::format("the token does not allow a change of PRAGMA {}", name));
   }
   const bool is_portable = ContainsName({"foreign_keys"}, name);  // See PortableStreamState.
   if (is_portable || ContainsName(kSessionPragmas, name)) {

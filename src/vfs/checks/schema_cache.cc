@@ -60,7 +60,7 @@ SchemaPointer DescribeSchema(std::span<const SchemaEntry> entries) {
   const auto migrations = std::ranges::find(entries, kMigrationTableName, &SchemaEntry::name);
   return std::make_shared<const Schema>(
       Schema{ListComputedIndexes(entries), ListFts5DataTables(entries),
-             migrations == entries.end() ? 0 : migrations->root_page});
+             migrations == entries.end() ? 0 : migrations->root_page, GetSchemaBytes(entries)});
 }
 
 }  // namespace
@@ -100,6 +100,9 @@ Result<CommitSchemas> SchemaCache::ReadCommitSchemas(const DatabaseVersion& base
     if (cookie == id_->cookie) return CommitSchemas{base_schema, base_schema};
   }
   ASSIGN_OR_RETURN(const SchemaPointer next_schema, ReadSchemaFacts(changes));
+  if (next_schema->byte_count > std::max(kMaxSchemaBytes, base_schema->byte_count)) {
+    return MakeSchemaSizeError(kMaxSchemaBytes).AddContext("the transaction was not saved");
+  }
   return CommitSchemas{base_schema, next_schema};
 }
 

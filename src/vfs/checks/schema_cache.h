@@ -29,6 +29,7 @@ struct Schema {
   std::vector<ComputedIndex> computed_indexes;
   std::vector<SchemaEntry> fts5_data_tables;  // The `sql` of each is that of its virtual table.
   PageNumber migration_root_page = 0;         // Zero without that table.
+  uint64_t byte_count = 0;                    // See GetSchemaBytes.
 };
 
 using SchemaPointer = std::shared_ptr<const Schema>;
@@ -46,7 +47,8 @@ Result<SchemaPointer> ReadSchemaFacts(PageSource& pages);
 class SchemaCache {
  public:
   Result<SchemaPointer> ReadVersionSchema(const DatabaseVersion& version);
-  // `changes` were made on `base`, and have passed UpdateSchemaCookie.
+  // `changes` were made on `base`, and have passed UpdateSchemaCookie. Returns kLimitExceeded if
+  // they grow the schema beyond kMaxSchemaBytes.
   Result<CommitSchemas> ReadCommitSchemas(const DatabaseVersion& base, PageSource& changes);
   // Returns whether `changes` have other schema entries than `base`, whatever their cookie.
   Result<bool> HasSchemaChanged(const DatabaseVersion& base, PageChanges& changes);

@@ -67,7 +67,8 @@ int CallWithEngine(const char* store_url, const std::function<Status(Engine&)>& 
 }
 
 TransferOptions MakeTransferOptions(int flags) {
-  return {.should_overwrite = (flags & COLDPAGE_OVERWRITE) != 0};
+  return {.should_overwrite = (flags & COLDPAGE_OVERWRITE) != 0,
+          .accepts_differences = (flags & COLDPAGE_ACCEPT_DIFFERENCES) != 0};
 }
 
 // `texts` is null, or ends with a null pointer.

@@ -73,11 +73,11 @@ def test_dump_keeps_column_names(deployment: Deployment, script: str, line_end: 
 
 
 @pytest.mark.slow
-def test_upload_warns_of_full_text_check_above_memory_limit(deployment: Deployment) -> None:
+def test_full_text_check_reads_no_large_text(deployment: Deployment) -> None:
     path = deployment.create_file("source.db", """CREATE VIRTUAL TABLE t USING fts5(body);
         INSERT INTO t VALUES (printf('%40000000s', 'x'))""")
     node = deployment.start_node("--memory-limit", "256MiB")
-    assert "cannot check" in str(node.call_admin("PUT", "acme/file", path.read_bytes()))
+    assert node.call_admin("PUT", "acme/file", path.read_bytes()) == {}
 
 
 @pytest.mark.parametrize("expression", ["1 +\r\n1", "length('\r\n')"], ids=["whitespace", "string"])

@@ -21,7 +21,8 @@ def test_total_cpu_time_is_bounded(deployment: Deployment) -> None:
         CREATE VIRTUAL TABLE f{index} USING fts5(n, content=v, content_rowid=id);
         INSERT INTO f{index}(rowid, n) VALUES (1, 2);""" for index in range(5)))
     start_time = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
-    assert deployment.run_command("import", path, "acme").stderr.count("cannot check") == 5
+    error = deployment.run_command("import", path, "acme", exit_code=1).stderr
+    assert error.count("cannot check") == 5
     assert resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - start_time < 18
 
 

@@ -177,5 +177,5 @@ def test_trial_rebuild_without_temporary_space(deployment: Deployment, is_correc
     result = deployment.run_process(
         ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", "prlimit", f"--fsize={path.stat().st_size}",
          deployment.executable, "import", path, "acme"], exit_code=int(not is_correct))
-    assert 'check full-text table "f": "disk I/O error"' in result.stderr
+    assert ('check full-text table "f": "disk I/O error"' in result.stderr) != is_correct
     assert deployment.run_command("list").stdout.split() == (["acme"] if is_correct else [])

@@ -112,7 +112,9 @@ def test_full_text_check_refuses_import(deployment: Deployment, expression: str)
         CREATE VIEW v AS SELECT id, amount, {expression} AS tags FROM notes;
         CREATE VIRTUAL TABLE f USING fts5(amount, tags, content=v, content_rowid=id);
         INSERT INTO f(rowid, amount, tags) VALUES (1, 0.1 + 0.2, 'b')""")
-    assert "again on a node" in deployment.run_command("import", path, "acme").stderr
+    error = deployment.run_command("import", path, "acme", exit_code=1).stderr
+    assert 'cannot check full-text table "f"' in error and "--keep-full-text" in error
+    deployment.run_command("import", path, "acme", "--keep-full-text", "f")
     assert deployment.run_sql("acme", "SELECT rowid FROM f('b')") == "1"
 
 

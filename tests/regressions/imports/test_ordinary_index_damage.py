@@ -29,7 +29,9 @@ def test_import_reports_mismatched_index(deployment: Deployment, options: str, s
         CREATE TABLE t(id PRIMARY KEY, a TEXT, b) {options}; CREATE INDEX i ON t{stored};
         INSERT INTO t VALUES (1, 'a', 'B'), (2, 'B', 'a'); PRAGMA writable_schema = ON;
         UPDATE sqlite_schema SET sql = 'CREATE INDEX i ON t{declared}' WHERE name = 'i'""")
-    assert 'index "i" differs' in deployment.run_command("import", path, "acme").stderr
+    can_be_replaced = declared not in ("(b)", "(a DESC)")
+    assert 'index "i" differs' in deployment.run_command(
+        "import", path, "acme", exit_code=int(can_be_replaced)).stderr
 
 
 @pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16le", "UTF-16be"])

@@ -1,0 +1,38 @@
+# Import stored files with which nodes give other answers (partly open)
+
+Found by a model that reviewed the manual, to which [earlier](application-index-check.md) [bugs](nested-json-subtype.md)
+had been moved.
+
+**Symptom.** Import exited with 0, at most with a warning, in four cases. Nodes then missed rows, or returned other values.
+
+| Case | Before | Now |
+|---|---|---|
+| An index of a replaced `lower` or `NOCASE` | A warning, and no check in an update or the C API | Refused in every import |
+| A view or trigger that nests a subquery's JSON | Nothing | Refused, if an older SQLite wrote the file |
+| A `VIRTUAL` child key such as `round(net, 2)` | Nothing | Likewise |
+| A full-text or index check that cannot finish | A warning, or nothing | Refused |
+
+**Cause.** The checks ran after the upload, as advice.
+
+**Fix.** They run before the takeover, in `PrepareIndexesForImport`. `--accept-differences` turns the first three into
+warnings, and `--keep-full-text` the last. Damage in an index of plain columns stays a warning, since the application's
+own SQLite gives the same answers.
+
+The first attempt refused two ordinary files: one with a 40 MB unindexed value on a node of 256 MiB, and a compressed FTS4
+table. The check for long real numbers now reads only the real values of the content table.
+
+**Cost.** Each update, and the C API, scan the tables whose indexes have an expression or a collation. This was not timed.
+
+**Open.** Each case has an expected failure in `test_index_differences_of_sqlite.py` or `test_refused_differences.py`.
+They were passing tests that asserted the wrong result.
+
+- An export cannot know its reader, and an index has one key for each row. A refusal would stop every export of a database
+  with an index on a date or on JSON, although the file is right for the nodes' SQLite and for a later import. Both uses
+  send the same request. [export-for-older-sqlite.md](export-for-older-sqlite.md) has the failed attempt.
+- SQLite tells a VFS of no function's registration. Listing the functions at each commit was
+  [tried and undone](application-index-check.md#indexes-that-depend-only-on-a-text-function-open).
+- `json_extract` returns JSON or a scalar, depending on the row, and for a scalar the remedy `json(...)` fails. A view's
+  column kept its subtype only under some plans. Neither can be recognized in the schema's text.
+- A contentless full-text index has nothing to compare.
+
+**Tests.** `test_refused_differences.py`, `version_differences_test.cc`, `test_full_text_check_refuses_import`.

@@ -1,0 +1,40 @@
+#include "sqlite_compat/version_differences.h"
+
+#include <gtest/gtest.h>
+
+namespace coldpage {
+namespace {
+
+TEST(VersionDifferencesTest, FindsJsonOfSubquery) {
+  for (const char* sql : {
+           "json_object('a', (SELECT json_group_array(x) FROM t))",
+           "JSON_ARRAY(1, ((SELECT json_object('x', x) FROM t)))",
+           "json_array(coalesce((SELECT json_group_array(x) FROM t), 1))",
+           "json_array((SELECT coalesce(json_group_array(x), 1) FROM t))",
+           "json_group_array(CASE WHEN y THEN (SELECT body -> '$.a' FROM t) END)",
+           "json_set(body, '$.a', (VALUES (json('[]'))))",
+           "json_array((WITH c AS (SELECT 1 FROM t) SELECT json_array() FROM c))",
+           "json((SELECT json_array((SELECT json_array()))))",
+       }) {
+    EXPECT_TRUE(NestsJsonOfSubquery(sql)) << sql;
+  }
+}
+
+TEST(VersionDifferencesTest, AcceptsExpressionsWithEqualResults) {
+  for (const char* sql : {
+           "json_object('a', json((SELECT json_group_array(x) FROM t)))",
+           "json_object('a', json_array(1), 'b', (SELECT count(*) FROM t))",
+           "json_array((SELECT 1), json_array())",
+           "json_array((SELECT x FROM t WHERE x = json('1')))",
+           "json_array((SELECT length(json_array())))",
+           "json_array((SELECT body ->> '$.a' FROM t))",
+           "json_array((SELECT jsonb_array()))",
+           "SELECT (SELECT json_group_array(x) FROM t), 'json_array((SELECT json(1)))'",
+           ")) json_array(",
+       }) {
+    EXPECT_FALSE(NestsJsonOfSubquery(sql)) << sql;
+  }
+}
+
+}  // namespace
+}  // namespace coldpage
