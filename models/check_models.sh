@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check_models.sh [MODEL...]   (default: lease lease_delay request commit cleanup replacement archive compaction feed)
+# Usage: check_models.sh [MODEL...]   (default: lease lease_delay request commit cleanup replacement archive compaction feed keys)
 # Verifies each model exhaustively, also with each of its VARIANT_* macros, then each MUTATE_* macro.
 # Exits with 1 if a model has an error, a search is incomplete, or a mutation violates no assertion.
 # JOB_COUNT (default: 1) verifiers run concurrently, each in up to 7 GB.
@@ -43,7 +43,7 @@ check_macro() {
 export model_directory
 export -f run_verifier check_macro
 models=("$@")
-[[ $# -gt 0 ]] || models=(lease lease_delay request commit cleanup replacement archive compaction feed)
+[[ $# -gt 0 ]] || models=(lease lease_delay request commit cleanup replacement archive compaction feed keys)
 # shellcheck disable=SC2016  # The inner shell expands $@.
 for model in "${models[@]}"; do
   echo "$model DEFAULT"

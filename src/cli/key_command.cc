@@ -39,6 +39,7 @@ Status RotateAllKeys(Engine& engine, const KeyArguments& arguments) {
   RETURN_IF_ERROR(RotateFleetKey(engine));
   RETURN_IF_ERROR(engine.GetContext().options.keys->RewrapRings(
       [&](const std::string& name) { return shard.ContainsDatabase(name); }));
+  RETURN_IF_ERROR(engine.GetContext().options.keys->RewrapBranchKeys());
   return status;
 }
 

@@ -4,7 +4,9 @@
 #include <atomic>
 
 #include "format/keys.h"
+#include "format/manifest.h"
 #include "keys/block_codec.h"
+#include "util/coding.h"
 #include "util/exceptions.h"
 #include "util/log.h"
 
@@ -19,18 +21,41 @@ constexpr uint64_t kMaxInlineEncryptionBytes = 64 * kKiB;
 constexpr Duration kSharedLoadTimeout = std::chrono::milliseconds(250);
 // A writer that leaves a rotation no time to rewrite the manifest finds the new key by itself.
 constexpr Duration kWriterRefreshInterval = std::chrono::seconds(2);
+// Each has a connection until its timeout while the key store gives no reply.
+constexpr size_t kMaxConcurrentRefreshCount = 64;
 
 Status MakeCancellationError() { return {StatusCode::kCancelled, "the request was cancelled"}; }
 
+// Tells a manifest with a damaged header from one that is plain, or whose key is missing.
+bool HasDamagedHeader(const KeyRing& ring, const std::string& object_key,
+                      const StoreResponse& response) {
+  const std::string_view bytes = response.body.view();
+  if (!bytes.starts_with(kManifestMagic)) return true;
+  return std::ranges::any_of(ring.keys, [&](const DataKey& key) {
+    std::string prefix(kManifestMagic);
+    AppendFixed(prefix, kEncryptedFormatVersion);
+    AppendFixed(prefix, key.id);
+    std::string block(bytes.substr(0, kStoredBlockBytes));
+    block.replace(0, prefix.size(), prefix);
+    return DecryptBlocks(ring, object_key, block, 0, response.object_size).is_authentic;
+  });
+}
+
 Status MakeManifestKeyError(const std::string& database_name, const KeyRing& ring,
                             std::optional<KeyId> key_id) {
+  if (!key_id && !ring.IsEncrypted()) {
+    return MakeError(StatusCode::kUnsupported,
+                     "database {0:?} is not encrypted, but COLDPAGE_REQUIRE_ENCRYPTION is set; if "
+                     "you trust it, run `coldpage key rotate {0}` without that variable",
+                     database_name);
+  }
   if (!key_id) {
     return MakeError(StatusCode::kUnsupported,
                      "database {0:?} has a key, but its manifest is not encrypted; if a process "
                      "without COLDPAGE_MASTER_KEY wrote it, run `coldpage key rotate {0} --force`",
                      database_name);
   }
-  if (std::ranges::count(ring.destroyed_key_ids, *key_id) > 0) {
+  if (ring.IsMarked(*key_id)) {
     return MakeError(StatusCode::kUnsupported,
                      "database {:?} is encrypted with a key that has been destroyed",
                      database_name);
@@ -198,10 +223,10 @@ void EncryptedStore::EndPendingCall() {
 
 void EncryptedStore::LoadRing(const OperationPointer& operation, const std::string& ring_name,
                               RingCallback callback, int attempt_count) {
-  const TimePoint request_time = runtime_.GetTime();
+  const uint64_t request_sequence = rings_->AllocateSequence();
   {
     const MutexLock lock(mutex_);
-    ring_loads_[ring_name].last_request_time = request_time;
+    ring_loads_[ring_name].last_request_time = runtime_.GetTime();
   }
   const auto handle_reply =
       [=, this, callback = std::move(callback)](const Result<StoreResponse>& response) {
@@ -218,8 +243,10 @@ void EncryptedStore::LoadRing(const OperationPointer& operation, const std::stri
           ring = Status(StatusCode::kUnsupported, ring.status().message());
         }
         KeyRingCache::EntryPointer entry;
-        if (ring.ok())
-          entry = rings_->InsertRing({ring_name, *ring, runtime_.GetTime()}, request_time);
+        if (ring.ok()) {
+          entry = rings_->InsertRing({ring_name, *ring, runtime_.GetTime()}, request_sequence);
+          if (!entry) return LoadRing(operation, ring_name, callback, attempt_count);
+        }
         MutexLock lock(mutex_);
         const auto load = ring_loads_.extract(ring_name);
         lock.unlock();
@@ -248,6 +275,33 @@ void EncryptedStore::WaitForRing(const OperationPointer& operation, const std::s
   }
   lock.unlock();
   LoadRing(operation, ring_name, std::move(callback));
+}
+
+void EncryptedStore::StartRingRefresh(const std::string& ring_name) {
+  {
+    const MutexLock lock(mutex_);
+    if (refreshing_ring_names_.size() >= kMaxConcurrentRefreshCount ||
+        !refreshing_ring_names_.insert(ring_name).second) {
+      return;
+    }
+  }
+  const uint64_t request_sequence = rings_->AllocateSequence();
+  const OperationPointer refresh = CreateOperation([=, this](const Result<StoreResponse>& reply) {
+    {
+      const MutexLock lock(mutex_);
+      refreshing_ring_names_.erase(ring_name);
+    }
+    const auto cached = rings_->FindRing(ring_name);
+    if (!cached || (!reply.ok() && reply.status().code() != StatusCode::kNotFound)) return;
+    const Result<KeyRing> ring =
+        reply.ok() ? DecodeKeyRing(reply->body.view(), ring_name, branch_keys_) : KeyRing();
+    if (!ring.ok() || (cached->ring.IsEncrypted() && ring->IsMarked(cached->ring.keys.back().id))) {
+      return;
+    }
+    rings_->InsertRing({ring_name, *ring, runtime_.GetTime()}, request_sequence);
+  });
+  SendRequest(refresh, *key_store_, {.key = GetKeyRingKey(ring_name)},
+              std::bind_front(&EncryptedStore::FinishOperation, this, refresh));
 }
 
 void EncryptedStore::StartRead(const OperationPointer& operation,
@@ -288,6 +342,13 @@ void EncryptedStore::HandleRead(const OperationPointer& operation,
   }
   const std::optional<KeyId> key_id = ParseKeyId(response->body.view());
   const bool has_key = ring.FindKey(key_id) != nullptr;
+  if (!key_id && IsJobDefinition(object_key)) {
+    if (can_repeat) return StartRead(operation, read);
+    return read->callback(MakeError(
+        StatusCode::kUnsupported,
+        "{} is not encrypted, so it is not trusted; start the job again with COLDPAGE_MASTER_KEY",
+        object_key));
+  }
   const bool agrees_with_ring = key_id ? has_key : ring.AllowsPlaintext();
   if (!agrees_with_ring && !is_ring_current) {
     return LoadRing(operation, read->ring_name, [=, this](const KeyRing& current_ring) {
@@ -296,11 +357,14 @@ void EncryptedStore::HandleRead(const OperationPointer& operation,
   }
   if (!agrees_with_ring && object_key == GetManifestKey(read->ring_name)) {
     if (can_repeat) return StartRead(operation, read);
-    return read->callback(MakeManifestKeyError(read->ring_name, ring, key_id));
+    if (!ring.IsEncrypted() || !HasDamagedHeader(ring, object_key, *response)) {
+      return read->callback(MakeManifestKeyError(read->ring_name, ring, key_id));
+    }
   }
 
   // A tenant's plain bytes can look like the header of a block, but cannot name one of its keys.
-  const bool is_encrypted = has_key || !ring.AllowsPlaintext();
+  const bool is_encrypted = has_key || !ring.AllowsPlaintext() ||
+                            (key_id && object_key == GetManifestKey(read->ring_name));
   const ByteRange range = read->request.range.value_or(ByteRange());
   const uint64_t stored_offset = read->GetRequestedRange().offset;
   const uint64_t object_size =
@@ -346,9 +410,7 @@ void EncryptedStore::StartWrite(const OperationPointer& operation, const std::st
                                 const StoreRequest& request) {
   if (const auto cached = rings_->FindRing(ring_name);
       cached && runtime_.GetTime() > cached->reply_time + kWriterRefreshInterval) {
-    const OperationPointer refresh = CreateOperation([](const Result<StoreResponse>&) {});
-    LoadRing(refresh, ring_name,
-             [this, refresh](const KeyRing&) { FinishOperation(refresh, StoreResponse()); });
+    StartRingRefresh(ring_name);
   }
   WaitForRing(
       operation, ring_name,

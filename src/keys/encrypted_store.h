@@ -2,6 +2,7 @@
 
 #include <map>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "keys/key_ring_cache.h"
 #include "store/object_store.h"
@@ -21,6 +22,8 @@ namespace coldpage {
 //     rotation has it. The manifest needs no such check, because the rotation changes its ETag.
 //  5. A plain PUT under objects/ is conditional, so an abandoned one that arrives late replaces no
 //     ciphertext.
+//  6. A writer's own refresh never moves it past a destruction, so a fenced writer encrypts nothing
+//     with the key that survives.
 class EncryptedStore final : public ObjectStore {
  public:
   EncryptedStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
@@ -64,6 +67,7 @@ class EncryptedStore final : public ObjectStore {
                 RingCallback callback, int attempt_count = 1);
   void WaitForRing(const OperationPointer& operation, const std::string& ring_name,
                    RingCallback callback);
+  void StartRingRefresh(const std::string& ring_name);
 
   void StartRead(const OperationPointer& operation, const std::shared_ptr<Read>& read);
   void HandleRead(const OperationPointer& operation, const std::shared_ptr<Read>& read,
@@ -97,6 +101,7 @@ class EncryptedStore final : public ObjectStore {
   // By the id of the operation, and a sequence number.
   std::map<std::pair<StoreRequestId, uint64_t>, SentRequest> sent_requests_ GUARDED_BY(mutex_);
   std::unordered_map<std::string, RingLoad> ring_loads_ GUARDED_BY(mutex_);
+  std::unordered_set<std::string> refreshing_ring_names_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

@@ -34,13 +34,45 @@ void KeyRing::AddRandomKey() {
   KeyId key_id = 0;
   do {
     key_id = ByteReader(GenerateRandomBytes(sizeof(key_id))).ReadFixed<KeyId>();
-  } while (FindKey(key_id) != nullptr || std::ranges::count(destroyed_key_ids, key_id) > 0);
+  } while (FindKey(key_id) != nullptr || IsMarked(key_id));
   SetCurrentKey({key_id, GenerateKey()});
+}
+
+bool KeyRing::IsMarked(KeyId key_id) const {
+  return std::ranges::count(destroyed_key_ids, key_id) > 0;
+}
+
+bool KeyRing::HasMarkedKey() const {
+  return std::ranges::any_of(keys, [&](const DataKey& key) { return IsMarked(key.id); });
+}
+
+void KeyRing::MarkKey(KeyId key_id) {
+  if (!IsMarked(key_id)) destroyed_key_ids.push_back(key_id);
 }
 
 void KeyRing::DestroyKey(KeyId key_id) {
   std::erase_if(keys, [&](const DataKey& key) { return key.id == key_id; });
-  if (std::ranges::count(destroyed_key_ids, key_id) == 0) destroyed_key_ids.push_back(key_id);
+  MarkKey(key_id);
+}
+
+void KeyRing::MergeSourceRing(const KeyRing& source) {
+  if (!source.IsEncrypted()) return;
+  for (const DataKey& key : source.keys) {
+    if (FindKey(key.id) == nullptr && !IsMarked(key.id)) SetCurrentKey(key);
+  }
+  // Until a destruction has added its key, the source can still have the database.
+  if (!source.IsMarked(source.keys.back().id)) {
+    const bool has_destroyed_key = std::ranges::any_of(
+        keys, [&](const DataKey& key) { return source.IsMarked(key.id) && !IsMarked(key.id); });
+    for (const KeyId key_id : source.destroyed_key_ids) MarkKey(key_id);
+    // An earlier key that the source lacks, as after a rotation in the backup, has the same data.
+    for (const DataKey& key : keys) {
+      if (!has_destroyed_key || (source.FindKey(key.id) && !source.IsMarked(key.id))) break;
+      if (key != keys.back()) MarkKey(key.id);
+    }
+  }
+  // Not an earlier key, whose objects a paused run would rewrite with the marked one.
+  if (!IsEncrypted() || IsMarked(keys.back().id)) AddRandomKey();
 }
 
 std::optional<std::string> FindRingName(std::string_view object_key) {
@@ -52,6 +84,10 @@ std::optional<std::string> FindRingName(std::string_view object_key) {
 std::vector<std::string> ListRingPrefixes(std::string_view ring_name) {
   if (ring_name != kFleetRingName) return {GetDatabasePrefix(ring_name)};
   return {kFleetRingPrefixes.begin(), kFleetRingPrefixes.end()};
+}
+
+bool IsJobDefinition(std::string_view object_key) {
+  return object_key.starts_with("jobs/specs/") || object_key.starts_with("jobs/names/");
 }
 
 std::string GetKeyRingKey(std::string_view ring_name) {
@@ -85,7 +121,8 @@ Result<KeyRing> DecodeKeyRing(std::string_view bytes, std::string_view ring_name
   if (payload.ok() && branch_key == branch_keys.end()) {
     return MakeError(StatusCode::kUnsupported,
                      "the key of database {:?} is wrapped by another master key; set "
-                     "COLDPAGE_MASTER_KEY or COLDPAGE_SECONDARY_MASTER_KEY to that key",
+                     "COLDPAGE_MASTER_KEY or COLDPAGE_SECONDARY_MASTER_KEY to that key. After a "
+                     "recovery of the key store, restart this process",
                      ring_name);
   }
   const std::string plaintext =

@@ -32,7 +32,8 @@ struct BranchKey {
 };
 
 // Invariant: only a destruction removes a key, so a process that still writes with an earlier key
-// loses no data.
+// loses no data. A destruction first marks its keys: their ids are in `destroyed_key_ids`, while
+// they are still in `keys`.
 struct KeyRing {
   enum class State : uint8_t {
     kEncrypting,  // Objects can be plain.
@@ -46,7 +47,13 @@ struct KeyRing {
   // Makes `key`, which can be in the ring already, the key of new objects.
   void SetCurrentKey(const DataKey& key);
   void AddRandomKey();
+  bool IsMarked(KeyId key_id) const;
+  bool HasMarkedKey() const;
+  void MarkKey(KeyId key_id);
   void DestroyKey(KeyId key_id);
+  // Gives this ring of a backup the keys and marks of `source`, which can be outdated. Afterwards,
+  // the current key is not marked.
+  void MergeSourceRing(const KeyRing& source);
 
   bool operator==(const KeyRing&) const = default;
 
@@ -60,6 +67,9 @@ struct KeyRing {
 // Returns the name of the ring that encrypts the object or prefix `object_key`, if any does.
 std::optional<std::string> FindRingName(std::string_view object_key);
 std::vector<std::string> ListRingPrefixes(std::string_view ring_name);
+// Returns whether the object has the SQL or the databases of a job. Nodes run those with their
+// keys, so they accept only ciphertext.
+bool IsJobDefinition(std::string_view object_key);
 std::string GetKeyRingKey(std::string_view ring_name);
 
 std::string EncodeKeyRing(const KeyRing& ring, std::string_view ring_name,

@@ -10,20 +10,22 @@ constexpr size_t kMaxRecentRingCount = 100'000;  // About 25 MB.
 
 }  // namespace
 
-KeyRingCache::EntryPointer& KeyRingCache::PromoteEntry(uint64_t database_id) {
-  if (const auto found = recent_entries_.find(database_id); found != recent_entries_.end()) {
+KeyRingCache::Slot& KeyRingCache::PromoteSlot(uint64_t database_id) {
+  if (const auto found = recent_slots_.find(database_id); found != recent_slots_.end()) {
     return found->second;
   }
-  auto old_entry = old_entries_.extract(database_id);
-  if (recent_entries_.size() >= kMaxRecentRingCount) {
-    old_entries_ = std::exchange(recent_entries_, {});
+  auto old_slot = old_slots_.extract(database_id);
+  if (recent_slots_.size() >= kMaxRecentRingCount) {
+    old_slots_ = std::exchange(recent_slots_, {});
+    evicted_sequence_ = std::exchange(old_sequence_, last_sequence_);
   }
-  return recent_entries_[database_id] = old_entry ? std::move(old_entry.mapped()) : nullptr;
+  return recent_slots_[database_id] =
+             old_slot ? std::move(old_slot.mapped()) : Slot{.change_sequence = evicted_sequence_};
 }
 
 KeyRingCache::EntryPointer KeyRingCache::FindEntry(uint64_t database_id) {
   const MutexLock lock(mutex_);
-  return PromoteEntry(database_id);
+  return PromoteSlot(database_id).entry;
 }
 
 KeyRingCache::EntryPointer KeyRingCache::FindRing(std::string_view ring_name) {
@@ -31,21 +33,31 @@ KeyRingCache::EntryPointer KeyRingCache::FindRing(std::string_view ring_name) {
   return entry && entry->ring_name == ring_name ? entry : nullptr;
 }
 
-KeyRingCache::EntryPointer KeyRingCache::InsertRing(Entry entry, TimePoint request_time) {
+uint64_t KeyRingCache::AllocateSequence() {
   const MutexLock lock(mutex_);
-  EntryPointer& cached = PromoteEntry(ComputeChecksum(entry.ring_name));
-  // A lower version in a later request is that of a store that was emptied or rolled back.
-  if (!cached || cached->ring_name != entry.ring_name ||
-      entry.ring.version >= cached->ring.version ||
-      (entry.ring.IsEncrypted() && request_time > cached->reply_time)) {
-    cached = std::make_shared<const Entry>(std::move(entry));
+  return ++last_sequence_;
+}
+
+KeyRingCache::EntryPointer KeyRingCache::InsertRing(Entry entry, uint64_t request_sequence) {
+  if (requires_encryption_ && entry.ring_name != kFleetRingName) {
+    entry.ring.state = std::max(entry.ring.state, KeyRing::State::kRotating);
   }
-  return cached;
+  const MutexLock lock(mutex_);
+  Slot& slot = PromoteSlot(ComputeChecksum(entry.ring_name));
+  const KeyRing* const cached =
+      slot.entry && slot.entry->ring_name == entry.ring_name ? &slot.entry->ring : nullptr;
+  if (cached != nullptr && cached->IsEncrypted() && !entry.ring.IsEncrypted()) return slot.entry;
+  // Only a later request can tell a newer ring from one that the key store has lost since.
+  if (request_sequence <= slot.change_sequence) {
+    return cached != nullptr && entry.ring.version <= cached->version ? slot.entry : nullptr;
+  }
+  slot = {std::make_shared<const Entry>(std::move(entry)), last_sequence_};
+  return slot.entry;
 }
 
 void KeyRingCache::EraseRing(std::string_view ring_name) {
   const MutexLock lock(mutex_);
-  PromoteEntry(ComputeChecksum(ring_name)).reset();
+  PromoteSlot(ComputeChecksum(ring_name)) = {.change_sequence = last_sequence_};
 }
 
 Bytes KeyRingCache::EncryptCachedValue(uint64_t database_id, std::string_view context,

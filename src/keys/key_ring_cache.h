@@ -12,6 +12,9 @@ namespace coldpage {
 
 // The recently used key rings, by the checksum of their names. They exist only in memory, so a
 // cache disk is unreadable without the key store. Thread-safe.
+//
+// Invariant: a reply never takes the place of one that was read later, even after that one has been
+// erased or evicted. Otherwise a late reply could make a destroyed key current.
 class KeyRingCache {
  public:
   struct Entry {
@@ -21,12 +24,18 @@ class KeyRingCache {
   };
   using EntryPointer = std::shared_ptr<const Entry>;
 
+  // With `requires_encryption`, no database's ring allows plaintext, not even a missing one.
+  explicit KeyRingCache(bool requires_encryption = false)
+      : requires_encryption_(requires_encryption) {}
+
   // Returns null for a ring that has not been read.
   EntryPointer FindRing(std::string_view ring_name);
   bool ContainsRing(uint64_t database_id) { return FindEntry(database_id) != nullptr; }
-  // Adds the reply to a request of `request_time`, and returns the newest ring. A missing object
-  // replaces no keys, so its loss cannot make this process write plaintext.
-  EntryPointer InsertRing(Entry entry, TimePoint request_time);
+  // Returns the `request_sequence` of a request that is sent after this call.
+  uint64_t AllocateSequence();
+  // Adds a reply, and returns the newest ring, or null if the request must be repeated. A missing
+  // object replaces no keys, so its loss cannot make this process write plaintext.
+  EntryPointer InsertRing(Entry entry, uint64_t request_sequence);
   void EraseRing(std::string_view ring_name);
 
   // Encrypts a value of a cache file. A database without keys gets a key that ends with the
@@ -37,16 +46,25 @@ class KeyRingCache {
                                           std::string_view stored_bytes);
 
  private:
-  using EntryMap = std::unordered_map<uint64_t, EntryPointer>;
+  struct Slot {
+    EntryPointer entry;
+    uint64_t change_sequence = 0;  // A request with a higher one follows every change of `entry`.
+  };
+  using SlotMap = std::unordered_map<uint64_t, Slot>;
 
   EntryPointer FindEntry(uint64_t database_id);
-  // Moves the entry to `recent_entries_`. The result is null for a new one.
-  EntryPointer& PromoteEntry(uint64_t database_id) REQUIRES(mutex_);
+  // Moves the slot to `recent_slots_`, or creates it there.
+  Slot& PromoteSlot(uint64_t database_id) REQUIRES(mutex_);
 
+  const bool requires_encryption_;
   const DataKey process_key_{.secret = GenerateKey()};
   Mutex mutex_;
-  EntryMap recent_entries_ GUARDED_BY(mutex_);
-  EntryMap old_entries_ GUARDED_BY(mutex_);
+  SlotMap recent_slots_ GUARDED_BY(mutex_);
+  SlotMap old_slots_ GUARDED_BY(mutex_);
+  uint64_t last_sequence_ GUARDED_BY(mutex_) = 0;
+  // Upper bounds of the `change_sequence` of `old_slots_`, and of every evicted slot.
+  uint64_t old_sequence_ GUARDED_BY(mutex_) = 0;
+  uint64_t evicted_sequence_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coldpage

@@ -26,9 +26,9 @@ Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
   for (const char* pointer : {"/__type", "/message", "/Message", "/errors/0"}) {
     if (const auto text = GetReplyField(reply, pointer); text.ok()) details += " " + *text;
   }
-  // KMS reports throttling with status 400.
-  const bool is_transient =
-      code >= 500 || code == 429 || details.find("ThrottlingException") != std::string::npos;
+  // KMS reports throttling with status 400. A Vault node that lacks replicated data sends 412.
+  const bool is_transient = code >= 500 || code == 412 || code == 429 ||
+                            details.find("ThrottlingException") != std::string::npos;
   return MakeError(is_transient ? StatusCode::kUnavailable : StatusCode::kPermissionDenied,
                    "{} replied with HTTP {}: {:?}", request.url, code,
                    TrimWhitespace(details).substr(0, kMaxErrorDetailBytes));

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <random>
+#include <set>
 
 #include "keys/block_codec.h"
 #include "keys/encrypted_store.h"
@@ -52,6 +53,55 @@ TEST(KeyRingTest, IsBoundToItsNameAndBranchKey) {
   EXPECT_TRUE(GetValueOrThrow(DecodeKeyRing(bytes, "acme", branch_keys)) == ring);
   EXPECT_STATUS(DecodeKeyRing(bytes, "other", branch_keys), kCorrupt);
   EXPECT_STATUS(DecodeKeyRing(bytes, "acme", {}), kUnsupported);
+}
+
+TEST(KeyRingTest, MergesOfOutdatedSourcesLeaveNoDestroyedKeyCurrent) {
+  std::mt19937_64 generator(4);
+  for (int trial = 0; trial < 200; ++trial) {
+    KeyRing source = MakeRing();
+    KeyRing copy;
+    std::vector<KeyRing> source_versions = {source};
+    std::set<KeyId> destroyed_ids;
+    for (int step = 0; step < 12; ++step) {
+      const std::vector<DataKey> old_keys = source.keys;
+      source.AddRandomKey();
+      if (generator() % 2 == 0) {
+        for (const DataKey& key : old_keys) source.DestroyKey(key.id);
+      }
+      source_versions.push_back(source);
+      const KeyRing& merged = source_versions[generator() % source_versions.size()];
+      copy.MergeSourceRing(merged);
+      destroyed_ids.insert(merged.destroyed_key_ids.begin(), merged.destroyed_key_ids.end());
+      ASSERT_FALSE(destroyed_ids.contains(copy.keys.back().id)) << trial;
+      for (const DataKey& key : source.keys) ASSERT_FALSE(copy.IsMarked(key.id)) << trial;
+    }
+  }
+}
+
+TEST(KeyRingTest, DestructionMarksAKeyThatOnlyTheBackupHas) {
+  KeyRing source = MakeRing();
+  KeyRing copy = source;
+  copy.AddRandomKey();
+  const KeyId own_id = copy.keys.back().id;
+  source.AddRandomKey();
+  source.DestroyKey(source.keys.front().id);
+  copy.MergeSourceRing(source);
+  EXPECT_TRUE(copy.IsMarked(own_id));
+  EXPECT_TRUE(copy.keys.back() == source.keys.back());
+}
+
+TEST(KeyRingCacheTest, RefusesAReplyThatPrecedesAnErasureOrEviction) {
+  for (const bool is_evicted : {false, true}) {
+    KeyRingCache rings;
+    const uint64_t late_sequence = rings.AllocateSequence();
+    ASSERT_TRUE(rings.InsertRing({"acme", MakeRing(), {}}, rings.AllocateSequence()));
+    if (!is_evicted) rings.EraseRing("acme");
+    for (uint64_t database_id = 0; is_evicted && database_id < 200'000; ++database_id) {
+      rings.ContainsRing(database_id);
+    }
+    EXPECT_FALSE(rings.InsertRing({"acme", MakeRing(), {}}, late_sequence));
+    EXPECT_TRUE(rings.InsertRing({"acme", MakeRing(), {}}, rings.AllocateSequence()));
+  }
 }
 
 TEST(BlockCodecTest, DetectsEveryChangedByteMovedBlockAndTruncation) {
@@ -155,7 +205,7 @@ TEST_F(EncryptedStoreTest, RefusesPlaintextAndAManifestWithoutItsKey) {
   EXPECT_EQ(
       GetValueOrThrow(ExecuteRequest(*OpenStore(), {.key = object_key_})).body.view().find('x'),
       std::string::npos);
-  raw_->PutObject(manifest_key, "plain");
+  raw_->PutObject(manifest_key, "CPMF of a plain manifest");
   EXPECT_STATUS(ExecuteRequest(*OpenStore(), {.key = manifest_key}), kUnsupported);
   ASSERT_OK(ExecuteRequest(*OpenStore(), MakePutRequest(manifest_key, "manifest")));
   raw_->DeleteObject(GetKeyRingKey("acme"));

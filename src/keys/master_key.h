@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -9,7 +10,7 @@
 namespace coldpage {
 
 // The root of the key hierarchy. It wraps one branch key, which a process unwraps at its start.
-// Both operations can block on a key server.
+// WrapKey and UnwrapKey can block on a key server.
 class MasterKey {
  public:
   virtual ~MasterKey() = default;
@@ -19,6 +20,9 @@ class MasterKey {
   virtual Result<std::string> WrapKey(std::string_view branch_key) = 0;
   // Fails unless `wrapped_key` is a result of this key's WrapKey.
   virtual Result<std::string> UnwrapKey(std::string_view wrapped_key) = 0;
+  // Returns the version of this key that `wrapped_key` needs, or zero if a rotation of this key
+  // keeps every earlier version usable. Does not block.
+  virtual uint64_t GetKeyVersion(std::string_view /*wrapped_key*/) const { return 0; }
 };
 
 // Parses `value`, that of the environment variable `variable_name`. No error repeats `value`.

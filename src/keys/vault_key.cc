@@ -1,6 +1,7 @@
 #include "keys/key_server.h"
 #include "net/base64.h"
 #include "store/text_formats.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -28,6 +29,14 @@ class VaultKey final : public MasterKey {
   Result<std::string> UnwrapKey(std::string_view wrapped_key) override {
     ASSIGN_OR_RETURN(const auto reply, CallOperation("decrypt", "ciphertext", wrapped_key));
     return DecodeReplyField(reply, "/data/plaintext");
+  }
+
+  // A ciphertext has the form vault:vVERSION:BASE64.
+  uint64_t GetKeyVersion(std::string_view wrapped_key) const override {
+    constexpr std::string_view kVersionPrefix = "vault:v";
+    if (!wrapped_key.starts_with(kVersionPrefix)) return 0;
+    wrapped_key.remove_prefix(kVersionPrefix.size());
+    return ParseUnsigned(wrapped_key.substr(0, wrapped_key.find(':'))).value_or(0);
   }
 
  private:

@@ -46,6 +46,8 @@ bool IsExcludedFromProxy(const std::string& host, std::string no_proxy) {
 }  // namespace
 
 Result<std::optional<Url>> SelectProxy(const Url& server, const Environment& environment) {
+  // Such a request can carry a secret without TLS, because it stays on this machine.
+  if (!server.UsesTls() && server.IsConfidential()) return std::optional<Url>();
   // HTTP_PROXY is ignored, because a CGI server sets it from a request's header.
   std::string text = server.UsesTls()
                          ? GetFirstVariable(environment, {"https_proxy", "HTTPS_PROXY"})

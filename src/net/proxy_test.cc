@@ -22,6 +22,14 @@ TEST(ProxyTest, SelectsVariableByScheme) {
       "https_proxy or all_proxy has the scheme \"ftp\", expected http, https, socks5 or socks5h");
 }
 
+TEST(ProxyTest, PlainRequestToLoopbackAddressHasNoProxy) {
+  for (const char* url : {"http://localhost:8200", "http://127.0.0.1", "http://[::1]:1"}) {
+    EXPECT_EQ(DescribeProxy(url, {{"http_proxy", "p:1"}}), "direct") << url;
+    EXPECT_EQ(DescribeProxy(url, {{"all_proxy", "socks5://p"}}), "direct") << url;
+  }
+  EXPECT_EQ(DescribeProxy("https://localhost", {{"https_proxy", "p:1"}}), "http://p:1");
+}
+
 TEST(ProxyTest, MatchesNoProxyByDomainAndNetwork) {
   const std::tuple<const char*, const char*, bool> cases[] = {
       {"s3.example.com", "*", true},

@@ -1,15 +1,10 @@
 #include "db/base/key_store.h"
 
-#include <fmt/ranges.h>
-
-#include <algorithm>
-
 #include "db/base/store_id.h"
 #include "fetch/confirmed_read.h"
 #include "format/keys.h"
 #include "keys/encrypted_store.h"
-#include "util/checksum.h"
-#include "util/checksummed_payload.h"
+#include "util/log.h"
 
 namespace coldpage {
 namespace {
@@ -19,84 +14,31 @@ constexpr const char* kKeyStoreIdKey = "keys/id";
 // In the store: the id of its key store, and kBoundSuffix once the key store has that id.
 constexpr const char* kBindingKey = "key-store-id";
 constexpr std::string_view kBoundSuffix = " bound";
-constexpr std::string_view kBranchKeyPrefix = "keys/branch/";
-constexpr uint64_t kBranchKeyLayoutVersion = 1;
 constexpr ConflictPolicy kRingConflictPolicy{.max_attempt_count = 32};
 
-FetchOptions MakeKeyFetchOptions() {
-  return {.context = {.priority = Priority::kLarge, .reason = "keys"}};
+Result<bool> HasKeyObject(FetchScheduler& scheduler, const std::string& key) {
+  const Status status = scheduler.Execute({.key = key}, MakeKeyFetchOptions()).status();
+  if (status.code() != StatusCode::kNotFound) RETURN_IF_ERROR(Status(status));
+  return status.ok();
 }
 
-std::string GetBranchObjectKey(const MasterKey& master_key) {
-  return fmt::format("{}{:016x}", kBranchKeyPrefix, ComputeChecksum(master_key.GetIdentifier()));
-}
-
-// The reader's first string is the master key's identifier, and the rest is the wrapped key.
-Result<std::string> ReadBranchObject(FetchScheduler& scheduler, const std::string& object_key) {
-  const auto is_intact = [](std::string_view bytes) {
-    return OpenChecksummedPayload(bytes, kBranchKeyLayoutVersion).ok();
-  };
-  ASSIGN_OR_RETURN(const StoreResponse response,
-                   ReadConfirmedObject(scheduler, object_key, MakeKeyFetchOptions(), is_intact));
-  const ByteReader payload = OpenChecksummedPayload(response.body.view(), kBranchKeyLayoutVersion);
-  if (payload.ok()) return std::string(payload.GetRemaining());
-  return MakeError(StatusCode::kCorrupt,
-                   "the key object {} is damaged; copy it from a backup of the key store",
-                   object_key);
-}
-
-// Returns kNotFound only if the object is missing.
-Result<BranchKey> ReadBranchKey(FetchScheduler& scheduler, MasterKey& master_key) {
-  ASSIGN_OR_RETURN(const std::string payload,
-                   ReadBranchObject(scheduler, GetBranchObjectKey(master_key)));
-  ByteReader reader(payload);
-  reader.ReadLengthPrefixed();
-  BranchKey branch_key{.id = reader.ReadFixed<uint64_t>()};
-  const Result<std::string> secret = master_key.UnwrapKey(reader.GetRemaining());
-  if (secret.ok() && secret->size() == branch_key.secret.size()) {
-    std::ranges::copy(*secret, branch_key.secret.begin());
-    return branch_key;
-  }
-  const StatusCode code = secret.status().code();
-  return MakeError(secret.ok() || code == StatusCode::kNotFound ? StatusCode::kUnsupported : code,
-                   "master key {} cannot unwrap the store's branch key: {}",
-                   master_key.GetIdentifier(),
-                   secret.ok() ? "it has another size" : secret.status().message());
-}
-
-// Returns nullopt if the credentials allow only reads.
-Result<std::optional<BranchKey>> CreateBranchKey(FetchScheduler& scheduler, MasterKey& master_key) {
-  ASSIGN_OR_RETURN(const std::string wrapped_key,
-                   master_key.WrapKey(GenerateRandomBytes(sizeof(SecretKey))));
-  std::string payload;
-  AppendLengthPrefixed(payload, master_key.GetIdentifier());
-  payload += GenerateRandomBytes(sizeof(BranchKey::id)) + wrapped_key;
-  const ConditionalObject object(scheduler, GetBranchObjectKey(master_key), MakeKeyFetchOptions());
-  const Status status =
-      object.WriteUnlessChanged("", Bytes(PrependChecksum(payload, kBranchKeyLayoutVersion)));
-  if (status.code() == StatusCode::kPermissionDenied) return std::nullopt;
-  RETURN_IF_ERROR(status);
-  ASSIGN_OR_RETURN(const BranchKey branch_key, ReadBranchKey(scheduler, master_key));
-  return branch_key;
-}
-
-std::vector<BranchKey> ListPresentKeys(const std::vector<std::optional<BranchKey>>& branch_keys) {
-  std::vector<BranchKey> present_keys;
-  for (const std::optional<BranchKey>& key : branch_keys) {
-    if (key) present_keys.push_back(*key);
-  }
-  return present_keys;
+Status AddFirstKey(bool allows_plaintext, KeyRing& ring) {
+  if (ring.IsEncrypted()) return {};
+  ring.AddRandomKey();
+  ring.state = allows_plaintext ? KeyRing::State::kEncrypting : KeyRing::State::kComplete;
+  return {};
 }
 
 }  // namespace
 
 KeyStore::KeyStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
                    std::shared_ptr<ObjectStore> key_store,
-                   std::vector<std::shared_ptr<MasterKey>> master_keys)
+                   std::vector<std::shared_ptr<MasterKey>> master_keys, bool requires_encryption)
     : raw_store_(std::move(store)),
       key_store_(std::move(key_store)),
       scheduler_(runtime, key_store_),
-      master_keys_(std::move(master_keys)) {}
+      branch_keys_(scheduler_, std::move(master_keys)),
+      rings_(std::make_shared<KeyRingCache>(requires_encryption)) {}
 
 Result<std::shared_ptr<KeyStore>> KeyStore::Open(Runtime& runtime,
                                                  std::shared_ptr<ObjectStore> store,
@@ -108,11 +50,18 @@ Result<std::shared_ptr<KeyStore>> KeyStore::Open(Runtime& runtime,
     }
   }
   const std::string key_store_url = environment("COLDPAGE_KEY_STORE");
+  const std::string requirement = environment("COLDPAGE_REQUIRE_ENCRYPTION");
+  const bool requires_encryption = requirement == "1";
+  if (!requires_encryption && !requirement.empty() && requirement != "0") {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "COLDPAGE_REQUIRE_ENCRYPTION is {:?}, expected 1 or 0", requirement);
+  }
   if (environment("COLDPAGE_MASTER_KEY").empty()) {
-    if (master_keys.empty() && key_store_url.empty()) return nullptr;
-    return Status(StatusCode::kInvalidArgument,
-                  "COLDPAGE_SECONDARY_MASTER_KEY and COLDPAGE_KEY_STORE require "
-                  "COLDPAGE_MASTER_KEY, without which new databases would not be encrypted");
+    if (master_keys.empty() && key_store_url.empty() && !requires_encryption) return nullptr;
+    return Status(
+        StatusCode::kInvalidArgument,
+        "COLDPAGE_SECONDARY_MASTER_KEY, COLDPAGE_KEY_STORE and COLDPAGE_REQUIRE_ENCRYPTION require "
+        "COLDPAGE_MASTER_KEY, without which new databases would not be encrypted");
   }
   Result<std::shared_ptr<ObjectStore>> key_store = store;
   if (!key_store_url.empty()) {
@@ -121,15 +70,17 @@ Result<std::shared_ptr<KeyStore>> KeyStore::Open(Runtime& runtime,
     key_store = OpenObjectStore(key_store_url, {.idle_connection_count = kIdleKeyConnectionCount});
     if (!key_store.ok()) return key_store.status().AddContext("COLDPAGE_KEY_STORE");
   }
-  std::shared_ptr<KeyStore> keys(
-      new KeyStore(runtime, std::move(store), *std::move(key_store), std::move(master_keys)));
-  RETURN_IF_ERROR(keys->OpenBranchKeys());
+  std::shared_ptr<KeyStore> keys(new KeyStore(runtime, std::move(store), *std::move(key_store),
+                                              std::move(master_keys), requires_encryption));
+  RETURN_IF_ERROR(keys->OpenBranchKeys(nullptr));
   return keys;
 }
 
 Result<std::shared_ptr<KeyStore>> KeyStore::OpenBackup(std::shared_ptr<ObjectStore> store) const {
-  std::shared_ptr<KeyStore> keys(new KeyStore(scheduler_.GetRuntime(), store, store, master_keys_));
-  if (const Status status = keys->OpenBranchKeys(); !status.ok()) {
+  std::shared_ptr<KeyStore> keys(new KeyStore(scheduler_.GetRuntime(), store, store,
+                                              branch_keys_.GetMasterKeys(),
+                                              /*requires_encryption=*/false));
+  if (const Status status = keys->OpenBranchKeys(this); !status.ok()) {
     return status.AddContext("the destination");
   }
   return keys;
@@ -169,62 +120,54 @@ Status KeyStore::BindKeyStore() {
       .status();
 }
 
-Status KeyStore::OpenBranchKeys() {
-  for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
-    const Result<BranchKey> branch_key = ReadBranchKey(scheduler_, *master_key);
-    if (branch_key.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(branch_key);
-    branch_keys_.push_back(branch_key.ok() ? std::optional(*branch_key) : std::nullopt);
-  }
-  const bool has_branch_key = !ListPresentKeys(branch_keys_).empty();
-  if (!has_branch_key) RETURN_IF_ERROR(CheckHasNoOtherMasterKey());
-  if (!has_branch_key || key_store_ != raw_store_) {
+// A recovery of the keys can have deleted the binding of a store that is its own key store.
+Status KeyStore::RestoreOwnBinding() {
+  ASSIGN_OR_RETURN(const bool has_binding, HasKeyObject(scheduler_, kBindingKey));
+  if (has_binding) return {};
+  ASSIGN_OR_RETURN(
+      const std::string id,
+      ReadOrCreateValue(scheduler_, kKeyStoreIdKey,
+                        fmt::format("{:016x}", scheduler_.GetRuntime().GenerateRandom())));
+  return ReadOrCreateValue(scheduler_, kBindingKey, fmt::format("{}{}", id, kBoundSuffix)).status();
+}
+
+Status KeyStore::OpenBranchKeys(const KeyStore* source) {
+  // A process needs none of these writes to read, and its credentials can forbid them.
+  const auto log_optional_error = [](const Status& status) {
+    if (status.ok() || status.code() == StatusCode::kPermissionDenied) return;
+    GetLogger().warn("cannot update the key store: {}", status.ToString());
+  };
+  RETURN_IF_ERROR(branch_keys_.ReadKeys());
+  if (branch_keys_.ListKeys().empty() || key_store_ != raw_store_) {
     // A process whose credentials allow only reads creates no key either.
     const Status status = BindKeyStore();
     if (status.code() != StatusCode::kPermissionDenied) RETURN_IF_ERROR(Status(status));
+  } else {
+    log_optional_error(RestoreOwnBinding());
   }
-  // A secondary key can become the primary one of other processes while this one runs.
-  for (size_t index = 0; index < master_keys_.size(); ++index) {
-    if (branch_keys_[index]) continue;
-    ASSIGN_OR_RETURN(branch_keys_[index], CreateBranchKey(scheduler_, *master_keys_[index]));
+  if (source != nullptr) {
+    RETURN_IF_ERROR(branch_keys_.CopyKeys(source->branch_keys_));
+  } else {
+    // A secondary key can become the primary one of other processes while this one runs.
+    RETURN_IF_ERROR(branch_keys_.CreateMissingKeys());
+    const Status status = branch_keys_.StoreKeys();
+    log_optional_error(status.ok() ? branch_keys_.RewrapKeys() : status);
   }
-  decrypted_store_ = std::make_shared<EncryptedStore>(
-      scheduler_.GetRuntime(), raw_store_, key_store_, ListPresentKeys(branch_keys_), rings_);
+  decrypted_store_ = std::make_shared<EncryptedStore>(scheduler_.GetRuntime(), raw_store_,
+                                                      key_store_, branch_keys_.ListKeys(), rings_);
   return {};
-}
-
-Status KeyStore::CheckHasNoOtherMasterKey() {
-  ASSIGN_OR_RETURN(
-      const StoreResponse page,
-      ReadConfirmedPage(scheduler_,
-                        {.method = StoreMethod::kList, .key = std::string(kBranchKeyPrefix)},
-                        MakeKeyFetchOptions(), nullptr));
-  std::vector<std::string> identifiers;
-  for (const ListedObject& object : page.objects) {
-    // Another process with the same key can have started at the same time.
-    for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
-      if (object.key == GetBranchObjectKey(*master_key)) return {};
-    }
-    ASSIGN_OR_RETURN(const std::string payload, ReadBranchObject(scheduler_, object.key));
-    identifiers.emplace_back(ByteReader(payload).ReadLengthPrefixed());
-  }
-  if (identifiers.empty()) return {};
-  return MakeError(
-      StatusCode::kUnsupported,
-      "COLDPAGE_MASTER_KEY is the wrong key: it is {}, but the store is encrypted with "
-      "{}. To change keys, also set COLDPAGE_SECONDARY_MASTER_KEY to the store's key",
-      master_keys_.front()->GetIdentifier(), fmt::join(identifiers, " or "));
 }
 
 ConditionalObject KeyStore::GetRingObject(const std::string& ring_name) {
   return {scheduler_, GetKeyRingKey(ring_name), MakeKeyFetchOptions(),
           [this, ring_name](std::string_view bytes) {
-            return DecodeKeyRing(bytes, ring_name, ListPresentKeys(branch_keys_)).ok();
+            return DecodeKeyRing(bytes, ring_name, branch_keys_.ListKeys()).ok();
           }};
 }
 
 Result<KeyRing> KeyStore::DecodeRing(const std::string& ring_name, const StoreResponse& stored) {
   if (stored.etag.empty()) return KeyRing();
-  return DecodeKeyRing(stored.body.view(), ring_name, ListPresentKeys(branch_keys_));
+  return DecodeKeyRing(stored.body.view(), ring_name, branch_keys_.ListKeys());
 }
 
 Result<KeyRing> KeyStore::ReadRing(const std::string& ring_name) {
@@ -233,48 +176,49 @@ Result<KeyRing> KeyStore::ReadRing(const std::string& ring_name) {
 }
 
 Result<KeyRing> KeyStore::UpdateRing(const std::string& ring_name, const RingEdit& edit) {
-  const std::optional<BranchKey>& branch_key = branch_keys_.front();
-  if (!branch_key) {
-    return Status(StatusCode::kPermissionDenied, "the key store refused to store a branch key");
-  }
+  ASSIGN_OR_RETURN(const BranchKey branch_key, branch_keys_.GetCurrentKey());
+  const uint64_t request_sequence = rings_->AllocateSequence();
   KeyRing ring;
   const auto edit_object = [&](const StoreResponse& stored) -> Result<std::optional<Bytes>> {
     ASSIGN_OR_RETURN(const KeyRing stored_ring, DecodeRing(ring_name, stored));
     ring = stored_ring;
     RETURN_IF_ERROR(edit(ring));
     if (!ring.IsEncrypted()) return std::nullopt;
-    ring.branch_key_id = branch_key->id;
+    ring.branch_key_id = branch_key.id;
     if (ring == stored_ring) return std::nullopt;
     if (!is_probed_) RETURN_IF_ERROR(ProbeConditionalWrites(scheduler_));
     is_probed_ = true;
+    if (stored_ring.branch_key_id != branch_key.id) {
+      RETURN_IF_ERROR(branch_keys_.EnsureCurrentKeyIsStored());
+    }
     ++ring.version;
-    return Bytes(EncodeKeyRing(ring, ring_name, *branch_key));
+    return Bytes(EncodeKeyRing(ring, ring_name, branch_key));
   };
   RETURN_IF_ERROR(GetRingObject(ring_name).UpdateObject(edit_object, kRingConflictPolicy));
   if (!ring.IsEncrypted()) return ring;
-  const TimePoint now = scheduler_.GetRuntime().GetTime();
-  rings_->EraseRing(ring_name);
-  rings_->InsertRing({ring_name, ring, now}, now);
+  const KeyRingCache::EntryPointer cached =
+      rings_->InsertRing({ring_name, ring, scheduler_.GetRuntime().GetTime()}, request_sequence);
+  // Only a request that follows this update may decide between the two.
+  if (!cached || cached->ring.keys != ring.keys || cached->ring.version != ring.version) {
+    rings_->EraseRing(ring_name);
+  }
   return ring;
 }
 
+Status KeyStore::CreateFleetRing() {
+  RETURN_IF_ERROR(UpdateRing(std::string(kFleetRingName), std::bind_front(AddFirstKey, true)));
+  has_fleet_ring_ = true;
+  return {};
+}
+
 Status KeyStore::CreateRing(const std::string& database_name, bool has_plain_objects) {
-  const auto add_first_key = [](bool allows_plaintext, KeyRing& ring) {
-    if (ring.IsEncrypted()) return Status();
-    ring.AddRandomKey();
-    ring.state = allows_plaintext ? KeyRing::State::kEncrypting : KeyRing::State::kComplete;
-    return Status();
-  };
-  if (!has_fleet_ring_) {
-    RETURN_IF_ERROR(UpdateRing(std::string(kFleetRingName), std::bind_front(add_first_key, true)));
-    has_fleet_ring_ = true;
-  }
-  return UpdateRing(database_name, std::bind_front(add_first_key, has_plain_objects)).status();
+  if (!has_fleet_ring_) RETURN_IF_ERROR(CreateFleetRing());
+  return UpdateRing(database_name, std::bind_front(AddFirstKey, has_plain_objects)).status();
 }
 
 Status KeyStore::RewrapRings(const std::function<bool(const std::string&)>& is_selected) {
   constexpr size_t kRewrapConcurrency = 64;
-  if (master_keys_.size() == 1) return {};
+  if (branch_keys_.GetMasterKeys().size() == 1) return {};
   const auto rewrap_ring = [&](const ListedObject& object) {
     const auto name = ParseDatabasePrefix(object.key.substr(kRingKeyPrefix.size()) + "/");
     if (!name || !is_selected(*name)) return Status();
@@ -286,6 +230,14 @@ Status KeyStore::RewrapRings(const std::function<bool(const std::string&)>& is_s
                                   scheduler_.GetRuntime(), page.objects.size(), kRewrapConcurrency,
                                   [&](size_t index) { return rewrap_ring(page.objects[index]); });
                             });
+}
+
+Result<bool> HasKeyRings(FetchScheduler& store) {
+  ASSIGN_OR_RETURN(const bool has_binding, HasKeyObject(store, kBindingKey));
+  if (!has_binding) return false;
+  // Any command with a master key writes the binding. Another key store cannot be examined.
+  ASSIGN_OR_RETURN(const bool is_own_key_store, HasKeyObject(store, kKeyStoreIdKey));
+  return is_own_key_store ? HasKeyObject(store, GetKeyRingKey(kFleetRingName)) : true;
 }
 
 Status MakeMissingMasterKeyError() {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "db/base/branch_key_set.h"
 #include "fetch/conditional_object.h"
 #include "keys/key_ring_cache.h"
-#include "keys/master_key.h"
 #include "util/environment.h"
 
 namespace coldpage {
@@ -17,7 +17,8 @@ class KeyStore {
   static Result<std::shared_ptr<KeyStore>> Open(Runtime& runtime,
                                                 std::shared_ptr<ObjectStore> store,
                                                 const Environment& environment);
-  // Opens the keys of the backup `store`, which it holds itself, with the same master keys.
+  // Opens the keys of the backup `store`, which it holds itself, with the same master keys. It
+  // gets the branch keys of this store.
   Result<std::shared_ptr<KeyStore>> OpenBackup(std::shared_ptr<ObjectStore> store) const;
 
   // The store as plaintext, and as it is.
@@ -29,33 +30,40 @@ class KeyStore {
   // Applies `edit`, again after each conflict. Stores the result under the primary master key,
   // unless it has no keys or nothing changes.
   Result<KeyRing> UpdateRing(const std::string& ring_name, const RingEdit& edit);
+  // Gives the fleet-wide state its first key, unless it has one.
+  Status CreateFleetRing();
   // Gives a database its first key, unless it has one. Also the fleet-wide state, in that case.
   Status CreateRing(const std::string& database_name, bool has_plain_objects);
   // During a change of the master key, wraps the rings of the selected databases with the primary
   // one. This includes rings whose database is missing.
   Status RewrapRings(const std::function<bool(const std::string&)>& is_selected);
+  // Wraps the branch keys with the newest versions of their master keys. Not thread-safe.
+  Status RewrapBranchKeys() { return branch_keys_.RewrapKeys(); }
 
  private:
   KeyStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
            std::shared_ptr<ObjectStore> key_store,
-           std::vector<std::shared_ptr<MasterKey>> master_keys);
+           std::vector<std::shared_ptr<MasterKey>> master_keys, bool requires_encryption);
 
   Status BindKeyStore();
-  Status OpenBranchKeys();
-  Status CheckHasNoOtherMasterKey();
+  Status RestoreOwnBinding();
+  // `source` is null unless this is its backup.
+  Status OpenBranchKeys(const KeyStore* source);
   ConditionalObject GetRingObject(const std::string& ring_name);
   Result<KeyRing> DecodeRing(const std::string& ring_name, const StoreResponse& stored);
 
   const std::shared_ptr<ObjectStore> raw_store_;
   const std::shared_ptr<ObjectStore> key_store_;
-  FetchScheduler scheduler_;                                   // For `key_store_`.
-  const std::vector<std::shared_ptr<MasterKey>> master_keys_;  // The primary one first.
-  std::vector<std::optional<BranchKey>> branch_keys_;  // Likewise. Missing in a read-only store.
-  const std::shared_ptr<KeyRingCache> rings_ = std::make_shared<KeyRingCache>();
+  FetchScheduler scheduler_;  // For `key_store_`.
+  BranchKeySet branch_keys_;
+  const std::shared_ptr<KeyRingCache> rings_;
   std::shared_ptr<ObjectStore> decrypted_store_;
   std::atomic<bool> has_fleet_ring_ = false;
   std::atomic<bool> is_probed_ = key_store_ == raw_store_;  // Every writer probes the latter.
 };
+
+// Returns whether a process without a master key must assume that `store` has key rings. Blocks.
+Result<bool> HasKeyRings(FetchScheduler& store);
 
 // Returns the error of an operation that needs a KeyStore, in a process without one.
 Status MakeMissingMasterKeyError();

@@ -126,6 +126,9 @@ struct EngineContext {
   ResourceBudget log_memory = CreateLogMemoryBudget(options.limits.max_open_database_bytes);
   std::atomic<bool> is_draining = false;  // See StartDraining.
   std::atomic<bool> is_isolated = false;  // See SetIsolated.
+  // Set on a node without a master key that started before the store had keys. It creates plain
+  // databases until the rolling restart that introduces the key reaches it.
+  std::atomic<bool> precedes_key_rings = false;
   EngineCounters counters;
 };
 

@@ -145,6 +145,11 @@ Status Engine::Start() {
   }
   if (context_.options.lease) {
     RETURN_IF_ERROR(context_.probe.WaitForResult());
+    if (context_.IsNode() && !context_.options.keys) {
+      // After an error, each creation checks the store.
+      const Result<bool> has_key_rings = HasKeyRings(context_.scheduler);
+      context_.precedes_key_rings = has_key_rings.ok() && !*has_key_rings;
+    }
     // Spares the first write this wait. After a failure, that write calibrates.
     const auto calibrate_clock = [this] {
       std::ignore = CatchExceptions([&] { return context_.clock_calibrator.CalibrateIfNeeded(); });

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <unordered_set>
 
+#include "db/commit/key_creation.h"
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/lifecycle.h"
 #include "db/manifest/catalog_markers.h"
@@ -63,6 +64,7 @@ Status CreateDatabase(Engine& engine, const std::string& database_name) {
   // A transaction of an existing database can hold the writer lock.
   RETURN_IF_ERROR(CheckIsNotLive(latest->manifest));
   const auto publish_database = [&](WriteAccess& access) -> Status {
+    RETURN_IF_ERROR(CheckKeysAllowCreation(engine.GetContext(), access.queue->GetBase()->manifest));
     // A cold query of the new database would cache the rows in the hints of the deleted one.
     if (access.queue->GetBase()->manifest.state() != Manifest::ABSENT) {
       RETURN_IF_ERROR(engine.GetScheduler().Execute(

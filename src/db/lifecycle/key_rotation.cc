@@ -11,6 +11,7 @@
 
 #include "db/commit/key_creation.h"
 #include "db/commit/time_barrier.h"
+#include "db/engine/exclusive_write.h"
 #include "db/manifest/manifest_store.h"
 #include "fetch/conditional_object.h"
 #include "fetch/confirmed_read.h"
@@ -84,9 +85,11 @@ class Reencryptor {
   }
 
  private:
-  // A key that this ring lacks is that of a later rotation.
-  bool IsCurrentKey(std::optional<KeyId> key_id) const {
-    return key_id == ring_.keys.back().id || (key_id && ring_.FindKey(key_id) == nullptr);
+  // A key that `ring_` lacks is that of a later rotation, unless the reply is damaged.
+  Result<bool> IsCurrentKey(std::optional<KeyId> key_id) const {
+    if (!key_id || ring_.FindKey(key_id) != nullptr) return key_id == ring_.keys.back().id;
+    ASSIGN_OR_RETURN(const KeyRing latest, keys_.ReadRing(ring_name_));
+    return latest.FindKey(key_id) != nullptr;
   }
 
   Result<bool> HasCurrentKey(const std::string& object_key) {
@@ -126,7 +129,15 @@ class Reencryptor {
                      ReadConfirmedObject(raw_store_, object.key,
                                          MakeRotationFetchOptions(object.size), is_intact));
     const std::optional<KeyId> key_id = ParseKeyId(stored.body.view());
-    if (IsCurrentKey(key_id)) return {};
+    ASSIGN_OR_RETURN(const bool is_current, IsCurrentKey(key_id));
+    // No key opens the late upload of a writer that a destruction has fenced.
+    if (is_current || (key_id && ring_.FindKey(key_id) == nullptr)) return {};
+    // Its encryption would make the nodes trust it.
+    if (!key_id && IsJobDefinition(object.key)) {
+      return raw_store_
+          .Execute({.method = StoreMethod::kDelete, .key = object.key}, MakeRotationFetchOptions())
+          .status();
+    }
     if (!key_id && ring_.AllowsPlaintext()) {
       blocks.plaintext = stored.body;
     } else if (!blocks.is_authentic) {
@@ -158,10 +169,39 @@ Result<KeyRing> AddKeyToRing(KeyStore& keys, const std::string& ring_name, bool 
   });
 }
 
+Status MarkAllKeys(KeyRing& ring) {
+  for (const DataKey& key : ring.keys) ring.MarkKey(key.id);
+  return {};
+}
+
+// A name with a ring is not mistyped, even if it has no objects. It then gets a manifest, without
+// which a purge would not fence a creation that has read the ring.
+Result<PurgeReport> PurgeNameWithRing(Engine& engine, const std::string& database_name) {
+  Result<PurgeReport> report = PurgeDatabase(engine, database_name, true);
+  if (report.status().code() != StatusCode::kNoSuchDatabase) return report;
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  RETURN_IF_ERROR(RunExclusiveWrite(*database, true, nullptr, [&](WriteAccess& access) {
+    return PublishTakeover(*database, *access.queue);
+  }));
+  return PurgeReport();
+}
+
+Result<KeyRing> MergeIntoBackupRing(KeyStore& destination, const std::string& ring_name,
+                                    const KeyRing& original) {
+  return destination.UpdateRing(ring_name, [&](KeyRing& ring) {
+    ring.MergeSourceRing(original);
+    return Status();
+  });
+}
+
 Result<PurgeReport> ReplaceKeysOfPurgedDatabase(Engine& engine, const std::string& database_name) {
   EngineContext& context = engine.GetContext();
   KeyStore& keys = *context.options.keys;
-  ASSIGN_OR_RETURN(const KeyRing ring, AddKeyToRing(keys, database_name, false));
+  ASSIGN_OR_RETURN(const KeyRing ring, keys.UpdateRing(database_name, [](KeyRing& current_ring) {
+    RETURN_IF_ERROR(MarkAllKeys(current_ring));
+    current_ring.AddRandomKey();
+    return Status();
+  }));
   // This second purge fences every writer that does not have the new key.
   ASSIGN_OR_RETURN(PurgeReport report, PurgeDatabase(engine, database_name, true));
   RETURN_IF_ERROR(keys.UpdateRing(database_name, [&](KeyRing& current_ring) {
@@ -231,8 +271,10 @@ Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& datab
   // A purge's error can say that cleanup finishes it, but only this function destroys keys.
   constexpr std::string_view kErrorContext =
       "the keys are not destroyed until this command succeeds";
+  // From here on, the name cannot be reused, and no writer finds a later key by itself.
+  RETURN_IF_ERROR(keys.UpdateRing(database_name, MarkAllKeys).status().AddContext(kErrorContext));
   // The name's tombstone needs a key that has encrypted no data, so the first purge precedes it.
-  const Result<PurgeReport> first_report = PurgeDatabase(engine, database_name, true);
+  const Result<PurgeReport> first_report = PurgeNameWithRing(engine, database_name);
   if (!first_report.ok()) return first_report.status().AddContext(kErrorContext);
   Result<PurgeReport> report = ReplaceKeysOfPurgedDatabase(engine, database_name);
   if (!report.ok()) {
@@ -248,29 +290,36 @@ Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::str
                     const std::function<Status()>& copy_objects) {
   ASSIGN_OR_RETURN(const KeyRing original, source.options.keys->ReadRing(ring_name));
   if (!original.IsEncrypted()) return copy_objects();
-  ASSIGN_OR_RETURN(KeyRing copy, destination.UpdateRing(ring_name, [&](KeyRing& ring) {
-    // A destruction creates a key, so an outdated source cannot bring a destroyed one back.
-    for (const DataKey& key : original.keys) {
-      if (ring.FindKey(key.id) == nullptr &&
-          std::ranges::count(ring.destroyed_key_ids, key.id) == 0) {
-        ring.SetCurrentKey(key);
-      }
-    }
-    return Status();
-  }));
+  ASSIGN_OR_RETURN(const KeyRing copy, MergeIntoBackupRing(destination, ring_name, original));
   RETURN_IF_ERROR(copy_objects());
   if (copy.state != KeyRing::State::kComplete) {
     RETURN_IF_ERROR(Reencryptor(source, destination, ring_name, copy).RewriteObjects());
   }
-  if (std::ranges::none_of(original.destroyed_key_ids,
-                           [&](KeyId id) { return copy.FindKey(id); })) {
-    return {};
-  }
+  // Every object now has a key that `copy` does not mark, or a later one.
+  std::vector<DataKey> destroyed_keys = copy.keys;
+  std::erase_if(destroyed_keys, [&](const DataKey& key) {
+    return !copy.IsMarked(key.id) || original.FindKey(key.id) != nullptr;
+  });
+  if (destroyed_keys.empty()) return {};
   const auto destroy_keys = [&](KeyRing& ring) {
-    for (const KeyId key_id : original.destroyed_key_ids) ring.DestroyKey(key_id);
+    for (const DataKey& key : destroyed_keys) ring.DestroyKey(key.id);
     return Status();
   };
   return destination.UpdateRing(ring_name, destroy_keys).status();
+}
+
+Status CopyKeysOfManifest(KeyStore& source, KeyStore& destination,
+                          const std::string& database_name) {
+  const KeyRingCache::EntryPointer cached = source.GetRingCache()->FindRing(database_name);
+  ASSIGN_OR_RETURN(const KeyRing original,
+                   cached ? Result<KeyRing>(cached->ring) : source.ReadRing(database_name));
+  if (!original.IsEncrypted()) return {};
+  if (const KeyRingCache::EntryPointer copy = destination.GetRingCache()->FindRing(database_name)) {
+    KeyRing merged = copy->ring;
+    merged.MergeSourceRing(original);
+    if (merged == copy->ring) return {};
+  }
+  return MergeIntoBackupRing(destination, database_name, original).status();
 }
 
 }  // namespace coldpage

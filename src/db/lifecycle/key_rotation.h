@@ -23,5 +23,9 @@ Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& datab
 // rotation and destruction to it.
 Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::string& ring_name,
                     const std::function<Status()>& copy_objects);
+// Within `copy_objects`, follows each read of the source's manifest. The name can have got other
+// keys since the run began, and the backup must not encrypt their data with a destroyed one.
+Status CopyKeysOfManifest(KeyStore& source, KeyStore& destination,
+                          const std::string& database_name);
 
 }  // namespace coldpage

@@ -112,6 +112,58 @@ TEST_F(KeyRotationTest, RotationLeavesOnlyTheNewKeyAndFailsNoOpenTransaction) {
   EXPECT_EQ(ReadCold(), 2);
 }
 
+TEST_F(KeyRotationTest, LateRingReplyMakesNoDestroyedKeyCurrent) {
+  TestProcess& command = StartProcess();
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(RotateDatabaseKey(*command.engine, kTenant));
+  ASSERT_OK(writer.Increment());
+  runtime_.SleepFor(3s);
+  writer.store->SetFaultHook([is_first = true](const StoreRequest& request) mutable {
+    const bool is_held = request.key == GetKeyRingKey(kTenant) && std::exchange(is_first, false);
+    return is_held ? StoreFault{.hold = StoreFault::Hold::kBeforeReply} : StoreFault();
+  });
+  ASSERT_OK(writer.Increment());
+  ASSERT_OK(DestroyDatabaseKeys(*command.engine, kTenant));
+  ASSERT_OK(CreateDatabase(*command.engine, kTenant));
+  writer.connections.clear();
+  ASSERT_OK(writer.Increment());
+  const auto transaction = GetValueOrThrow(writer.BeginWrite());
+  writer.engine->GetContext().options.cache.key_rings->EraseRing(kTenant);
+  writer.store->ReleaseHeldRequests();
+  runtime_.SleepFor(1s);
+  ASSERT_OK(CommitIncrement(*transaction));
+  EXPECT_EQ(ReadCold(), 2);
+}
+
+TEST_F(KeyRotationTest, FencedWriterDoesNotAdoptTheKeyThatSurvivesADestruction) {
+  TestProcess& command = StartProcess();
+  ASSERT_OK(RotateDatabaseKey(*command.engine, kTenant));
+  const auto old_key_ids = ListUsedKeyIds(kTenant);
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Read());
+  ASSERT_OK(DestroyDatabaseKeys(*command.engine, kTenant));
+  const std::string object_key = GetBootHintKey(kTenant);
+  for (int write_count = 0; write_count < 3; ++write_count) {
+    runtime_.SleepFor(3s);
+    ASSERT_OK(writer.engine->GetScheduler().Execute(MakePutRequest(object_key, "old rows"), {}));
+    EXPECT_TRUE(old_key_ids.contains(ParseKeyId(store_.GetObject(object_key)->view())));
+  }
+}
+
+TEST_F(KeyRotationTest, StalledKeyStoreGetsOneRefreshForEachRing) {
+  ASSERT_OK(RotateDatabaseKey(*StartProcess().engine, kTenant));
+  TestProcess& node = StartNode("node");
+  ASSERT_OK(node.Increment());
+  runtime_.SleepFor(3s);
+  node.store->ResetCounters();
+  node.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key.starts_with("keys/") ? StoreFault{.hold = StoreFault::Hold::kBeforeReply}
+                                            : StoreFault();
+  });
+  for (int write_count = 0; write_count < 10; ++write_count) ASSERT_OK(node.Increment());
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetKeyRingKey(kTenant)), 1);
+}
+
 TEST_F(KeyRotationTest, EncryptedForkWaitsForMemory) {
   ASSERT_OK(tool_->Increment(2 * kMiB / kTestPageSize));
   options_.bulk_memory_bytes = 16 * kMiB;

@@ -329,6 +329,10 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   ASSIGN_OR_RETURN(const ManifestPointer previous, ReadAndFenceCopy(database_name));
   ASSIGN_OR_RETURN(const ManifestPointer current,
                    ReadManifest(stores_.source.scheduler, database_name, Priority::kLarge));
+  if (destination_keys_ != nullptr) {
+    RETURN_IF_ERROR(
+        CopyKeysOfManifest(*stores_.source.options.keys, *destination_keys_, database_name));
+  }
   const Manifest& copy = previous->manifest;
   if (copy.state() == Manifest::ABSENT && !previous->etag.empty() && !stores_.options.is_forced) {
     return MakeError(StatusCode::kCorrupt,

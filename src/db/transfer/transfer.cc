@@ -57,6 +57,7 @@ Result<ManifestPointer> ReplaceDatabase(
   bool follows_unfinished_attempt = false;
   RETURN_IF_ERROR(RunValidatedExclusiveWrite(
       database, true, check_manifest, [&](WriteAccess& granted) -> Status {
+        RETURN_IF_ERROR(CheckKeysAllowCreation(engine, granted.queue->GetBase()->manifest));
         const Manifest::State state = granted.queue->GetBase()->manifest.state();
         follows_unfinished_attempt |= state == Manifest::CREATING;
         // The takeover has created the key of any other name.

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "db/commit/key_creation.h"
 #include "db/engine/settings.h"
 #include "db/manifest/version_selector.h"
 #include "fetch/conditional_object.h"
@@ -240,6 +241,7 @@ nlohmann::ordered_json DescribeJob(const JobRecord& record, bool lists_failures)
 
 Result<JobRecord> JobStore::CreateJob(const JobSpec& spec) {
   RETURN_IF_ERROR(CheckJobCanRunOnNodes(engine_, spec));
+  RETURN_IF_ERROR(PrepareJobKey(engine_.GetContext()));
   const JobRecord record{.id = GenerateRunId(engine_),
                          .kind_name = std::string(GetJobKindName(spec.kind)),
                          .max_failure_count = spec.max_failure_count,

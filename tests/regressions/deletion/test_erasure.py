@@ -259,14 +259,20 @@ def test_interrupted_key_destruction_reports_remaining_keys(deployment: Deployme
     arguments = ["key", "destroy", "acme", "--force"]
     with deployment.rig.inject_fault("error", method="DELETE", status=403):
         assert "keys are not destroyed" in deployment.run_command(*arguments, exit_code=6).stderr
-    deployment.run_command("create", "acme")
-    assert "keys are not destroyed" in deployment.run_command(*arguments, exit_code=1).stderr
+    assert "is unfinished" in deployment.run_command("create", "acme", exit_code=1).stderr
+    deployment.run_command(*arguments)
 
 
 def test_failed_key_destruction_reports_its_purge(deployment: Deployment) -> None:
     deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
     deployment.create_database("acme", "CREATE TABLE notes(body)")
     arguments = ["key", "destroy", "acme", "--force"]
+    with deployment.rig.inject_fault("error", method="PUT", key="*/keys/*", status=403):
+        assert "keys are not destroyed" in deployment.run_command(*arguments, exit_code=1).stderr
+    deployment.run_command("inspect", "acme")
+    # This run marks the keys, so that the next one writes the ring only after its purge.
+    with deployment.rig.inject_fault("error", method="PUT", key="*-acme/manifest", status=403):
+        assert "keys are not destroyed" in deployment.run_command(*arguments, exit_code=1).stderr
     with deployment.rig.inject_fault("error", method="PUT", key="*/keys/*", status=403):
         assert "is purged" in deployment.run_command(*arguments, exit_code=6).stderr
     deployment.run_command("inspect", "acme", exit_code=3)

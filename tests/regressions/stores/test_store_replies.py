@@ -177,6 +177,7 @@ def test_caching_proxy_stale_read(deployment: Deployment) -> None:
     deployment.remove_access_key()
     deployment.create_database("acme", NOTES_SCHEMA)
     query = ["env", f"http_proxy={deployment.start_mock(run_proxy).url}",
+             "AWS_ENDPOINT_URL=http://store.test",
              str(deployment.executable), "sql", "acme", "SELECT body FROM notes"]
     deployment.run_process(query)
     deployment.run_sql("acme", "UPDATE notes SET body = 2")

@@ -1,0 +1,216 @@
+"""No recovery, paused run or rotation of a master key leaves data without its key."""
+
+import re
+import signal
+import threading
+from contextlib import closing
+from typing import Callable
+
+import pytest
+
+from support.deployment import Deployment
+from support.encryption import MASTER_KEY
+from support.http_mock import MockRequest, MockResponse, forward_request
+from support.key_servers import VaultServer
+from support.programs import Programs
+from support.rig import BACKUP_URL, STORE_URL
+
+KEY_STORE_URL = "s3://bucket/keystore"
+QUERY = "SELECT body FROM notes"
+
+
+@pytest.fixture(autouse=True)
+def set_master_key(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+
+
+def make_notes_script(body: str) -> str:
+    return f"CREATE TABLE notes AS SELECT '{body}' AS body"
+
+
+def query_backup(programs: Programs, database_name: str = "acme") -> str:
+    return programs.run_command("sql", database_name, QUERY, "--store", BACKUP_URL).stdout.strip()
+
+
+def overwrite_keys_from_backup(deployment: Deployment, key_store_url: str) -> None:
+    for path, body in deployment.rig.read_objects("/keys/", BACKUP_URL).items():
+        if not path.endswith("/keys/id"):
+            deployment.rig.send_request(
+                "PUT", key_store_url.removeprefix("s3://") + path[path.index("/keys/"):], body)
+    deployment.rig.delete_objects("key-store-id")
+
+
+@pytest.fixture(params=["current", "0.4.0"])
+def backup_programs(request: pytest.FixtureRequest, deployment: Deployment) -> Programs:
+    """Release 0.4.0 gives a backup another branch key than its source has."""
+    programs: Programs = (deployment if request.param == "current"
+                          else request.getfixturevalue("release_0_4_0"))
+    return programs
+
+
+def test_recovery_of_one_ring_keeps_later_databases(deployment: Deployment,
+                                                    backup_programs: Programs) -> None:
+    backup_programs.create_database("old", make_notes_script("old"))
+    backup_programs.run_command("backup", BACKUP_URL)
+    deployment.create_database("signup", make_notes_script("new"))
+    [ring_path] = [path for path in deployment.rig.list_objects("/keys/") if path.endswith("-old")]
+    deployment.rig.delete_objects(ring_path)
+    overwrite_keys_from_backup(deployment, STORE_URL)
+    assert [deployment.run_sql(name, QUERY) for name in ("old", "signup")] == ["old", "new"]
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment, "signup") == "new"
+
+
+def test_running_node_loses_no_database_after_key_store_recovery(
+        deployment: Deployment, backup_programs: Programs) -> None:
+    deployment.environment["COLDPAGE_KEY_STORE"] = KEY_STORE_URL
+    backup_programs.create_database("old", make_notes_script("old"))
+    node = deployment.start_node()
+    node.create_database("lost")
+    backup_programs.run_command("backup", BACKUP_URL)
+    deployment.rig.delete_objects("", KEY_STORE_URL)
+    overwrite_keys_from_backup(deployment, KEY_STORE_URL)
+    node.create_database("signup", make_notes_script("new"))
+    assert node.terminate() == 0
+    assert [deployment.run_sql(name, QUERY) for name in ("old", "signup")] == ["old", "new"]
+
+
+def test_lost_current_branch_object_is_restored(deployment: Deployment) -> None:
+    deployment.create_database("acme", make_notes_script("saved"))
+    deployment.rig.send_request("DELETE", min(deployment.rig.list_objects("/keys/branch/")))
+    assert deployment.run_sql("acme", QUERY) == "saved"
+
+
+def test_recovered_store_refuses_another_key_store(deployment: Deployment) -> None:
+    deployment.create_database("acme")
+    deployment.rig.delete_objects("key-store-id")
+    deployment.run_command("verify", "acme")
+    deployment.environment["COLDPAGE_KEY_STORE"] = KEY_STORE_URL
+    assert "COLDPAGE_KEY_STORE" in deployment.run_command("create", "other", exit_code=1).stderr
+
+
+def start_paused_backup(deployment: Deployment, method: str,
+                        path_pattern: str) -> Callable[[], None]:
+    """Pauses a run before its first matching request. The result resumes it, and waits for it."""
+    has_request, is_resumed = threading.Event(), threading.Event()
+
+    def delay_request(request: MockRequest) -> MockResponse:
+        if request.method == method and re.search(path_pattern, request.target):
+            has_request.set()
+            is_resumed.wait(60)
+        return forward_request(request, deployment.rig.url)
+
+    process = deployment.start_process(
+        ["env", f"AWS_ENDPOINT_URL={deployment.start_mock(delay_request).url}",
+         deployment.executable, "backup", BACKUP_URL])
+    assert has_request.wait(30)
+    process.send_signal(signal.SIGSTOP)
+
+    def resume_backup() -> None:
+        is_resumed.set()
+        process.send_signal(signal.SIGCONT)
+        process.communicate(timeout=60)
+
+    return resume_backup
+
+
+@pytest.mark.parametrize("path_pattern", [r"^/backup/prefix/keys/\w{4}-acme$",
+                                          r"^/backup/prefix/\w{4}-acme/manifest$"],
+                         ids=["before_merge", "after_merge"])
+def test_paused_backup_leaves_reused_name_readable(deployment: Deployment,
+                                                   path_pattern: str) -> None:
+    deployment.import_database("acme", make_notes_script("old"))
+    resume_backup = start_paused_backup(deployment, "GET", path_pattern)
+    deployment.run_command("key", "destroy", "acme", "--force")
+    deployment.create_database("acme", make_notes_script("new"))
+    deployment.run_command("backup", BACKUP_URL)
+    resume_backup()
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "new"
+
+
+def test_backup_repairs_ring_whose_current_key_is_destroyed(deployment: Deployment,
+                                                            release_0_4_0: Programs) -> None:
+    executable, deployment.executable = deployment.executable, release_0_4_0.executable
+    deployment.import_database("acme", make_notes_script("old"))
+    resume_backup = start_paused_backup(deployment, "GET", r"^/backup/prefix/keys/\w{4}-acme$")
+    deployment.run_command("key", "destroy", "acme", "--force")
+    deployment.create_database("acme", make_notes_script("new"))
+    deployment.run_command("backup", BACKUP_URL)
+    resume_backup()
+    deployment.executable = executable
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == query_backup(release_0_4_0) == "new"
+
+
+@pytest.mark.parametrize("first_programs_name", ["deployment", "release_0_4_0"])
+def test_trimmed_vault_key_version_loses_nothing(request: pytest.FixtureRequest,
+                                                 deployment: Deployment,
+                                                 first_programs_name: str) -> None:
+    first_programs: Programs = request.getfixturevalue(first_programs_name)
+    with closing(VaultServer(deployment.work_directory)) as vault:
+        deployment.environment |= {"COLDPAGE_MASTER_KEY": vault.master_key, **vault.variables}
+        first_programs.create_database("acme", make_notes_script("saved"))
+        first_programs.run_command("backup", BACKUP_URL)
+        vault.send_json("transit/keys/tenants/rotate", {})
+        deployment.run_command("backup", BACKUP_URL)
+        vault.send_json("transit/keys/tenants/config",
+                        {"min_decryption_version": 2, "min_encryption_version": 2})
+        vault.send_json("transit/keys/tenants/trim", {"min_available_version": 2})
+        for programs in (deployment, first_programs):
+            assert programs.run_sql("acme", QUERY) == query_backup(programs) == "saved"
+
+
+def test_vault_token_that_only_decrypts_fails_only_the_rotation(deployment: Deployment) -> None:
+    with closing(VaultServer(deployment.work_directory)) as vault:
+        deployment.environment |= {"COLDPAGE_MASTER_KEY": vault.master_key, **vault.variables}
+        deployment.create_database("acme", make_notes_script("saved"))
+        vault.send_json("sys/policies/acl/decrypt", {
+            "policy": 'path "transit/decrypt/tenants" { capabilities = ["update"] }'})
+        vault.send_json("auth/token/create", {"id": "decrypt-token", "policies": ["decrypt"]})
+        deployment.environment["VAULT_TOKEN"] = "decrypt-token"
+        deployment.run_command("backup", BACKUP_URL)
+        assert query_backup(deployment) == "saved"
+        assert "newest version" in deployment.run_command(
+            "key", "rotate", "--all", exit_code=1).stderr
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_destruction_reaches_removed_database(deployment: Deployment, has_backup: bool) -> None:
+    deployment.import_database("acme", make_notes_script("old"))
+    if has_backup:
+        deployment.run_command("backup", BACKUP_URL)
+    old_objects = deployment.rig.read_objects("-acme/")
+    deployment.rig.delete_objects("-acme/")
+    deployment.run_command("key", "destroy", "acme", "--force")
+    deployment.create_database("acme", make_notes_script("new"))
+    for path, body in old_objects.items():
+        deployment.rig.send_request("PUT", path, body)
+    assert "destroyed" in deployment.run_command("sql", "acme", QUERY, exit_code=1).stderr
+
+
+def test_name_is_refused_until_its_key_destruction_ends(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", "CREATE TABLE files AS SELECT randomblob(1e6)")
+    with deployment.rig.inject_fault("error", method="DELETE", status=403):
+        assert deployment.try_command("key", "destroy", "acme", "--force").returncode != 0
+    assert "key destroy acme" in deployment.run_command("create", "acme", exit_code=1).stderr
+    assert "key destroy acme" in deployment.run_command("import", path, "acme", exit_code=1).stderr
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("key", "destroy", "acme", "--force")
+    deployment.create_database("acme", make_notes_script("new"))
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "new"
+
+
+@pytest.mark.parametrize("damaged_offset", [0, 4, 8, None],
+                         ids=["magic", "version", "key_id", "empty"])
+def test_forced_import_replaces_manifest_with_damaged_header(deployment: Deployment,
+                                                             damaged_offset: int | None) -> None:
+    path = deployment.import_database("acme", make_notes_script("saved"))
+    [(manifest_path, body)] = deployment.rig.read_objects("-acme/manifest").items()
+    damaged_body = bytearray() if damaged_offset is None else bytearray(body)
+    if damaged_offset is not None:
+        damaged_body[damaged_offset] ^= 1
+    deployment.rig.send_request("PUT", manifest_path, bytes(damaged_body))
+    deployment.run_command("import", path, "acme", "--force")
+    assert deployment.run_sql("acme", QUERY) == "saved"
