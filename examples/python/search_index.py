@@ -45,17 +45,21 @@ def remove_tenant(name: str) -> None:
 def apply_line(name: str, line: Any) -> None:
     if line["operation"] in ("reset", "schema"):
         # The rows that remain follow, unless the table has kept them.
-        is_replaced = any(entry["name"] == "notes" for entry in line.get("before") or [])
+        is_replaced = any(entry["type"] == "table" and entry["name"].lower() == "notes"
+                          for entry in line.get("before") or [])
         keeps_rows = any(entry.get("keeps_rows") for entry in line.get("after") or [])
         if line["operation"] == "reset" or (is_replaced and not keeps_rows):
             remove_tenant(name)
         return
-    note = [name, json.dumps(line["key"]["id"])]
+    # SQLite's names ignore case, and an earlier version of the table can have other columns.
+    row = {column.lower(): value for column, value in (line["after"] or {}).items()}
+    key = {column.lower(): value for column, value in line["key"].items()}
+    note = [name, json.dumps(key.get("id", key))]
     index.execute("DELETE FROM notes WHERE tenant = ? AND note_id = ?", note)
     if line["after"] is not None:
         row_id = index.execute("INSERT INTO notes(tenant, note_id) VALUES (?, ?)", note).lastrowid
         index.execute("INSERT INTO search(rowid, body) VALUES (?, ?)",
-                      [row_id, str(line["after"]["body"] or "")])
+                      [row_id, str(row.get("body") or "")])
 
 
 def update_tenant(name: str) -> None:
@@ -97,7 +101,7 @@ def apply_next_page() -> bool:
     page = page or read_all_names()
     with index:
         for name in {change["database"] for change in page["changes"]}:
-            if is_rebuilt:  # A store that was recovered from a backup repeats versions.
+            if is_rebuilt:  # A store that was rolled back repeats versions.
                 remove_tenant(name)
             update_tenant(name)
         index.execute("REPLACE INTO cursor VALUES (1, ?)", [page["cursor"]])

@@ -4,7 +4,6 @@
 #include "fetch/retry_policy.h"
 #include "server/admin/fleet_feed_routes.h"
 #include "server/changes/row_feed.h"
-#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -14,7 +13,7 @@ constexpr Duration kFleetFeedPollInterval = std::chrono::seconds(1);
 struct ChangesArguments {
   std::string database_name;
   std::string since;
-  std::vector<std::string> table_names;
+  std::vector<std::string> table_lists;
   bool selects_all = false;
   std::string cursor;
   bool should_follow = false;
@@ -49,9 +48,9 @@ Status PrintRowChanges(Engine& engine, const ChangesArguments& arguments) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(arguments.database_name));
   ASSIGN_OR_RETURN(ManifestPointer stored, ReadCurrentManifest(*database));
   RowFeedOptions options{since_version.value_or(stored->manifest.state_version())};
-  for (const std::string& name : arguments.table_names) {
+  for (const std::string& list : arguments.table_lists) {
     if (!options.table_names) options.table_names.emplace();
-    options.table_names->insert(ConvertToLowerCase(name));
+    options.table_names->merge(ParseTableList(list));
   }
   RowFeed feed(database, std::move(options));
   for (;;) {
@@ -91,8 +90,7 @@ void AddChangesCommand(CommandLine& command_line) {
                   .add_option("--since", arguments->since,
                               "The last version that the reader has, 0 for all rows, or `now`")
                   ->needs(name));
-  command.add_option("--tables", arguments->table_names, "Only these tables, with commas between")
-      ->delimiter(',')
+  command.add_option("--tables", arguments->table_lists, "Only these tables, with commas between")
       ->allow_extra_args(false)
       ->check(RefuseEmptyValue)
       ->needs(name);

@@ -7,6 +7,7 @@
 
 #include "db/commit/time_barrier.h"
 #include "db/manifest/manifest_times.h"
+#include "db/manifest/retention.h"
 #include "fetch/conditional_object.h"
 #include "fetch/confirmed_read.h"
 #include "util/checksum.h"
@@ -30,8 +31,10 @@ constexpr std::string_view kCollectionClaimKey = "changes/claim";
 constexpr Duration kCollectionClaimLifetime = std::chrono::minutes(1);
 
 uint64_t GetFeedRetention(const EngineContext& engine) {
-  return ToWholeMilliseconds(
-      std::max(engine.options.retention.restore_window, RetentionOptions().restore_window));
+  Manifest manifest;
+  engine.store_format.ExtendRestoreWindow(manifest);
+  return std::max(GetRestoreWindow(manifest, engine.options.retention),
+                  ToWholeMilliseconds(RetentionOptions().restore_window));
 }
 
 uint64_t GetRecordLifetime(const EngineContext& engine) {
@@ -155,7 +158,11 @@ Status AppendRecords(EngineContext& engine, StoredFeedHead& stored,
     if (body.status().code() == StatusCode::kCorrupt) RecordFeedGap(engine, head, body.status());
   }
   std::ranges::stable_sort(changes, {}, &DatabaseChange::time);
-  if (!changes.empty()) head.tail.max_time = std::max(head.tail.max_time, changes.back().time);
+  if (!changes.empty()) {
+    // The retention of a recovered entry must not count from its database's last change.
+    head.tail.max_time = std::max(
+        {head.tail.max_time, changes.back().time, ReadClocks(engine.scheduler).GetEarliest()});
+  }
   MergeCommits(changes);
   head.tail.changes.insert(head.tail.changes.end(), changes.begin(), changes.end());
   head.collected_ids = std::move(listed_ids);
@@ -168,12 +175,20 @@ struct RecoveredName {
   std::optional<DatabaseChange> change;
   bool is_settled = false;
   bool is_deferred = false;
+  Status read_status;  // Of its manifest.
 };
+
+// Returns whether the cause can be this process's key or permissions, which another one has.
+bool IsRefusedName(const RecoveredName& name) {
+  const StatusCode code = name.read_status.code();
+  return code == StatusCode::kUnsupported || code == StatusCode::kPermissionDenied;
+}
 
 void RecoverName(EngineContext& engine, RecoveredName& name) {
   for (int attempt_count = 0; attempt_count < kMaxSettlementAttemptCount; ++attempt_count) {
     Result<ManifestPointer> stored =
         ReadManifest(engine.scheduler, name.database_name, Priority::kLarge);
+    name.read_status = stored.status();
     // Nothing can refuse the write that creates a manifest.
     if (!stored.ok() || (*stored)->manifest.state() == Manifest::ABSENT) return;
     const Manifest& manifest = (*stored)->manifest;
@@ -198,9 +213,10 @@ bool IsRecoveryDue(const EngineContext& engine, const ListedFeedRecord& record, 
                          record.save_time + GetRecordLifetime(engine) + kMaxClockDifference);
 }
 
-// Stores records that replace the open names of those with `keys`.
-Status RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
-                      const std::vector<std::string>& keys) {
+// Stores records that replace the open names of those with `keys`. Returns false if it has stored
+// none, because it was refused every manifest.
+Result<bool> RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
+                            const std::vector<std::string>& keys) {
   Mutex mutex;
   std::map<std::string, uint64_t> deadlines;
   Status damage;
@@ -231,15 +247,22 @@ Status RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
         if (!names[index].is_deferred) RecoverName(engine, names[index]);
         return Status();
       }));
+  if (damage.ok() && !names.empty() && std::ranges::all_of(names, IsRefusedName)) {
+    // A process with a key continues, so that one database without its key stops no feed.
+    const Status& refusal = names.front().read_status;
+    if (engine.options.keys || refusal.code() != StatusCode::kUnsupported) return false;
+    return refusal.AddContext("the change feed needs the manifests that a crashed process had open");
+  }
   const ClockReadings clocks = ReadClocks(engine.scheduler);
   const uint64_t retry_time = clocks.store_time + GetRecordLifetime(engine) / 2;
   std::map<std::pair<uint64_t, uint64_t>, FeedRecord> records;  // By deadline and recovery time.
   for (RecoveredName& name : names) {
     if (name.change) records[{}].changes.push_back(*std::move(name.change));
-    if (name.is_deferred ||
+    if (name.is_deferred || !name.read_status.ok() ||
         (!name.is_settled && clocks.GetEarliest() < name.deadline + GetFeedRetention(engine))) {
-      records[{name.deadline, name.is_deferred ? clocks.store_time : retry_time}]
-          .open_names.push_back(std::move(name.database_name));
+      const bool is_due = name.is_deferred || IsRefusedName(name);
+      records[{name.deadline, is_due ? clocks.store_time : retry_time}].open_names.push_back(
+          std::move(name.database_name));
     }
   }
   for (auto& [times, record] : records) {
@@ -249,10 +272,10 @@ Status RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
     RETURN_IF_ERROR(
         engine.scheduler.Execute(MakeFeedRecordRequest(key, record), MakeFeedFetchOptions()));
   }
-  return {};
+  return true;
 }
 
-// Returns whether any record was due. With `should_recover`, it has then stored records that are
+// Returns whether any record was due, except those that only another process can recover. With `should_recover`, it has then stored records that are
 // not collected yet.
 Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored,
                                   bool should_recover, bool is_deferrable) {
@@ -273,13 +296,14 @@ Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored,
   RETURN_IF_ERROR(DeleteFeedObjects(engine, unneeded_keys, is_deferrable));
   RETURN_IF_ERROR(DeleteFeedObjects(engine, final_keys, is_deferrable));
   if (due_keys.empty() || !should_recover) return !due_keys.empty();
-  RETURN_IF_ERROR(RecoverRecords(engine, stored, due_keys));
-  RETURN_IF_ERROR(DeleteFeedObjects(engine, due_keys));
-  return true;
+  ASSIGN_OR_RETURN(const bool are_replaced, RecoverRecords(engine, stored, due_keys));
+  if (are_replaced) RETURN_IF_ERROR(DeleteFeedObjects(engine, due_keys));
+  return are_replaced;
 }
 
 // Raises `first_position`. Later calls continue after a batch, or after a conflict.
 Status ExpireFeedEntries(EngineContext& engine) {
+  RETURN_IF_ERROR(engine.store_format.RefreshRestoreWindow());
   ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
   FeedHead& head = stored.head;
   const uint64_t now = ReadClocks(engine.scheduler).GetEarliest();

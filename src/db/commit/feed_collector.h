@@ -8,7 +8,8 @@
 //     complete record of its writer or have been recovered.
 //  2. A name is recovered by reporting the version of a manifest that is settled up to the record's
 //     deadline, so that no write under that record can follow. A name without such a manifest moves
-//     to a new record.
+//     to a new record. It is dropped only if its manifest was read or is absent, and a collector
+//     that is refused the manifest does not postpone it.
 //  3. A segment has only entries of a stored head, so every writer of it stores the same ones.
 //  4. Entries are lost only by raising `first_position` or changing `feed_id`, which readers
 //  detect.

@@ -160,6 +160,21 @@ TEST_F(FleetFeedTest, UnreportedCommitIsRecoveredWithinAMinute) {
   EXPECT_EQ(ListChangedNames(start_time), std::set{kTenant});
 }
 
+TEST_F(FleetFeedTest, ReaderThatIsRefusedAManifestDelaysAndDropsNoEntry) {
+  TestProcess& refused_reader = StartProcess();
+  refused_reader.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key.ends_with("/manifest") ? StoreFault::Fail(StatusCode::kPermissionDenied)
+                                              : StoreFault();
+  });
+  FeedRecord record{.deadline = ToWholeMilliseconds(runtime_.GetWallTime().time_since_epoch())};
+  record.open_names.push_back(kTenant);
+  ASSERT_OK(store_.ApplyRequest(
+      MakeFeedRecordRequest({.writer_id = 1, .recovery_time = record.deadline}, record)));
+  runtime_.SleepFor(1s);
+  EXPECT_FALSE(GetValueOrThrow(ReadFleetChanges(*refused_reader.engine, cursor_)).has_more);
+  EXPECT_THAT(ReadEntries(), ElementsAre(DescribeState("unknown")));
+}
+
 TEST_F(FleetFeedTest, WriteThatArrivesAfterTheRecoveryIsRefusedOrReported) {
   TestProcess& writer = StartProcess();
   ASSERT_OK(writer.Increment());

@@ -69,12 +69,12 @@ Status WriteNodeRecord(FetchScheduler& scheduler, const std::string& node_id,
       .status();
 }
 
-Result<NodeList> ListNodes(FetchScheduler& scheduler) {
+Result<NodeList> ListNodes(FetchScheduler& scheduler, bool reads_expired_leases) {
   ASSIGN_OR_RETURN(const std::vector<ListedObject> leases, ListLeases(scheduler, Priority::kLarge));
   NodeList list;
   for (const ListedObject& lease : leases) {
     std::string node_id = lease.key.substr(kLeasePrefix.size());
-    if (lease.last_modified + kExpiredLeaseAge < scheduler.GetClock().GetTime()) {
+    if (!reads_expired_leases && lease.last_modified + kExpiredLeaseAge < scheduler.GetClock().GetTime()) {
       list.expired_ids.push_back(std::move(node_id));
     } else {
       list.nodes.push_back({.node_id = std::move(node_id)});

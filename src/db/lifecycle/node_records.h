@@ -44,7 +44,7 @@ struct NodeList {
 // These block.
 Status WriteNodeRecord(FetchScheduler& scheduler, const std::string& node_id,
                        const NodeRecord& record);
-Result<NodeList> ListNodes(FetchScheduler& scheduler);
+Result<NodeList> ListNodes(FetchScheduler& scheduler, bool reads_expired_leases = false);
 // Ends the lease of a node that does not run, and records that its disk holds nothing. Returns
 // kAlreadyExists if it runs. Idempotent.
 Status RetireNode(Engine& engine, const std::string& node_id);

@@ -1,10 +1,13 @@
 #include "db/lifecycle/upgrade.h"
 
+#include <fmt/ranges.h>
+
 #include "db/commit/feed_collector.h"
 #include "db/commit/manifest_writer.h"
 #include "db/commit/time_barrier.h"
 #include "db/lease/old_holders.h"
 #include "db/lifecycle/catalog.h"
+#include "db/lifecycle/node_records.h"
 #include "db/manifest/catalog_markers.h"
 #include "fetch/retry_policy.h"
 
@@ -29,10 +32,30 @@ Status SendMarkerRequest(FetchScheduler& scheduler, StoreMethod method) {
       .status();
 }
 
+bool IsOldHolder(const LeaseRecord& lease) { return lease.build.max_format < kNewestStoreFormat; }
+
+// A node whose lease was revoked can be paused or disconnected. It then takes a new lease without
+// reading the format. A node that exits clears the URL of its lease.
+Status CheckOldNodesHaveExited(FetchScheduler& scheduler) {
+  ASSIGN_OR_RETURN(const NodeList list, ListNodes(scheduler, /*reads_expired_leases=*/true));
+  std::vector<std::string> names;
+  for (const NodeStatus& node : list.nodes) {
+    const std::optional<LeaseRecord>& lease = node.lease.record;
+    if (lease && IsOldHolder(*lease) && !lease->url.empty() &&
+        node.FindCachedDatabaseIds() == nullptr) {
+      names.push_back(fmt::format("{} ({})", node.node_id, lease->build.version));
+    }
+  }
+  if (names.empty()) return {};
+  return MakeError(StatusCode::kBusy,
+                   "these nodes cannot read store format {}, and can return, since they have not "
+                   "exited normally: {}. Restart each with this release, or make sure that its "
+                   "process has ended and run `coldpage nodes retire ID`. Then finalize again",
+                   kNewestStoreFormat, fmt::join(names, ", "));
+}
+
 Status StoreNewestFormat(EngineContext& context) {
-  const Status holders = EndOldHolders(
-      context.scheduler, context.revoker, SIZE_MAX,
-      [](const LeaseRecord& lease) { return lease.build.max_format < kNewestStoreFormat; });
+  const Status holders = EndOldHolders(context.scheduler, context.revoker, SIZE_MAX, IsOldHolder);
   if (holders.code() == StatusCode::kBusy) {
     return MakeError(StatusCode::kBusy,
                      "these running processes cannot read store format {}: {}. Upgrade or stop "
@@ -40,6 +63,7 @@ Status StoreNewestFormat(EngineContext& context) {
                      kNewestStoreFormat, holders.message());
   }
   RETURN_IF_ERROR(holders);
+  RETURN_IF_ERROR(CheckOldNodesHaveExited(context.scheduler));
   RETURN_IF_ERROR(SendMarkerRequest(context.scheduler, StoreMethod::kPut));
   Status status = context.store_format.RaiseFormat(kNewestStoreFormat);
   if (!IsTransientError(status.code())) return status;

@@ -3,6 +3,7 @@
 #include "db/engine/settings.h"
 #include "db/lifecycle/deletion.h"
 #include "db/lifecycle/fleet_feed.h"
+#include "db/lifecycle/node_records.h"
 #include "tests/support/engine_fixture.h"
 #include "util/checksummed_payload.h"
 
@@ -249,6 +250,12 @@ TEST_F(UpgradeTest, FinalizationIsRefusedUntilTheOldNodeStops) {
   EXPECT_EQ(ReadStoredFormat(), 3);
   EXPECT_EQ(GetManifestVersion(), 3);
 
+  // It may only be paused, for any time.
+  for (const Duration pause_time : {0h, 48h}) {
+    runtime_.SleepFor(pause_time);
+    EXPECT_THAT(FinalizeUpgrade(*tool_->engine).message(), testing::HasSubstr("nodes retire"));
+  }
+  ASSERT_OK(RetireNode(*tool_->engine, "old"));
   EXPECT_OK(FinalizeUpgrade(*tool_->engine));
   EXPECT_EQ(ReadStoredFormat(), 4);
 }

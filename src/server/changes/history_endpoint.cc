@@ -1,13 +1,9 @@
 #include "server/changes/history_endpoint.h"
 
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
-
 #include "server/api/api_error.h"
 #include "server/audit/audit_log.h"
 #include "server/changes/row_feed.h"
 #include "server/changes/turso_replication.h"
-#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -29,9 +25,7 @@ Result<std::optional<TableNames>> SelectTables(const HttpExchange& exchange, con
     for (const auto& [name, allows_writes] : *allowed_tables) table_names.insert(name);
   }
   for (const std::string& list : lists) {
-    std::vector<std::string> parts;
-    for (const std::string& part : boost::split(parts, list, boost::is_any_of(","))) {
-      const std::string name = ConvertToLowerCase(part);
+    for (const std::string& name : ParseTableList(list)) {
       if (allowed_tables != nullptr && !allowed_tables->contains(name)) {
         return MakeError(StatusCode::kPermissionDenied, "the token does not allow table {:?}",
                          name);

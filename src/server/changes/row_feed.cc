@@ -1,5 +1,9 @@
 #include "server/changes/row_feed.h"
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
 #include "db/commit/replay_memory.h"
 #include "util/log.h"
 #include "util/text.h"
@@ -67,6 +71,17 @@ Result<std::optional<uint64_t>> ParseSinceVersion(std::string_view text,
                    "{} is {:?}; give the last version that the reader has, 0 for all rows and the "
                    "retained history, or now for later changes only",
                    parameter_name, text);
+}
+
+TableNames ParseTableList(std::string_view list) {
+  TableNames names;
+  std::vector<std::string> parts;
+  for (std::string& name : boost::split(parts, list, boost::is_any_of(","))) {
+    boost::trim(name);
+    const bool is_quoted = name.size() >= 2 && name.starts_with('"') && name.ends_with('"');
+    names.insert(ConvertToLowerCase(is_quoted ? name.substr(1, name.size() - 2) : name));
+  }
+  return names;
 }
 
 RowFeed::RowFeed(std::shared_ptr<DatabaseHandle> database, RowFeedOptions options)

@@ -20,6 +20,10 @@ struct RowFeedOptions {
 Result<std::optional<uint64_t>> ParseSinceVersion(std::string_view text,
                                                   std::string_view parameter_name);
 
+// Returns the names in `list`, which has commas between them, in lower case. White space around a
+// name is ignored, unless the name is in double quotes.
+TableNames ParseTableList(std::string_view list);
+
 // Every function blocks. Not thread-safe.
 class RowFeed {
  public:
