@@ -283,6 +283,7 @@ TEST_F(UpgradeTest, NodeStartsBesideAnOldNodeOnlyIfTheManifestsFenceIt) {
     return engine->Shutdown();
   };
   EXPECT_STATUS(RunBesideOldNode(start_node), kUnavailable);
+  ASSERT_OK(RetireNode(*tool_->engine, "old"));
   ASSERT_OK(FinalizeUpgrade(*tool_->engine));
   EXPECT_OK(RunBesideOldNode(start_node));
 }
