@@ -251,7 +251,8 @@ Result<bool> RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
     // A process with a key continues, so that one database without its key stops no feed.
     const Status& refusal = names.front().read_status;
     if (engine.options.keys || refusal.code() != StatusCode::kUnsupported) return false;
-    return refusal.AddContext("the change feed needs the manifests that a crashed process had open");
+    return refusal.AddContext(
+        "the change feed needs the manifests that a crashed process had open");
   }
   const ClockReadings clocks = ReadClocks(engine.scheduler);
   const uint64_t retry_time = clocks.store_time + GetRecordLifetime(engine) / 2;
@@ -275,8 +276,8 @@ Result<bool> RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
   return true;
 }
 
-// Returns whether any record was due, except those that only another process can recover. With `should_recover`, it has then stored records that are
-// not collected yet.
+// Returns whether any record was due, except those that only another process can recover. With
+// `should_recover`, it has then stored records that are not collected yet.
 Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored,
                                   bool should_recover, bool is_deferrable) {
   ASSIGN_OR_RETURN(const auto records, ListFeedRecords(engine.scheduler));

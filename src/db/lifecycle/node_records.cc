@@ -74,7 +74,8 @@ Result<NodeList> ListNodes(FetchScheduler& scheduler, bool reads_expired_leases)
   NodeList list;
   for (const ListedObject& lease : leases) {
     std::string node_id = lease.key.substr(kLeasePrefix.size());
-    if (!reads_expired_leases && lease.last_modified + kExpiredLeaseAge < scheduler.GetClock().GetTime()) {
+    if (!reads_expired_leases &&
+        lease.last_modified + kExpiredLeaseAge < scheduler.GetClock().GetTime()) {
       list.expired_ids.push_back(std::move(node_id));
     } else {
       list.nodes.push_back({.node_id = std::move(node_id)});
