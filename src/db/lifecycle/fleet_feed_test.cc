@@ -340,6 +340,19 @@ TEST_F(FleetFeedTest, OldEntriesAreDeletedAndTheirCursorsExpire) {
   EXPECT_EQ(ListChangedNames(new_time)->size(), 2 * FeedHead::kSegmentEntryCount + 1);
 }
 
+TEST_F(FleetFeedTest, EntriesStayForTheRestoreWindowOfTheStore) {
+  const std::string old_cursor = cursor_;
+  options_.retention.restore_window = 30 * 24h;
+  ASSERT_OK(StartNode("a").Increment());
+  StoreChanges("old", 2 * FeedHead::kSegmentEntryCount);
+  ReadEntries();
+  StoreChanges("last", 1);
+  ReadEntries();
+  runtime_.AdvanceWallTime(8 * 24h);
+  ASSERT_OK(MaintainChangeFeed(tool_->engine->GetContext()));
+  EXPECT_EQ(GetReadCode(old_cursor), StatusCode::kOk);
+}
+
 TEST_F(FleetFeedTest, LostEntriesAreNoSilentGap) {
   const std::string head_key(kFeedHeadKey);
   const std::string old_head(store_.GetObject(head_key)->view());
