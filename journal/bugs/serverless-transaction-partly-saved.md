@@ -53,7 +53,7 @@ connection's later writes were saved in that other database. A malformed URL bro
 **Cost.** If the `ROLLBACK` of a shared connection is lost too, or is not sent after a lost `COMMIT`, its statements fail until the next `ROLLBACK` or `BEGIN`.
 A proxy cannot map `/db/A` to `/db/B` for a client that states the first URL.
 
-**Open.** Without the header, the loss remains. These sources of the URL were rejected by argument:
+In 0.4.0, the loss remained without the header. These sources of the URL had been rejected by argument:
 
 | Source | Why it is a guess |
 |---|---|
@@ -64,12 +64,30 @@ A proxy cannot map `/db/A` to `/db/B` for a client that states the first URL.
 Each would also need a second rule for a rolling upgrade, since a node of 0.3.0 answers the transaction's URL with 404. An option of the node would state the same as the
 header, but for only one URL and path layout.
 
-**Tests.** `test_killed_entry_node_behind_haproxy_saves_nothing` and `test_missing_reply_with_stated_url_saves_nothing`. `test_serverless_request_is_lost_in_proxy` is an expected failure.
+**Tests.** `test_killed_entry_node_behind_haproxy_saves_nothing` and `test_missing_reply_with_stated_url_saves_nothing`.
+
+**Third fix.** The default must be safe, so a transaction without a URL is now refused. Refusing every transaction without the header was rejected: the
+compatibility layer cannot set one, and it would fail local development and every ordinary TLS gateway. Against a refusal, a wrong guess costs no
+availability. So `FindDatabaseUrl` uses `Host` wherever the token cannot cross a network without TLS, and no `X-Forwarded` field contradicts it. The refusal has the
+aborted baton, since the transaction's statements can already be queued.
+
+| Safe program that now fails | Way forward |
+|---|---|
+| It awaits each statement, and uses plain HTTP to another machine, or a TLS proxy that sets no `X-Forwarded-Proto`. It gets `UNSUPPORTED`. | Set the header in `requestHeaders` or the proxy. |
+| The same with the compatibility layer, which has no queue. Its `BEGIN IMMEDIATE` has the driver's bytes. | Set the header in the proxy, or use `@libsql/client`. |
+| Another client sends `BEGIN` with the driver's bytes on such a path. | Send `BEGIN` in an `execute` request. |
+| A proxy changes the host, port or path without an `X-Forwarded` field for it. The transaction continues at a wrong URL and fails there, as do a shared connection's later calls. | Set the header. |
+
+While nodes of 0.4.0 remain, one of them can end a transaction without moving the driver back from the transaction's URL. If that connection then has no
+baton, it gets `STREAM_EXPIRED` until `ROLLBACK`.
+
+**Tests.** `test_serverless_request_is_lost_in_proxy`, `test_transaction_needs_confidential_url`, `test_transaction_without_url_saves_nothing`.
 
 ## A statement that is queued after the ROLLBACK
 
 With `Promise.all` over functions that each await several statements, one can queue a statement after the driver's `ROLLBACK`. In a trial, it committed after an ordinary SQL error.
 A connection that writes after its `ROLLBACK` on purpose sends the same requests, so no node can refuse it.
+`test_serverless_statement_is_queued_after_rollback` is an expected failure.
 
 ## The aborted baton and the other clients
 

@@ -9,6 +9,9 @@ namespace coldpage {
 
 inline constexpr std::string_view kClientVersionField = "X-Libsql-Client-Version";
 inline constexpr std::string_view kNativeClientPrefix = "libsql-remote-";
+inline constexpr std::string_view kGoClientPrefix = "libsql-remote-go-";
+// A node gives this version to the requests of the Go driver's WebSocket.
+inline constexpr std::string_view kGoWebSocketVersion = "go-websocket";
 
 struct ClientProfile {
   enum class Library {
@@ -21,6 +24,7 @@ struct ClientProfile {
 
   bool IsNative() const { return library == Library::kNative; }
   bool IsServerless() const { return library == Library::kServerless; }
+  bool IsGoWebSocket() const { return is_go_driver && !IsNative(); }
   // The native client does not ask for the autocommit state after a cursor. The executing node
   // must know that, so only this case is forwarded with kClientVersionField.
   bool IsNativeCursor() const { return IsNative() && protocol == Protocol::kCursor; }
@@ -40,6 +44,9 @@ struct ClientProfile {
   // Its batch commits whether or not the steps have succeeded, and it then discards its own copy of
   // the rows that failed. So a failed step must fail the transaction.
   bool CommitsAfterError() const { return library == Library::kTursoSync; }
+  // Its compatibility layer does not end the transaction that a failed script has left open, and
+  // sends later calls on the same stream.
+  bool IgnoresTransactionOfScript() const { return IsServerless(); }
   // Returns whether an HTTP error leaves the client with its baton. See expired_baton.h.
   bool KeepsBatonAfterHttpError(bool is_in_transaction) const {
     return IsNative() || (IsServerless() && is_in_transaction);
@@ -49,6 +56,7 @@ struct ClientProfile {
 
   Library library = Library::kOther;
   Protocol protocol = Protocol::kVersion3Pipeline;
+  bool is_go_driver = false;  // See go_driver.h. Only the entry node knows it.
 };
 
 }  // namespace coldpage

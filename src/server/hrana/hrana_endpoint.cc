@@ -10,9 +10,12 @@
 #include "server/admission/limits.h"
 #include "server/api/pipeline_parser.h"
 #include "server/hrana/expired_baton.h"
+#include "server/hrana/go_driver.h"
 #include "server/hrana/implicit_close.h"
 #include "server/hrana/request_span.h"
+#include "server/hrana/serverless_refusals.h"
 #include "server/hrana/sql_dump.h"
+#include "server/http/database_url.h"
 #include "server/http/serverless_client.h"
 #include "server/query/pipeline_encoder.h"
 #include "server/query/request_identity.h"
@@ -240,17 +243,16 @@ class RoutedQuery {
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     query_.pipeline.client = DescribeClient(query_.pipeline);
     if (query_.pipeline.client.IsServerless()) {
-      RETURN_IF_ERROR(CheckDatabaseUrl(exchange_, query_.database_name));
+      RETURN_IF_ERROR(CheckDatabaseUrl(exchange_.GetHead(), query_.database_name));
+      database_url_ = FindDatabaseUrl(exchange_.GetHead(), query_.database_name,
+                                      node_.membership.GetLocalMember().url.starts_with("https:"));
     } else {
       exchange_.KeepHttpErrors();
     }
     ReplaceDroppedBaton(exchange_, query_.pipeline);
     // A refusal repeats the baton, which the load balancer would then accept again.
-    if (auto refusal = RefuseImplicitClose(query_.pipeline, query_.database_name,
-                                           node_.runner.EnforcesForeignKeys());
-        refusal && !HasStaleBaton()) {
-      return *std::move(refusal);
-    }
+    if (auto refusal = RefuseUnsafeCall(); refusal && !HasStaleBaton()) return *std::move(refusal);
+    RETURN_IF_ERROR(CheckGoWriteIsNotRepeated(query_.pipeline));
     if (auto reply = AcceptRollbackWithoutStream(query_.pipeline)) {
       return *std::move(reply);
     }
@@ -262,6 +264,27 @@ class RoutedQuery {
     return Dispatch();
   }
 
+  std::optional<HttpResponse> RefuseUnsafeCall() {
+    const Pipeline& pipeline = query_.pipeline;
+    if (!pipeline.client.IsServerless()) {
+      return RefuseImplicitClose(pipeline, query_.database_name,
+                                 node_.runner.EnforcesForeignKeys());
+    }
+    if (is_forwarded_) return std::nullopt;
+    if (auto refusal = RefusePositionalNamedArguments(pipeline)) return refusal;
+    if (!database_url_.empty()) return std::nullopt;
+    std::optional<HttpResponse> refusal =
+        RefuseTransactionWithoutUrl(pipeline, query_.database_name);
+    if (refusal) CloseStream(FindHeldBaton(exchange_.GetBody()));
+    return refusal;
+  }
+
+  void CloseStream(const std::string& baton) {
+    if (FindBatonNode(baton, query_.database_name)) {
+      node_.stream_closer.CloseStream(baton, query_.start_time);
+    }
+  }
+
   // After a suspension, a second call takes the same path to the router.
   Result<HttpResponse> Dispatch() {
     Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
@@ -269,12 +292,15 @@ class RoutedQuery {
     if (!is_forwarded_) {
       if (auto reply = ResetExpiredBaton(query_.pipeline, node_.membership.GetLocalMember().node_id,
                                          query_.database_name, response)) {
-        if (FindBatonNode(*query_.pipeline.baton, query_.database_name)) {
-          node_.stream_closer.CloseStream(*query_.pipeline.baton, query_.start_time);
-        }
+        CloseStream(*query_.pipeline.baton);
         response = *std::move(reply);
       }
-      if (response.ok() && query_.pipeline.client.IsServerless()) SetBaseUrl(exchange_, *response);
+      if (response.ok()) SetBaseUrl(exchange_, database_url_, *response);
+    }
+    if (auto error =
+            response.ok() ? ConvertErrorForGoDriver(query_.pipeline, *response) : std::nullopt) {
+      CloseStream(FindHeldBaton(response->body));
+      response = *std::move(error);
     }
     if (response.ok() && !entry_process_name_.empty()) {
       node_.runner.GetStreams().SetEntryProcess(FindTransactionBaton(*response),
@@ -288,7 +314,9 @@ class RoutedQuery {
   }
 
   ClientProfile DescribeClient(const Pipeline& pipeline) const {
-    ClientProfile client;
+    const std::string_view version = exchange_.GetHead().FindField(kClientVersionField);
+    ClientProfile client{.is_go_driver = version.starts_with(kGoClientPrefix) ||
+                                         version == kGoWebSocketVersion};
     if (IsNativeLibsqlClient(exchange_.GetHead())) {
       client.library = ClientProfile::Library::kNative;
     } else if (entry_process_name_.empty() && IsServerlessRequest(exchange_, pipeline)) {
@@ -508,6 +536,7 @@ class RoutedQuery {
   RoutedRequest request_;
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
   std::string entry_process_name_;           // See kEntryProcessField.
+  std::string database_url_;                 // Only for the serverless client.
   bool has_moved_stream_ = false;
   bool was_dispatched_ = false;  // To the router or the query runner.
   bool was_last_copy_sent_ = false;

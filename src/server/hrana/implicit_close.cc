@@ -1,55 +1,12 @@
 #include "server/hrana/implicit_close.h"
 
-#include <algorithm>
-
-#include "server/query/pipeline_encoder.h"
+#include "server/api/transaction_scope.h"
+#include "server/hrana/pipeline_refusal.h"
 #include "server/sessions/baton.h"
 #include "sql/tokenizer.h"
-#include "util/text.h"
 
 namespace coldpage {
 namespace {
-
-// Unlike MayLeaveTransactionOpen, this assumes that RELEASE ends a transaction that SAVEPOINT
-// began.
-bool LeavesTransactionOpen(const Pipeline& pipeline, bool has_begun) {
-  std::vector<std::string> savepoint_names;
-  for (const BoundStatement& source : pipeline.statements) {
-    for (std::string_view sql = source.sql;;) {
-      const auto [text, kind] = ConsumeStatement(sql);
-      if (kind == StatementKind::kNone) break;
-      has_begun |= kind == StatementKind::kBegin || kind == StatementKind::kBeginWithLock;
-      if (kind == StatementKind::kEndTransaction) {
-        has_begun = false;
-        savepoint_names.clear();
-      }
-      SqlTokenizer tokenizer(text);
-      const SqlToken keyword = tokenizer.ReadToken();
-      if (!keyword.MatchesAny({"SAVEPOINT", "RELEASE"})) continue;
-      if (keyword.Matches("RELEASE")) tokenizer.SkipToken("SAVEPOINT");
-      const std::string name = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
-      if (keyword.Matches("SAVEPOINT")) {
-        savepoint_names.push_back(name);
-        continue;
-      }
-      for (bool is_released = false; !is_released && !savepoint_names.empty();
-           savepoint_names.pop_back()) {
-        is_released = savepoint_names.back() == name;
-      }
-    }
-  }
-  return has_begun || !savepoint_names.empty();
-}
-
-// Other writes, such as REINDEX without an index, can be read-only for sqlite3_stmt_readonly.
-bool HasDmlStatement(const Pipeline& pipeline) {
-  return std::ranges::any_of(pipeline.statements, [](const BoundStatement& statement) {
-    std::string_view sql = statement.sql;
-    const SqlToken keyword = SqlTokenizer(sql).ReadToken();
-    return keyword.MatchesAny({"DELETE", "INSERT", "REPLACE", "UPDATE", "WITH"}) &&
-           ConsumeStatement(sql).kind == StatementKind::kWrite;
-  });
-}
 
 // Returns whether no write, BEGIN or ON follows a PRAGMA foreign_keys=OFF of `pipeline`.
 bool HasUnusedForeignKeysOff(const Pipeline& pipeline) {
@@ -81,12 +38,53 @@ std::optional<HttpResponse> RefuseBeginInCursor(const Pipeline& pipeline,
       !LeavesTransactionOpen(pipeline, /*has_begun=*/false)) {
     return std::nullopt;
   }
-  PipelineOutcome outcome{.statements = std::vector<StatementOutcome>(1)};
-  outcome.statements.front().error = ToApiError(
-      Status(StatusCode::kUnsupported,
-             "the statement did not run, because the client would not detect its transaction; "
-             "send BEGIN through exec(), run() or execute(), and before SAVEPOINT"));
-  return EncodePipelineResponse(pipeline, outcome, baton);
+  return EncodePipelineRefusal(
+      pipeline,
+      ToApiError(
+          Status(StatusCode::kUnsupported,
+                 "the statement did not run, because the client would not detect its transaction; "
+                 "send BEGIN through exec(), run() or execute(), and before SAVEPOINT")),
+      baton);
+}
+
+// Returns whether a query or DML calls a function of the change counters before any write has run.
+bool ReadsInitialCounters(const Pipeline& pipeline) {
+  for (const BoundStatement& source : pipeline.statements) {
+    std::string_view sql = source.sql;
+    const auto [text, kind] = ConsumeStatement(sql);
+    SqlTokenizer tokenizer(text);
+    if (tokenizer.PeekToken().MatchesAny(
+            {"SELECT", "VALUES", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE"})) {
+      for (SqlToken token; (token = tokenizer.ReadToken()) && !token.Matches("RETURNING");) {
+        if (token.MatchesAny({"last_insert_rowid", "changes", "total_changes"}) &&
+            tokenizer.SkipToken("(") && tokenizer.SkipToken(")")) {
+          return true;
+        }
+      }
+    }
+    if (kind == StatementKind::kWrite) break;
+  }
+  return false;
+}
+
+// Go's database/sql promises no connection to two calls, so its programs cannot rely on the values.
+std::optional<HttpResponse> RefuseLostCounters(const Pipeline& pipeline,
+                                               std::string_view database_name) {
+  const std::string baton = pipeline.baton.value_or("");
+  const std::optional<PortableStreamState> state =
+      pipeline.baton ? DecodeStatelessBaton(baton, database_name) : PortableStreamState();
+  if (pipeline.client.is_go_driver || !state || state->counts.total_change_count != 0 ||
+      pipeline.statements.empty() || pipeline.requests.front().type == RequestType::kDescribe ||
+      !ReadsInitialCounters(pipeline)) {
+    return std::nullopt;
+  }
+  return EncodePipelineRefusal(
+      pipeline,
+      {"UNSUPPORTED",
+       "the statement did not run, because last_insert_rowid(), changes() and total_changes() are "
+       "0 after the client has closed its stream; use the result of the write, or put both "
+       "statements in one transaction"},
+      baton);
 }
 
 }  // namespace
@@ -95,6 +93,7 @@ std::optional<HttpResponse> RefuseImplicitClose(const Pipeline& pipeline,
                                                 std::string_view database_name,
                                                 bool enforces_foreign_keys) {
   if (!pipeline.client.AppendsCloseRequests()) return std::nullopt;
+  if (auto refusal = RefuseLostCounters(pipeline, database_name)) return refusal;
   if (pipeline.is_cursor) return RefuseBeginInCursor(pipeline, database_name);
   const size_t request_count = pipeline.requests.size();
   if (request_count != 3 || pipeline.requests[1].type != RequestType::kGetAutocommit ||
@@ -118,15 +117,13 @@ std::optional<HttpResponse> RefuseImplicitClose(const Pipeline& pipeline,
   } else {
     return std::nullopt;
   }
-  const StreamRequest refused{
-      .error = ToApiError(MakeError(
+  return EncodePipelineRefusal(
+      pipeline,
+      ToApiError(MakeError(
           StatusCode::kUnsupported,
           "the statement did not run, because the client would close the stream and so {}",
-          consequence))};
-  return EncodePipelineResponse({.requests = std::vector(request_count, refused)},
-                                {.autocommit_states = std::vector<bool>(request_count),
-                                 .executed_request_count = request_count},
-                                baton);
+          consequence)),
+      baton);
 }
 
 }  // namespace coldpage

@@ -15,6 +15,7 @@
 #include "server/admission/limits.h"
 #include "server/api/websocket_message.h"
 #include "server/audit/audit_log.h"
+#include "server/hrana/go_driver.h"
 #include "server/hrana/hrana_endpoint.h"
 #include "server/hrana/single_request.h"
 #include "util/cancellation.h"
@@ -45,11 +46,12 @@ std::string EncodeApiError(const ApiError& error) {
 class WebSocketSession final : public WebSocketHandler {
  public:
   WebSocketSession(WebSocket& socket, const HttpService& service, std::string database_name,
-                   int version)
+                   int version, bool is_go_driver)
       : socket_(socket),
         service_(service),
         database_name_(std::move(database_name)),
-        version_(version) {}
+        version_(version),
+        is_go_driver_(is_go_driver) {}
 
   void HandleMessage(std::string text) override {
     if (!input_pause_time_) input_pause_time_ = GetSystemRuntime().GetTime();
@@ -108,10 +110,7 @@ class WebSocketSession final : public WebSocketHandler {
                socket_.GetAccount().GetUsedBytes() >= MemoryAccount::kGranuleBytes) {
       StartRevocationCheck();  // The socket uses its database's memory share.
     }
-    // A driver with one stream for each socket replaces it only after the socket has closed.
-    if (streams_.size() == 1 && streams_.begin()->second->is_expired) {
-      socket_.Close(CloseCode::kTryAgainLater, "the only stream has expired");
-    }
+    CloseIfOnlyStreamExpired();
   }
 
   bool CanReceive() const override {
@@ -166,6 +165,13 @@ class WebSocketSession final : public WebSocketHandler {
 
   using StreamPointer = std::shared_ptr<SocketStream>;
 
+  // A driver with one stream for each socket replaces it only after the socket has closed.
+  void CloseIfOnlyStreamExpired() {
+    if (streams_.size() == 1 && streams_.begin()->second->is_expired) {
+      socket_.Close(CloseCode::kTryAgainLater, "the only stream has expired");
+    }
+  }
+
   // Returns the error of an HTTP request with these credentials, if there is one.
   std::optional<HttpResponse> FindRefusal(const HttpHead& credentials) const {
     const HttpHead head = MakePipelineHead(database_name_, "v3/pipeline", credentials);
@@ -181,6 +187,7 @@ class WebSocketSession final : public WebSocketHandler {
     HttpHead credentials{
         .fields = {
             {"Authorization", fmt::format("Bearer {}", token.substr(0, kMaxHttpHeadBytes))}}};
+    if (is_go_driver_) credentials.fields.emplace_back(kClientVersionField, kGoWebSocketVersion);
     if (const std::optional<HttpResponse> refusal = FindRefusal(credentials)) {
       return RefuseHello(*refusal);
     }
@@ -396,6 +403,7 @@ class WebSocketSession final : public WebSocketHandler {
     stream.requests.pop_front();
     stream.last_reply_time = GetSystemRuntime().GetTime();
     --pending_count_;
+    if (is_go_driver_) CloseIfOnlyStreamExpired();
   }
 
   // Returns false if the request has ended without a task.
@@ -519,6 +527,7 @@ class WebSocketSession final : public WebSocketHandler {
   const HttpService& service_;
   const std::string database_name_;
   const int version_;
+  const bool is_go_driver_;
   std::shared_ptr<const HttpHead> credentials_;  // Null before the first hello.
   // The client chooses the ids, so they could all collide in a hash table.
   std::map<int32_t, StreamPointer> streams_;
@@ -548,9 +557,11 @@ HttpResponse AcceptHranaWebSocket(WebSocketServer& server, const HttpService& se
   for (int version = kNewestHranaVersion; version >= 1; --version) {
     const std::string subprotocol = fmt::format("hrana{}", version);
     if (!OffersSubprotocol(exchange.GetHead(), subprotocol)) continue;
+    const bool is_go_driver = IsGoDriverHandshake(exchange.GetHead(), version);
     status = server.AcceptConnection(
-        exchange, subprotocol, [&service, database_name, version](WebSocket& socket) {
-          return std::make_unique<WebSocketSession>(socket, service, database_name, version);
+        exchange, subprotocol, [&service, database_name, version, is_go_driver](WebSocket& socket) {
+          return std::make_unique<WebSocketSession>(socket, service, database_name, version,
+                                                    is_go_driver);
         });
     return status.ok() ? HttpResponse() : MakeErrorResponse(status);
   }

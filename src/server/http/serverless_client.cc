@@ -1,9 +1,8 @@
 #include "server/http/serverless_client.h"
 
-#include <algorithm>
-
 #include "format/keys.h"
 #include "server/api/json_writer.h"
+#include "server/http/database_url.h"
 
 namespace coldpage {
 namespace {
@@ -17,16 +16,7 @@ constexpr char kAutocommitMarker = 'n';  // The stream is held, but has no trans
 // exclude more of them. Inside a JSON string, the quotation marks would be escaped.
 constexpr std::string_view kAutocommitRequest = R"(},{"type":"get_autocommit"}])";
 
-constexpr std::string_view kDatabaseUrlField = "Coldpage-Database-Url";
-constexpr std::string_view kDatabasePathPrefix = "/db/";
 constexpr std::string_view kTransactionSegment = "/transaction";
-constexpr std::string_view kDriverSchemes[] = {"https://", "http://", "libsql://", "turso://"};
-
-// Returns the stated URL without trailing slashes.
-std::string GetDatabaseUrl(const HttpExchange& exchange) {
-  const std::string_view url = exchange.GetHead().FindField(kDatabaseUrlField);
-  return std::string(url.substr(0, url.find_last_not_of('/') + 1));
-}
 
 char GetMarker(std::string_view baton) {
   return IsHeldBaton(baton) ? baton[baton.rfind('_') - 1] : '\0';
@@ -68,15 +58,12 @@ bool UsesTransactionUrl(const HttpExchange& exchange) {
 }
 
 // Returns the aborted baton if the request's baton or URL is that of the driver's transaction.
-std::optional<std::string> MakeAbortedBaton(const HttpExchange& exchange) {
+std::optional<std::string> FindAbortedBaton(const HttpExchange& exchange) {
   const std::optional<DriverPath> path = ParseDriverPath(exchange);
   if (!path || (!path->is_transaction_url && !HasMarker(exchange.GetHeldBaton()))) {
     return std::nullopt;
   }
-  // This has the form of GenerateRolledBackBaton, so IsTransactionBaton holds for it.
-  std::string baton = fmt::format("aborted:{}:r_0", path->database_name);
-  if (HasSettingsMarker(exchange.GetHeldBaton())) baton = AddSettingsMarker(std::move(baton));
-  return baton.insert(baton.rfind('_'), 1, kAbortedMarker);
+  return MakeAbortedBaton(path->database_name, exchange.GetHeldBaton());
 }
 
 // Returns the request's own baton if it is that of the driver's stream without a transaction.
@@ -87,7 +74,19 @@ std::optional<std::string> FindAutocommitBaton(const HttpExchange& exchange) {
 }
 
 bool ContinuesTransaction(const HttpExchange& exchange) {
-  return MakeAbortedBaton(exchange).has_value();
+  return FindAbortedBaton(exchange).has_value();
+}
+
+// In the driver's batch, each step depends on the success of the previous one. Only a final
+// ROLLBACK has another condition.
+bool HasDriverConditions(const Pipeline& pipeline) {
+  for (size_t index = 1; index < pipeline.settings.size(); ++index) {
+    if (pipeline.settings[index].condition.type != BatchCondition::Type::kOk &&
+        (index + 1 != pipeline.settings.size() || pipeline.statements[index].sql != "ROLLBACK")) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -109,8 +108,10 @@ bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline) {
   if (pipeline.requests.size() == 1 && pipeline.requests[0].type == RequestType::kGetAutocommit) {
     return continues_stream();
   }
-  return pipeline.requests.size() == 2 && pipeline.requests[0].statement_count != 0 &&
-         pipeline.requests[0].type != RequestType::kExecute &&
+  if (pipeline.requests.size() != 2) return false;
+  const RequestType type = pipeline.requests[0].type;
+  return (type == RequestType::kSequence || type == RequestType::kDescribe ||
+          (type == RequestType::kBatch && (HasDriverConditions(pipeline) || continues_stream()))) &&
          pipeline.requests[1].type == RequestType::kGetAutocommit &&
          exchange.GetPath().ends_with("/v3/pipeline") &&
          exchange.GetBody().rfind(kAutocommitRequest) != std::string::npos;
@@ -129,6 +130,15 @@ std::string RemoveServerlessMarker(std::string baton) {
   return baton;
 }
 
+std::string MakeAbortedBaton(std::string_view database_name, std::string_view previous_baton) {
+  // This has the form of GenerateRolledBackBaton, so IsTransactionBaton holds for it.
+  std::string baton = fmt::format("aborted:{}:r_0", database_name);
+  if (IsHeldBaton(previous_baton) && HasSettingsMarker(previous_baton)) {
+    baton = AddSettingsMarker(std::move(baton));
+  }
+  return baton.insert(baton.rfind('_'), 1, kAbortedMarker);
+}
+
 bool IsAbortedBaton(std::string_view baton) { return GetMarker(baton) == kAbortedMarker; }
 
 std::string_view RemoveTransactionSegment(std::string_view endpoint) {
@@ -138,29 +148,10 @@ std::string_view RemoveTransactionSegment(std::string_view endpoint) {
 }
 
 void ReplaceDroppedBaton(const HttpExchange& exchange, Pipeline& pipeline) {
-  if (!pipeline.baton && UsesTransactionUrl(exchange)) pipeline.baton = MakeAbortedBaton(exchange);
+  if (!pipeline.baton && UsesTransactionUrl(exchange)) pipeline.baton = FindAbortedBaton(exchange);
 }
 
-Status CheckDatabaseUrl(const HttpExchange& exchange, std::string_view database_name) {
-  if (exchange.GetHead().FindField(kDatabaseUrlField).empty()) return {};
-  const std::string url = GetDatabaseUrl(exchange);
-  const size_t name_offset = url.rfind('/') + 1;
-  const bool names_other_database = url.substr(0, name_offset).ends_with(kDatabasePathPrefix) &&
-                                    url.substr(name_offset) != database_name;
-  const auto has_scheme = [&](std::string_view scheme) { return url.starts_with(scheme); };
-  if (std::ranges::any_of(kDriverSchemes, has_scheme) &&
-      url.find_first_of("?#") == std::string::npos && !names_other_database) {
-    return {};
-  }
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "{} must be the URL of this database, with a scheme and without a query, such as "
-      "https://HOST/db/{}",
-      kDatabaseUrlField, database_name);
-}
-
-void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response) {
-  std::string url = GetDatabaseUrl(exchange);
+void SetBaseUrl(const HttpExchange& exchange, std::string url, HttpResponse& response) {
   if (url.empty() || response.status_code != 200) return;
   const bool has_transaction = HasMarker(FindHeldBaton(response.body));
   if (has_transaction == UsesTransactionUrl(exchange)) return;
@@ -174,7 +165,7 @@ void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response) {
 }
 
 void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse& response) {
-  std::optional<std::string> baton = MakeAbortedBaton(exchange);
+  std::optional<std::string> baton = FindAbortedBaton(exchange);
   const bool is_autocommit = !baton;
   // After that error, the application knows that its next call starts a new stream.
   if (is_autocommit && !IsStreamExpiredResponse(response)) baton = FindAutocommitBaton(exchange);

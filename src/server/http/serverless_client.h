@@ -10,9 +10,9 @@
 //
 // A node can refuse a request without parsing it. So those batons of the driver have a marker.
 //
-// The driver also drops its baton if it gets no reply, but it keeps the last base_url. So if a
-// request states the database's URL, its transaction continues at that URL plus "/transaction",
-// where a missing baton counts as an aborted one.
+// The driver also drops its baton if it gets no reply, but it keeps the last base_url. So its
+// transaction continues at the database's URL plus "/transaction", where a missing baton counts as
+// an aborted one. If that URL is unknown (database_url.h), the transaction is refused.
 // See journal/bugs/serverless-transaction-partly-saved.md.
 
 #include "server/api/pipeline.h"
@@ -33,16 +33,16 @@ bool IsServerlessRequest(HttpExchange& exchange, const Pipeline& pipeline);
 // Changes only a held stream's baton. Nodes that do not know the marker still route the result.
 std::string AddServerlessMarker(std::string baton, bool has_transaction);
 std::string RemoveServerlessMarker(std::string baton);
+std::string MakeAbortedBaton(std::string_view database_name, std::string_view previous_baton);
 bool IsAbortedBaton(std::string_view baton);
 
 // `endpoint` is the part of a path after "/db/NAME".
 std::string_view RemoveTransactionSegment(std::string_view endpoint);
 // Gives the aborted baton to a request for a transaction's URL that has no baton.
 void ReplaceDroppedBaton(const HttpExchange& exchange, Pipeline& pipeline);
-// Refuses a stated URL that the driver cannot use, or that would send it to another database.
-Status CheckDatabaseUrl(const HttpExchange& exchange, std::string_view database_name);
 // Moves the driver to the transaction's URL, or back, if the baton of `response` requires that.
-void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response);
+// `url` is the result of FindDatabaseUrl.
+void SetBaseUrl(const HttpExchange& exchange, std::string url, HttpResponse& response);
 
 // Replaces the HTTP error of a request whose baton has a marker. A held stream must be closed.
 void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse& response);

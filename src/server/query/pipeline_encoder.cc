@@ -152,7 +152,7 @@ HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutc
 }
 
 void AdaptResponseToClient(const ClientProfile& client, HttpResponse& response) {
-  if (!client.IsNative()) return;
+  if (!client.IsNative() && !client.is_go_driver) return;
   const std::string close_result = R"(}},{"type":"ok","response":{"type":"close"}})";
   ReplaceJsonValues(response.body, R"("is_autocommit":false)" + close_result,
                     R"("is_autocommit":true)" + close_result);

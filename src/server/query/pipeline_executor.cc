@@ -4,6 +4,7 @@
 
 #include "server/admission/limits.h"
 #include "server/api/statement_codec.h"
+#include "server/api/transaction_scope.h"
 #include "sql/page_limit.h"
 #include "sql/tokenizer.h"
 
@@ -193,7 +194,7 @@ class PipelineRun {
                        .defers_commit = index < last_write_index_};
     call.reserve_bytes = [this](size_t size) { return ReserveResultBytes(result_bytes_ + size); };
     const auto record_result = [&, awaited_rollback = AwaitsRollback()](StatementResult result) {
-      if (awaited_rollback) AcceptRollback(result, outcome);
+      if (awaited_rollback) AcceptRollback(pipeline_.statements[index].sql, result, outcome);
       RefuseCommitAfterFailure(pipeline_.statements[index].sql, outcome.was_autocommit, result);
       RecordResult(std::move(result), index, index - request.first_statement_index + 1,
                    outcome.was_autocommit);
@@ -269,7 +270,7 @@ class PipelineRun {
           status.ok() ? session_.ExecuteNext(call, sql) : StatementResult{ToApiError(status)};
       if (!result) return;
       if (result->includes_next_statement) ++number;
-      if (awaited_rollback) AcceptRollback(*result, outcome);
+      if (awaited_rollback) AcceptRollback(statement_sql, *result, outcome);
       RefuseCommitAfterFailure(statement_sql, was_autocommit, *result);
       RecordResult(*std::move(result), call.index, number, was_autocommit);
       // The rest of the script is classified once for each transaction that it begins.
@@ -280,6 +281,10 @@ class PipelineRun {
       }
     }
     if (outcome.commit == CommitOutcome::kSaved) AddSavedPosition(*outcome.error);
+    if (pipeline_.client.IgnoresTransactionOfScript() && outcome.was_autocommit &&
+        !session_.IsAutocommit() && !LeavesTransactionOpen(pipeline_, /*has_begun=*/false)) {
+      session_.AbortTransaction(call);
+    }
   }
 
   // `sql` is a suffix of `pipeline_.statements[index]`. Its first statement is about to run.
@@ -302,8 +307,10 @@ class PipelineRun {
   }
 
   // For AwaitsRollback. SQLite reports that no transaction is active.
-  static void AcceptRollback(StatementResult& result, StatementOutcome& outcome) {
-    if (!result.ends_transaction) return;
+  static void AcceptRollback(std::string_view sql, StatementResult& result,
+                             StatementOutcome& outcome) {
+    if (!result.ends_transaction || !TokenizeFirstStatement(sql).ReadToken().Matches("ROLLBACK"))
+      return;
     result.error.reset();
     outcome.summary.columns_json = "[]";
   }

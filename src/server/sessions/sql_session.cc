@@ -430,6 +430,13 @@ std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call
   return std::nullopt;
 }
 
+void SqlSession::AbortTransaction(const StatementCall& call) {
+  std::string_view sql = "ROLLBACK";
+  const std::optional<StatementResult> result = ExecuteNext(call, sql);
+  if (result && result->error && !IsInterrupted()) interruption_ = result->error->ToStatus();
+  has_undetected_rollback_ = true;
+}
+
 std::optional<ApiError> SqlSession::Describe(size_t statement_index, std::string& description_json,
                                              const SizeReserver& reserve_bytes) {
   const StatementCall call{.index = statement_index};

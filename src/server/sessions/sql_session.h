@@ -107,6 +107,8 @@ class SqlSession {
     return reader_snapshots_ != nullptr && reader_snapshots_->HasExpiredReader();
   }
 
+  // Rolls the open transaction back, and refuses writes until the client has ended it.
+  void AbortTransaction(const StatementCall& call);
   bool HasUndetectedRollback() const { return has_undetected_rollback_; }
   // Call it when the client receives TRANSACTION_CLOSED together with the autocommit state.
   void ClearUndetectedRollback() { has_undetected_rollback_ = false; }

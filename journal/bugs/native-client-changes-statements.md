@@ -1,0 +1,26 @@
+# The native libsql package changed the meaning of statements
+
+**Found by:** a model testing clients, with libsql 0.5.29.
+
+## `last_insert_rowid()` was 0
+
+**Symptom:** outside a transaction, the insert after an insert stored 0 for `last_insert_rowid()`. `changes()` was 0 too.
+
+**Cause:** the package [closes its stream](native-client-closes-transaction.md) after `run()` and `exec()`.
+
+**Fix:** on a stream without a transaction that has changed no row, this client's query or DML gets `UNSUPPORTED` if it calls `last_insert_rowid()`,
+`changes()` or `total_changes()` before `RETURNING`, and no write precedes it in the request.
+
+**Cost:** three safe programs are refused, and each works inside a transaction: one that expects the 0, one that reads `changes()` after a `get()` that changed
+no row, and an insert of several rows that refers to its own previous row.
+
+**Open:** the first statement of a transaction still reads 0 for a write before `BEGIN`, and so does a view or trigger that calls the function.
+
+**Test:** `test_native_refuses_counters_of_closed_stream`.
+
+## Open
+
+| Symptom | Why no node can prevent it | Expected failure |
+|---|---|---|
+| `LIMIT a, b` arrives as `LIMIT a OFFSET b`, also from a replica's writes. | The client parses and prints each statement. A program that writes `LIMIT a OFFSET b` sends the same text. | `test_native_swaps_limit_and_offset` |
+| A failed `exec("INSERT ...; COMMIT")` rolls the enclosing transaction back. `inTransaction` reports that. | The client appends `close` for the `COMMIT`. Not attempted: failing that `close` would keep the transaction, but its effect on the client's error and on `inTransaction` is untested. | `test_native_script_error_ends_enclosing_transaction` |
