@@ -11,12 +11,12 @@ Found by models testing encryption and users' reports.
 
 - A process with a master key reads a job's specification and names only as ciphertext, whatever the ring says, since a writer of the store can
   delete the ring. A rotation deletes plain ones. Earlier jobs' plain records stay readable, but cannot supply SQL.
-- Without a master key, the creation of a database or job is refused in a store with key rings. A node that started before the first ring is
-  exempt, so signups work during the rolling restart that introduces the key.
+- Without a master key, the creation of a database or job is refused in a store with key rings. A process that has once found none, as a node
+  does at its start, is exempt, so signups work during the rolling restart that introduces the key.
 - `COLDPAGE_REQUIRE_ENCRYPTION=1` refuses every plain database, which a writer of the store could otherwise put in place of an encrypted one.
   It cannot be the default, because existing plain databases must stay readable.
 
-**Cost.** Without a master key, a node's start takes one more GET, and so does each creation by a command or the extension. A job that was started
+**Cost.** Without a master key, a node's start takes one more GET, and so does the first creation of a command or the extension. A job that was started
 without the key fails once its coordinator has one.
 
 **Limits.** An empty variable counts as unset, so a store's first database is then plain. A writer of the store can still put back an earlier

@@ -19,7 +19,10 @@ Status CheckFormatHasEncryption(EngineContext& engine) {
 Status CheckStoreHasNoKeys(EngineContext& engine, std::string_view subject) {
   if (engine.precedes_key_rings) return {};
   ASSIGN_OR_RETURN(const bool has_key_rings, HasKeyRings(engine.scheduler));
-  if (!has_key_rings) return {};
+  if (!has_key_rings) {
+    engine.precedes_key_rings = true;
+    return {};
+  }
   return MakeError(StatusCode::kUnsupported,
                    "the store is encrypted, but {} would not be; set COLDPAGE_MASTER_KEY to the "
                    "store's master key. If no process uses a master key any more, delete the "
