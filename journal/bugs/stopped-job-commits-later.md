@@ -17,4 +17,5 @@ have a known outcome. A worker no longer reports a partly saved directory as can
 **Cost:** `cancel` takes up to 2 s longer, in which running statements can commit. A statement that another node interrupts is listed as
 unknown although it saved nothing. The late commit itself remains possible, as after any unknown outcome.
 
-**Tests:** `test_stopped_job_lists_unresolved_commit`, `test_stopped_job_reports_lost_coordinator`.
+**Tests:** `test_stopped_job_lists_unresolved_commit`, `test_stopped_job_reports_lost_coordinator`,
+`test_cancelled_job_lists_partly_migrated_database`.

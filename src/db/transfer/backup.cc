@@ -340,7 +340,7 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
                      database_name);
   }
   Manifest manifest = current->manifest;
-  if (manifest.state() == Manifest::ABSENT && previous->etag.empty()) {
+  if (manifest.state() == Manifest::ABSENT && copy.state() != Manifest::LIVE) {
     return MakeLostManifestError(database_name);
   }
   // An unfinished import must not hide the delete or purge that preceded it.

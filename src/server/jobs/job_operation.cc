@@ -95,7 +95,8 @@ Result<ItemOutcome> RunAndCloseDatabase(Engine& engine, const std::string& datab
                                         const std::function<Result<ItemOutcome>()>& run) {
   const bool was_open = engine.GetRegistry().Find(database_name) != nullptr;
   Result<ItemOutcome> outcome = run();
-  if (was_open) return outcome;
+  // After kFenced, the router finds the owner in the manifest of the open database.
+  if (was_open || outcome.status().code() == StatusCode::kFenced) return outcome;
   // The next writer finds the same work due, and the commit must not look failed.
   if (const Status status = FinishDatabaseWork(engine, database_name); !status.ok()) {
     GetLogger().warn("cannot flush or compact database {}: {}", database_name, status.ToString());

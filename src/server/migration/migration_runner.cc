@@ -18,6 +18,12 @@ bool IsMigrationRetryable(StatusCode code) {
          code == StatusCode::kOverloaded;
 }
 
+// A cancellation can end a statement with any error.
+bool IsTemporaryFailure(const MigrationContext& context, const Status& error) {
+  return IsRetryableByClient(error.code()) || error.code() == StatusCode::kCancelled ||
+         (context.check_commit && IsRetryableByClient(context.check_commit().code()));
+}
+
 // One attempt, on a connection of its own. Its commits share manifest writes.
 class MigrationAttempt {
  public:
@@ -205,9 +211,7 @@ Result<ItemOutcome> RunMigrationSteps(const MigrationContext& context,
         (status.code() == StatusCode::kFenced && context.leased_engine == nullptr)) {
       // Only a successful attempt resolves the outcome of an earlier one.
       RETURN_IF_ERROR(unknown_outcome);
-      const bool is_transient =
-          IsRetryableByClient(status.code()) || status.code() == StatusCode::kCancelled;
-      if (!has_effect || !is_transient) return status;
+      if (!has_effect || !IsTemporaryFailure(context, status)) return status;
       return MakeError(StatusCode::kPartiallySaved,
                        "earlier migrations are saved, and the next failed with {}; run the command "
                        "again to resume",

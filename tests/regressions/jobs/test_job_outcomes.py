@@ -13,6 +13,7 @@ from support.hrana import HttpResponse
 from support.http_mock import MockRequest, MockResponse, forward_request
 from support.processes import wait_until
 from support.programs import Programs
+from support.rig import BACKUP_URL
 
 NOTES_SQL = "CREATE TABLE notes(body); INSERT INTO notes VALUES ('old')"
 
@@ -192,3 +193,43 @@ def test_column_limit_fails_one_database(deployment: Deployment) -> None:
     errors = deployment.run_command("sql", "--all", "SELECT * FROM notes", "--jobs", "1", "--into",
                                     deployment.work_directory / "results.db", exit_code=1).stderr
     assert "more than 2000 columns" in errors and "2 done" in errors
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("expression", [
+    "(WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT 1 FROM series) "
+    "SELECT count(*) FROM series)",
+    "printf('%.*c', 3000000, 'a') LIKE '%' || printf('%.*c', 40000, 'a') || 'b'"],
+    ids=["many_instructions", "long_function"])
+def test_cancelled_job_lists_partly_migrated_database(deployment: Deployment,
+                                                      expression: str) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", NOTES_SQL)
+    job_id = post_job(node, "sql", migrations=[
+        {"id": "1", "sql": "UPDATE notes SET body = 'new'"},
+        {"id": "2", "sql": f"UPDATE notes SET body = {expression}"}]).parse_json()["id"]
+    wait_until(lambda: get_job(node, job_id)["total"] == 1)
+    job = deployment.query_json("jobs", "cancel", job_id)
+    assert node.run_sql("acme", "SELECT body FROM notes") == [("new",)]
+    assert (job["state"], job["failed"]) == ("cancelled", 1)
+
+
+@pytest.mark.parametrize("node_ids", ["ab", "ba"])
+def test_job_reaches_owner_that_is_not_placement_node(deployment: Deployment,
+                                                      node_ids: str) -> None:
+    """For one of the `node_ids`, the later node is the coordinator, and knows no owner."""
+    owner = deployment.start_node("--no-index-preload", node_id=node_ids[0])
+    for index in range(8):
+        owner.create_database(f"tenant{index}", NOTES_SQL)
+    node = deployment.start_node("--no-index-preload", node_id=node_ids[1])
+    job_id = post_job(node, "sql", sql="DELETE FROM notes").parse_json()["id"]
+    wait_until(lambda: get_job(node, job_id)["state"] == "done")
+    assert node.read_metric("coldpage_cold_loads_total") <= 16
+
+
+def test_placeholder_is_no_copy(deployment: Deployment) -> None:
+    deployment.import_database("acme", NOTES_SQL)
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*-acme/objects/*"):
+        deployment.run_command("backup", BACKUP_URL, exit_code=1)
+    deployment.rig.delete_objects("acme/manifest")
+    assert "no manifest" in deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr
