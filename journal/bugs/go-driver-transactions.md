@@ -18,4 +18,7 @@ HTTP requests by their version header.
 scheme to `https://`. DDL is not refused, because its repetition fails or changes nothing. A transaction on that socket cannot repeat a failed `COMMIT`.
 Another Go program that offers only `hrana1` gets the same rules, and can offer `hrana2` or set `User-Agent`.
 
+Continuing the socket on a new stream was rejected, since a `sql.Conn` would lose its settings without an error. The finder's script for the failed
+`COMMIT` does not reconnect as the pool does, so it now stops at the close code 1013.
+
 **Tests:** `test_go_driver.py` replays the driver's messages. The fixes were not run with the driver itself.
