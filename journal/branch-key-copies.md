@@ -18,7 +18,7 @@ key exist, and 0.4.0 must still open every store.
 
 ## Cost
 
-A process with a master key starts with one more LIST, and one more GET if the store is its own key store. With Vault, it also sends one
+A process with a master key starts with one more LIST, and two more GETs if the store is its own key store. With Vault, it also sends one
 `encrypt` request. The creation of a ring takes one more GET. Wakes and commits are unchanged. These are counts from the code; no time was measured.
 
 ## Limit

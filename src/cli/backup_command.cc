@@ -23,7 +23,12 @@ Status RunBackup(Engine& engine, const BackupArguments& arguments) {
   ASSIGN_OR_RETURN(auto store, OpenObjectStore(arguments.destination_url, store_options));
   std::shared_ptr<KeyStore> keys;
   if (const std::shared_ptr<KeyStore>& source_keys = engine.GetContext().options.keys) {
-    ASSIGN_OR_RETURN(keys, source_keys->OpenBackup(store));
+    // OpenBackup binds the destination to the master key.
+    if (!arguments.options.is_forced) {
+      FetchScheduler raw_destination(engine.GetRuntime(), store);
+      RETURN_IF_ERROR(CheckIsOwnDestination(engine.GetScheduler(), raw_destination));
+    }
+    ASSIGN_OR_RETURN(keys, source_keys->OpenBackup(store, arguments.options.is_forced));
     store = keys->GetDecryptedStore();
   }
   FetchScheduler destination(engine.GetRuntime(), std::move(store));

@@ -60,6 +60,8 @@ void KeyRing::MergeSourceRing(const KeyRing& source) {
   for (const DataKey& key : source.keys) {
     if (FindKey(key.id) == nullptr && !IsMarked(key.id)) SetCurrentKey(key);
   }
+  // A recovery can give this ring to the source, with its plain objects.
+  if (source.AllowsPlaintext()) state = State::kEncrypting;
   // Until a destruction has added its key, the source can still have the database.
   if (!source.IsMarked(source.keys.back().id)) {
     const bool has_destroyed_key = std::ranges::any_of(

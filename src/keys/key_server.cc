@@ -27,7 +27,7 @@ Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
     if (const auto text = GetReplyField(reply, pointer); text.ok()) details += " " + *text;
   }
   // KMS reports throttling with status 400. A Vault node that lacks replicated data sends 412.
-  const bool is_transient = code >= 500 || code == 412 || code == 429 ||
+  const bool is_transient = code >= 500 || code == 408 || code == 412 || code == 429 ||
                             details.find("ThrottlingException") != std::string::npos;
   return MakeError(is_transient ? StatusCode::kUnavailable : StatusCode::kPermissionDenied,
                    "{} replied with HTTP {}: {:?}", request.url, code,

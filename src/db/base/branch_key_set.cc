@@ -126,9 +126,12 @@ Status BranchKeySet::UnwrapEntry(Entry& entry) {
 
 Status BranchKeySet::ReadKeys() {
   std::set<std::string, std::less<>> expected_keys;
+  std::map<MasterKey*, Status> errors;
   for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
     Result<Entry> entry = ReadEntry(*master_key, GetBranchObjectKey(*master_key));
-    if (entry.status().code() == StatusCode::kNotFound) continue;
+    if (entry.status().code() == StatusCode::kCorrupt) errors[master_key.get()] = entry.status();
+    if (entry.status().code() == StatusCode::kNotFound || errors.contains(master_key.get()))
+      continue;
     RETURN_IF_ERROR(entry);
     expected_keys.insert({GetBranchObjectKey(*master_key), entry->GetCopyObjectKey()});
     MergeEntry(*std::move(entry));
@@ -147,6 +150,10 @@ Status BranchKeySet::ReadKeys() {
   }
   for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
     RETURN_IF_ERROR(ReadCopies(*master_key, object_keys));
+    // A copy replaces a damaged object.
+    if (std::ranges::count(entries_, master_key.get(), &Entry::master_key) == 0) {
+      RETURN_IF_ERROR(errors[master_key.get()]);
+    }
   }
   if (entries_.empty()) return CheckHasNoOtherMasterKey(object_keys);
 
@@ -282,15 +289,14 @@ Status BranchKeySet::StoreCopy(const Entry& entry) const {
       .UpdateObject(create_object, kBranchKeyConflictPolicy);
 }
 
-// Replaces only an earlier wrapping of the same key.
+// Replaces only damage, or an earlier wrapping of the same key.
 Status BranchKeySet::StoreAsCurrent(const Entry& entry) const {
   const std::string object_key = GetBranchObjectKey(*entry.master_key);
   const auto edit_object = [&](const StoreResponse& stored) -> Result<std::optional<Bytes>> {
-    if (stored.etag.empty()) return entry.EncodeObject();
-    ASSIGN_OR_RETURN(const BranchObject object, DecodeBranchObject(object_key, stored));
+    const Result<BranchObject> object = DecodeBranchObject(object_key, stored);
     const bool is_outdated =
-        object.branch_key_id == entry.branch_key.id &&
-        entry.master_key->GetKeyVersion(object.wrapped_key) < entry.GetVersion();
+        !object.ok() || (object->branch_key_id == entry.branch_key.id &&
+                         entry.master_key->GetKeyVersion(object->wrapped_key) < entry.GetVersion());
     return is_outdated ? std::optional(entry.EncodeObject()) : std::nullopt;
   };
   return GetBranchObject(key_store_, object_key)

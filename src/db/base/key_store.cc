@@ -16,10 +16,18 @@ constexpr const char* kBindingKey = "key-store-id";
 constexpr std::string_view kBoundSuffix = " bound";
 constexpr ConflictPolicy kRingConflictPolicy{.max_attempt_count = 32};
 
+// Returns nullopt if the object is missing.
+Result<std::optional<std::string>> ReadKeyObject(FetchScheduler& scheduler,
+                                                 const std::string& key) {
+  const Result<StoreResponse> response = scheduler.Execute({.key = key}, MakeKeyFetchOptions());
+  if (response.status().code() == StatusCode::kNotFound) return std::nullopt;
+  RETURN_IF_ERROR(response);
+  return std::string(response->body.view());
+}
+
 Result<bool> HasKeyObject(FetchScheduler& scheduler, const std::string& key) {
-  const Status status = scheduler.Execute({.key = key}, MakeKeyFetchOptions()).status();
-  if (status.code() != StatusCode::kNotFound) RETURN_IF_ERROR(Status(status));
-  return status.ok();
+  ASSIGN_OR_RETURN(const std::optional<std::string> body, ReadKeyObject(scheduler, key));
+  return body.has_value();
 }
 
 Status AddFirstKey(bool allows_plaintext, KeyRing& ring) {
@@ -76,10 +84,12 @@ Result<std::shared_ptr<KeyStore>> KeyStore::Open(Runtime& runtime,
   return keys;
 }
 
-Result<std::shared_ptr<KeyStore>> KeyStore::OpenBackup(std::shared_ptr<ObjectStore> store) const {
+Result<std::shared_ptr<KeyStore>> KeyStore::OpenBackup(std::shared_ptr<ObjectStore> store,
+                                                       bool replaces_damaged_rings) const {
   std::shared_ptr<KeyStore> keys(new KeyStore(scheduler_.GetRuntime(), store, store,
                                               branch_keys_.GetMasterKeys(),
                                               /*requires_encryption=*/false));
+  keys->replaces_damaged_rings_ = replaces_damaged_rings;
   if (const Status status = keys->OpenBranchKeys(this); !status.ok()) {
     return status.AddContext("the destination");
   }
@@ -88,9 +98,24 @@ Result<std::shared_ptr<KeyStore>> KeyStore::OpenBackup(std::shared_ptr<ObjectSto
 
 // Otherwise a wrong COLDPAGE_KEY_STORE would get new keys that no other process finds, or let a
 // destruction reach the database of the same name in another store.
-Status KeyStore::BindKeyStore() {
+Status KeyStore::BindKeyStore(bool is_backup) {
   Runtime& runtime = scheduler_.GetRuntime();
   FetchScheduler store(runtime, raw_store_);
+  // A first start writes the binding before the id, so this order cannot find the id alone.
+  ASSIGN_OR_RETURN(const auto stored_id, ReadKeyObject(scheduler_, kKeyStoreIdKey));
+  ASSIGN_OR_RETURN(const auto stored_binding, ReadKeyObject(store, kBindingKey));
+  if (stored_id && stored_binding == fmt::format("{}{}", *stored_id, kBoundSuffix)) return {};
+  if (key_store_ == raw_store_) {
+    if (stored_id && !stored_binding) return RestoreOwnBinding(is_backup);
+  } else {
+    // A destruction would not reach the store's own keys. The two URLs can name one location.
+    ASSIGN_OR_RETURN(const auto own_id, ReadKeyObject(store, kKeyStoreIdKey));
+    ASSIGN_OR_RETURN(const auto latest_id, ReadKeyObject(scheduler_, kKeyStoreIdKey));
+    if (own_id && own_id != latest_id) {
+      return {StatusCode::kUnsupported,
+              "the store holds its own keys, as each backup does; unset COLDPAGE_KEY_STORE"};
+    }
+  }
   const auto make_error = [](std::string_view problem) {
     return MakeError(StatusCode::kUnsupported,
                      "{}; check COLDPAGE_KEY_STORE. To use this key store nevertheless, such as a "
@@ -120,10 +145,16 @@ Status KeyStore::BindKeyStore() {
       .status();
 }
 
-// A recovery of the keys can have deleted the binding of a store that is its own key store.
-Status KeyStore::RestoreOwnBinding() {
-  ASSIGN_OR_RETURN(const bool has_binding, HasKeyObject(scheduler_, kBindingKey));
-  if (has_binding) return {};
+// An id without a binding is that of another store's key store, unless a recovery of the keys has
+// deleted the binding.
+Status KeyStore::RestoreOwnBinding(bool is_backup) {
+  ASSIGN_OR_RETURN(const bool is_store, HasKeyObject(scheduler_, "format"));
+  if (is_backup || !is_store) {
+    return MakeError(StatusCode::kUnsupported,
+                     "the URL is that of a store's COLDPAGE_KEY_STORE, since it has the object {} "
+                     "but not {}; use another bucket or prefix",
+                     kKeyStoreIdKey, kBindingKey);
+  }
   ASSIGN_OR_RETURN(
       const std::string id,
       ReadOrCreateValue(scheduler_, kKeyStoreIdKey,
@@ -132,26 +163,23 @@ Status KeyStore::RestoreOwnBinding() {
 }
 
 Status KeyStore::OpenBranchKeys(const KeyStore* source) {
-  // A process needs none of these writes to read, and its credentials can forbid them.
-  const auto log_optional_error = [](const Status& status) {
-    if (status.ok() || status.code() == StatusCode::kPermissionDenied) return;
-    GetLogger().warn("cannot update the key store: {}", status.ToString());
-  };
   RETURN_IF_ERROR(branch_keys_.ReadKeys());
-  if (branch_keys_.ListKeys().empty() || key_store_ != raw_store_) {
-    // A process whose credentials allow only reads creates no key either.
-    const Status status = BindKeyStore();
-    if (status.code() != StatusCode::kPermissionDenied) RETURN_IF_ERROR(Status(status));
-  } else {
-    log_optional_error(RestoreOwnBinding());
+  // A process whose credentials allow only reads creates no key either.
+  if (Status status = BindKeyStore(/*is_backup=*/source != nullptr);
+      !status.ok() && status.code() != StatusCode::kPermissionDenied) {
+    return status;
   }
   if (source != nullptr) {
     RETURN_IF_ERROR(branch_keys_.CopyKeys(source->branch_keys_));
   } else {
     // A secondary key can become the primary one of other processes while this one runs.
     RETURN_IF_ERROR(branch_keys_.CreateMissingKeys());
-    const Status status = branch_keys_.StoreKeys();
-    log_optional_error(status.ok() ? branch_keys_.RewrapKeys() : status);
+    // The process needs neither step, and its credentials can forbid them.
+    Status status = branch_keys_.StoreKeys();
+    if (status.ok()) status = branch_keys_.RewrapKeys();
+    if (!status.ok() && status.code() != StatusCode::kPermissionDenied) {
+      GetLogger().warn("cannot update the branch keys: {}", status.ToString());
+    }
   }
   decrypted_store_ = std::make_shared<EncryptedStore>(scheduler_.GetRuntime(), raw_store_,
                                                       key_store_, branch_keys_.ListKeys(), rings_);
@@ -167,7 +195,9 @@ ConditionalObject KeyStore::GetRingObject(const std::string& ring_name) {
 
 Result<KeyRing> KeyStore::DecodeRing(const std::string& ring_name, const StoreResponse& stored) {
   if (stored.etag.empty()) return KeyRing();
-  return DecodeKeyRing(stored.body.view(), ring_name, branch_keys_.ListKeys());
+  Result<KeyRing> ring = DecodeKeyRing(stored.body.view(), ring_name, branch_keys_.ListKeys());
+  if (replaces_damaged_rings_ && ring.status().code() == StatusCode::kCorrupt) return KeyRing();
+  return ring;
 }
 
 Result<KeyRing> KeyStore::ReadRing(const std::string& ring_name) {

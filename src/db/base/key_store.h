@@ -18,8 +18,9 @@ class KeyStore {
                                                 std::shared_ptr<ObjectStore> store,
                                                 const Environment& environment);
   // Opens the keys of the backup `store`, which it holds itself, with the same master keys. It
-  // gets the branch keys of this store.
-  Result<std::shared_ptr<KeyStore>> OpenBackup(std::shared_ptr<ObjectStore> store) const;
+  // gets the branch keys of this store. With `replaces_damaged_rings`, those read as missing.
+  Result<std::shared_ptr<KeyStore>> OpenBackup(std::shared_ptr<ObjectStore> store,
+                                               bool replaces_damaged_rings) const;
 
   // The store as plaintext, and as it is.
   const std::shared_ptr<ObjectStore>& GetDecryptedStore() const { return decrypted_store_; }
@@ -45,8 +46,8 @@ class KeyStore {
            std::shared_ptr<ObjectStore> key_store,
            std::vector<std::shared_ptr<MasterKey>> master_keys, bool requires_encryption);
 
-  Status BindKeyStore();
-  Status RestoreOwnBinding();
+  Status BindKeyStore(bool is_backup);
+  Status RestoreOwnBinding(bool is_backup);
   // `source` is null unless this is its backup.
   Status OpenBranchKeys(const KeyStore* source);
   ConditionalObject GetRingObject(const std::string& ring_name);
@@ -58,6 +59,7 @@ class KeyStore {
   BranchKeySet branch_keys_;
   const std::shared_ptr<KeyRingCache> rings_;
   std::shared_ptr<ObjectStore> decrypted_store_;
+  bool replaces_damaged_rings_ = false;
   std::atomic<bool> has_fleet_ring_ = false;
   std::atomic<bool> is_probed_ = key_store_ == raw_store_;  // Every writer probes the latter.
 };

@@ -47,8 +47,10 @@ struct PurgeReport {
 
 // Erases the current and every deleted database of this name from the store and from the nodes.
 // Unless `is_forced`, returns kAlreadyExists if the current one has labels, or was created
-// after an unconfirmed purge. Idempotent.
-Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name, bool is_forced);
+// after an unconfirmed purge. Idempotent. The optional `check_precondition` follows the read of the
+// manifest that the purge replaces.
+Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name, bool is_forced,
+                                  const std::function<Status()>& check_precondition = nullptr);
 // Returns kPartiallySaved, with their ids, if `report` has unconfirmed nodes.
 Status CheckIsConfirmed(const PurgeReport& report);
 

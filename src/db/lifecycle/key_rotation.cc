@@ -66,7 +66,7 @@ class Reencryptor {
     }
   }
 
-  Status RewriteObjects() {
+  Status RewriteObjects(bool marks_complete = true) {
     const auto rewrite_page = [&](const StoreResponse& page) {
       return RunInParallel(engine_.runtime, page.objects.size(), kReencryptionConcurrency,
                            [&](size_t index) { return RewriteObject(page.objects[index]); });
@@ -75,6 +75,7 @@ class Reencryptor {
       RETURN_IF_ERROR(ListConfirmedPages(raw_store_, {.key = prefix}, MakeRotationFetchOptions(),
                                          nullptr, rewrite_page));
     }
+    if (!marks_complete) return {};
     const auto mark_complete = [&](KeyRing& ring) {
       if (ring.IsEncrypted() && ring.keys.back() == ring_.keys.back()) {
         ring.state = KeyRing::State::kComplete;
@@ -169,23 +170,6 @@ Result<KeyRing> AddKeyToRing(KeyStore& keys, const std::string& ring_name, bool 
   });
 }
 
-Status MarkAllKeys(KeyRing& ring) {
-  for (const DataKey& key : ring.keys) ring.MarkKey(key.id);
-  return {};
-}
-
-// A name with a ring is not mistyped, even if it has no objects. It then gets a manifest, without
-// which a purge would not fence a creation that has read the ring.
-Result<PurgeReport> PurgeNameWithRing(Engine& engine, const std::string& database_name) {
-  Result<PurgeReport> report = PurgeDatabase(engine, database_name, true);
-  if (report.status().code() != StatusCode::kNoSuchDatabase) return report;
-  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  RETURN_IF_ERROR(RunExclusiveWrite(*database, true, nullptr, [&](WriteAccess& access) {
-    return PublishTakeover(*database, *access.queue);
-  }));
-  return PurgeReport();
-}
-
 Result<KeyRing> MergeIntoBackupRing(KeyStore& destination, const std::string& ring_name,
                                     const KeyRing& original) {
   return destination.UpdateRing(ring_name, [&](KeyRing& ring) {
@@ -194,29 +178,92 @@ Result<KeyRing> MergeIntoBackupRing(KeyStore& destination, const std::string& ri
   });
 }
 
-Result<PurgeReport> ReplaceKeysOfPurgedDatabase(Engine& engine, const std::string& database_name) {
-  EngineContext& context = engine.GetContext();
-  KeyStore& keys = *context.options.keys;
-  ASSIGN_OR_RETURN(const KeyRing ring, keys.UpdateRing(database_name, [](KeyRing& current_ring) {
-    RETURN_IF_ERROR(MarkAllKeys(current_ring));
-    current_ring.AddRandomKey();
-    return Status();
-  }));
-  // This second purge fences every writer that does not have the new key.
-  ASSIGN_OR_RETURN(PurgeReport report, PurgeDatabase(engine, database_name, true));
-  RETURN_IF_ERROR(keys.UpdateRing(database_name, [&](KeyRing& current_ring) {
-    for (const DataKey& key : ring.keys) {
-      if (key != ring.keys.back()) current_ring.DestroyKey(key.id);
+// One run of DestroyDatabaseKeys. Another run can finish first, and the name can then be reused. So
+// each step that could harm a later database requires that the ring still has `target_key_id_`,
+// whose mark blocks every creation.
+class KeyDestruction {
+ public:
+  KeyDestruction(Engine& engine, std::string database_name, KeyId target_key_id)
+      : engine_(engine), database_name_(std::move(database_name)), target_key_id_(target_key_id) {}
+
+  Result<PurgeReport> DestroyKeys() {
+    // A purge's error can say that cleanup finishes it, but only this function destroys keys.
+    constexpr std::string_view kErrorContext =
+        "the keys are not destroyed until this command succeeds";
+    // The name's tombstone needs a key that has encrypted no data, so the first purge precedes it.
+    const Result<PurgeReport> first_report = MarkKeysAndPurge();
+    if (!first_report.ok()) return first_report.status().AddContext(kErrorContext);
+    Result<PurgeReport> report = ReplaceKeys();
+    if (!report.ok()) {
+      return MakeError(StatusCode::kPartiallySaved, "database {:?} is purged, but {}: {}",
+                       database_name_, kErrorContext, report.status().message());
     }
-    if (current_ring.IsEncrypted() && current_ring.keys.back() == ring.keys.back()) {
-      current_ring.state = KeyRing::State::kComplete;
-    }
-    return Status();
-  }));
-  // The nodes drop their copies of the ring.
-  RETURN_IF_ERROR(context.deletion_log.AppendName(database_name));
-  return report;
-}
+    report->deleted_object_count += first_report->deleted_object_count;
+    report->deleted_bytes += first_report->deleted_bytes;
+    return report;
+  }
+
+  // Returns kAlreadyExists once a run has removed the keys.
+  Status CheckIsUnfinished() const {
+    ASSIGN_OR_RETURN(const KeyRing ring, keys_.ReadRing(database_name_));
+    return CheckHasTargetKey(ring);
+  }
+
+ private:
+  Status CheckHasTargetKey(const KeyRing& ring) const {
+    if (ring.FindKey(target_key_id_) != nullptr) return {};
+    return MakeError(
+        ring.IsMarked(target_key_id_) ? StatusCode::kAlreadyExists : StatusCode::kUnsupported,
+        "the ring of database {:?} no longer has key {:08x}", database_name_, target_key_id_);
+  }
+
+  Result<KeyRing> MarkKeys(bool adds_key) {
+    return keys_.UpdateRing(database_name_, [&](KeyRing& ring) {
+      RETURN_IF_ERROR(CheckHasTargetKey(ring));
+      for (const DataKey& key : ring.keys) ring.MarkKey(key.id);
+      if (adds_key) ring.AddRandomKey();
+      return Status();
+    });
+  }
+
+  Result<PurgeReport> PurgeName() {
+    return PurgeDatabase(engine_, database_name_, true, [this] { return CheckIsUnfinished(); });
+  }
+
+  Result<PurgeReport> MarkKeysAndPurge() {
+    RETURN_IF_ERROR(MarkKeys(/*adds_key=*/false));
+    Result<PurgeReport> report = PurgeName();
+    if (report.status().code() != StatusCode::kNoSuchDatabase) return report;
+    // A name with a ring is not mistyped, even if it has no objects. It gets a manifest, without
+    // which a purge would not fence a creation that has read the ring.
+    ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(database_name_));
+    RETURN_IF_ERROR(RunExclusiveWrite(
+        *database, true, [this](const Manifest&) { return CheckIsUnfinished(); },
+        [&](WriteAccess& access) { return PublishTakeover(*database, *access.queue); }));
+    return PurgeReport();
+  }
+
+  Result<PurgeReport> ReplaceKeys() {
+    ASSIGN_OR_RETURN(const KeyRing ring, MarkKeys(/*adds_key=*/true));
+    // This second purge fences every writer that does not have the new key.
+    ASSIGN_OR_RETURN(PurgeReport report, PurgeName());
+    RETURN_IF_ERROR(keys_.UpdateRing(database_name_, [&](KeyRing& current_ring) {
+      for (const DataKey& key : ring.keys) {
+        if (key != ring.keys.back()) current_ring.DestroyKey(key.id);
+      }
+      if (current_ring.IsEncrypted() && current_ring.keys.back() == ring.keys.back()) {
+        current_ring.state = KeyRing::State::kComplete;
+      }
+      return Status();
+    }));
+    return report;
+  }
+
+  Engine& engine_;
+  KeyStore& keys_ = *engine_.GetContext().options.keys;
+  const std::string database_name_;
+  const KeyId target_key_id_;
+};
 
 }  // namespace
 
@@ -268,22 +315,19 @@ Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& datab
                      "--purge` erases it",
                      database_name);
   }
-  // A purge's error can say that cleanup finishes it, but only this function destroys keys.
-  constexpr std::string_view kErrorContext =
-      "the keys are not destroyed until this command succeeds";
-  // From here on, the name cannot be reused, and no writer finds a later key by itself.
-  RETURN_IF_ERROR(keys.UpdateRing(database_name, MarkAllKeys).status().AddContext(kErrorContext));
-  // The name's tombstone needs a key that has encrypted no data, so the first purge precedes it.
-  const Result<PurgeReport> first_report = PurgeNameWithRing(engine, database_name);
-  if (!first_report.ok()) return first_report.status().AddContext(kErrorContext);
-  Result<PurgeReport> report = ReplaceKeysOfPurgedDatabase(engine, database_name);
-  if (!report.ok()) {
-    return MakeError(StatusCode::kPartiallySaved, "database {:?} is purged, but {}: {}",
-                     database_name, kErrorContext, report.status().message());
+  KeyDestruction destruction(engine, database_name, first_ring.keys.back().id);
+  Result<PurgeReport> report = destruction.DestroyKeys();
+  if (!report.ok() && destruction.CheckIsUnfinished().code() != StatusCode::kAlreadyExists) {
+    return report;
   }
-  report->deleted_object_count += first_report->deleted_object_count;
-  report->deleted_bytes += first_report->deleted_bytes;
-  return report;
+  // The nodes drop their copies of the ring.
+  if (const Status status = context.deletion_log.AppendName(database_name); !status.ok()) {
+    return MakeError(StatusCode::kPartiallySaved,
+                     "the keys of database {:?} are destroyed, but nodes can have them in memory "
+                     "until this command succeeds: {}",
+                     database_name, status.message());
+  }
+  return report.ok() ? *std::move(report) : PurgeReport();
 }
 
 Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::string& ring_name,
@@ -293,7 +337,8 @@ Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::str
   ASSIGN_OR_RETURN(const KeyRing copy, MergeIntoBackupRing(destination, ring_name, original));
   RETURN_IF_ERROR(copy_objects());
   if (copy.state != KeyRing::State::kComplete) {
-    RETURN_IF_ERROR(Reencryptor(source, destination, ring_name, copy).RewriteObjects());
+    RETURN_IF_ERROR(Reencryptor(source, destination, ring_name, copy)
+                        .RewriteObjects(/*marks_complete=*/!original.AllowsPlaintext()));
   }
   // Every object now has a key that `copy` does not mark, or a later one.
   std::vector<DataKey> destroyed_keys = copy.keys;

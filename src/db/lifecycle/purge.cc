@@ -129,9 +129,10 @@ Status EraseStoredObjects(Engine& engine, const std::string& database_name, Purg
 }
 
 Status DeleteIrreversibly(Engine& engine, const std::string& database_name, bool is_forced,
-                          PurgeReport& report) {
+                          const std::function<Status()>& check_precondition, PurgeReport& report) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
+    if (check_precondition) RETURN_IF_ERROR(check_precondition());
     if (manifest.state() == Manifest::ABSENT) return CheckIsLive(manifest);
     RETURN_IF_ERROR(CheckHasNoLaterDatabase(manifest, is_forced));
     return is_forced ? Status() : CheckHasNoLabels(manifest);
@@ -203,8 +204,8 @@ Status EraseAbsentDatabase(EngineContext& engine, const std::string& database_na
 
 }  // namespace
 
-Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name,
-                                  bool is_forced) {
+Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name, bool is_forced,
+                                  const std::function<Status()>& check_precondition) {
   PurgeReport report;
   ASSIGN_OR_RETURN(const bool is_unknown, IsNameUnknown(engine.GetScheduler(), database_name));
   if (is_unknown && !is_forced) {
@@ -212,7 +213,7 @@ Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_na
   }
   if (is_forced) RETURN_IF_ERROR(ReplaceLostManifest(engine, database_name));
   if (is_unknown) return EraseAbsentDatabase(engine.GetContext(), database_name);
-  RETURN_IF_ERROR(DeleteIrreversibly(engine, database_name, is_forced, report));
+  RETURN_IF_ERROR(DeleteIrreversibly(engine, database_name, is_forced, check_precondition, report));
   const Status status = ErasePurgedDatabase(engine, database_name, report);
   if (status.ok() && report.unconfirmed_nodes.empty()) {
     // After a failure, the purge of the name's next database needs force.

@@ -12,6 +12,7 @@
 #include "db/manifest/version_history.h"
 #include "db/manifest/version_selector.h"
 #include "db/transfer/backup_history.h"
+#include "fetch/confirmed_read.h"
 #include "fetch/racing_write_probe.h"
 #include "format/keys.h"
 
@@ -24,6 +25,12 @@ constexpr Duration kPendingDeletionRetryDelay = std::chrono::seconds(2);
 
 // Whether the source has replaced the state that the copy holds.
 enum class Succession { kProven, kUnproven, kRefuted };
+
+Status MakeOtherSourceError() {
+  return {StatusCode::kAlreadyExists,
+          "the destination is a backup of another store, or the source has been emptied since; "
+          "use another destination, or --force to replace the databases of the same names"};
+}
 
 // A backup writes kSourceIdKey before any database, so the listing comes first.
 Status CheckIsUnusedOrBackup(FetchScheduler& destination) {
@@ -219,6 +226,17 @@ Status CheckSourceIsUnchanged(FetchScheduler& source, const Manifest& original) 
 
 }  // namespace
 
+Status CheckIsOwnDestination(FetchScheduler& source, FetchScheduler& destination) {
+  RETURN_IF_ERROR(CheckIsUnusedOrBackup(destination));
+  ASSIGN_OR_RETURN(const std::string id, ReadOrCreateStoreId(source));
+  const Result<StoreResponse> recorded =
+      ReadConfirmedObject(destination, kSourceIdKey, MakeBackupFetchOptions(),
+                          [&](std::string_view recorded_id) { return recorded_id == id; });
+  if (recorded.status().code() == StatusCode::kNotFound) return {};
+  RETURN_IF_ERROR(recorded);
+  return recorded->body.view() == id ? Status() : MakeOtherSourceError();
+}
+
 Backup::Backup(Engine& source, FetchScheduler& destination, const BackupOptions& options,
                KeyStore* destination_keys)
     : stores_{source.GetContext(), destination, options}, destination_keys_(destination_keys) {
@@ -247,9 +265,7 @@ Status Backup::CheckSourceIdentity() {
   ASSIGN_OR_RETURN(const std::string recorded_id,
                    ReadOrCreateValue(stores_.destination, kSourceIdKey, id));
   if (recorded_id == id) return {};
-  return {StatusCode::kAlreadyExists,
-          "the destination is a backup of another store, or the source has been emptied since; "
-          "use another destination, or --force to replace the databases of the same names"};
+  return MakeOtherSourceError();
 }
 
 Status Backup::Prepare() {

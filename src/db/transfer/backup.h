@@ -22,6 +22,10 @@
 
 namespace coldpage {
 
+// Refuses the destinations that Backup::Prepare refuses unless it is forced, but writes nothing to
+// `destination`. Blocks.
+Status CheckIsOwnDestination(FetchScheduler& source, FetchScheduler& destination);
+
 // Thread-safe after Prepare. Every function blocks.
 class Backup {
  public:

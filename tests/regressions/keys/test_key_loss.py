@@ -1,5 +1,6 @@
 """No recovery, paused run or rotation of a master key leaves data without its key."""
 
+import itertools
 import re
 import signal
 import threading
@@ -75,9 +76,10 @@ def test_running_node_loses_no_database_after_key_store_recovery(
     assert [deployment.run_sql(name, QUERY) for name in ("old", "signup")] == ["old", "new"]
 
 
-def test_lost_current_branch_object_is_restored(deployment: Deployment) -> None:
+@pytest.mark.parametrize("method", ["DELETE", "PUT"], ids=["lost", "damaged"])
+def test_current_branch_object_is_restored(deployment: Deployment, method: str) -> None:
     deployment.create_database("acme", make_notes_script("saved"))
-    deployment.rig.send_request("DELETE", min(deployment.rig.list_objects("/keys/branch/")))
+    deployment.rig.send_request(method, min(deployment.rig.list_objects("/keys/branch/")), b"")
     assert deployment.run_sql("acme", QUERY) == "saved"
 
 
@@ -89,29 +91,127 @@ def test_recovered_store_refuses_another_key_store(deployment: Deployment) -> No
     assert "COLDPAGE_KEY_STORE" in deployment.run_command("create", "other", exit_code=1).stderr
 
 
-def start_paused_backup(deployment: Deployment, method: str,
-                        path_pattern: str) -> Callable[[], None]:
-    """Pauses a run before its first matching request. The result resumes it, and waits for it."""
+def start_paused_command(deployment: Deployment, arguments: list[str], method: str,
+                         path_pattern: str, skipped_count: int = 0) -> Callable[[], int]:
+    """Pauses a command before a matching request. The result resumes it, and returns its exit
+    code."""
     has_request, is_resumed = threading.Event(), threading.Event()
+    match_counter = itertools.count()
 
     def delay_request(request: MockRequest) -> MockResponse:
-        if request.method == method and re.search(path_pattern, request.target):
+        if (request.method == method and re.search(path_pattern, request.target)
+                and next(match_counter) >= skipped_count):
             has_request.set()
             is_resumed.wait(60)
         return forward_request(request, deployment.rig.url)
 
     process = deployment.start_process(
         ["env", f"AWS_ENDPOINT_URL={deployment.start_mock(delay_request).url}",
-         deployment.executable, "backup", BACKUP_URL])
+         deployment.executable, *arguments])
     assert has_request.wait(30)
     process.send_signal(signal.SIGSTOP)
 
-    def resume_backup() -> None:
+    def resume_command() -> int:
         is_resumed.set()
         process.send_signal(signal.SIGCONT)
         process.communicate(timeout=60)
+        return process.returncode
 
-    return resume_backup
+    return resume_command
+
+
+def start_paused_backup(deployment: Deployment, path_pattern: str) -> Callable[[], int]:
+    return start_paused_command(deployment, ["backup", BACKUP_URL], "GET", path_pattern)
+
+
+@pytest.mark.parametrize("path_pattern, skipped_count", [
+    (r"/keys/\w{4}-acme$", 0), (r"/keys/\w{4}-acme$", 1), (r"/keys/\w{4}-acme$", 2),
+    ("-acme/manifest$", 0), ("-acme/manifest$", 2)],
+    ids=["mark", "new_key", "removal", "first_purge", "second_purge"])
+def test_paused_destruction_keeps_later_database(deployment: Deployment, path_pattern: str,
+                                                 skipped_count: int) -> None:
+    deployment.import_database("acme", make_notes_script("old"))
+    arguments = ["key", "destroy", "acme", "--force"]
+    resume_command = start_paused_command(deployment, arguments, "PUT", path_pattern, skipped_count)
+    deployment.run_command(*arguments)
+    deployment.create_database("acme", make_notes_script("new"))
+    assert resume_command() == 0
+    assert deployment.run_sql("acme", QUERY) == "new"
+    deployment.run_command("delete", "acme")
+    deployment.run_command("create", "acme")
+
+
+def test_paused_backup_stores_no_encrypted_row_as_plaintext(deployment: Deployment) -> None:
+    keyless = Programs(deployment.build_directory, {})
+    keyless.environment = deployment.environment | {"COLDPAGE_MASTER_KEY": ""}
+    keyless.create_database("acme", make_notes_script("plain"))
+    resume_backup = start_paused_backup(deployment, r"^/backup/prefix/\w{4}-acme/manifest$")
+    deployment.run_command("key", "rotate", "acme")
+    deployment.run_sql("acme", "UPDATE notes SET body = 'encrypted'")
+    assert resume_backup() == 0
+    assert query_backup(deployment) == "encrypted"
+    keyless.run_command("sql", "acme", QUERY, "--store", BACKUP_URL, exit_code=1)
+
+
+def test_key_store_is_no_destination_and_no_store(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_KEY_STORE"] = KEY_STORE_URL
+    deployment.create_database("acme")
+    expected_objects = deployment.rig.read_objects("", KEY_STORE_URL)
+    for options in ([], ["--force"]):
+        deployment.run_command("backup", KEY_STORE_URL, *options, exit_code=1)
+    del deployment.environment["COLDPAGE_KEY_STORE"]
+    assert "COLDPAGE_KEY_STORE" in deployment.run_command(
+        "create", "other", "--store", KEY_STORE_URL, exit_code=1).stderr
+    assert deployment.rig.read_objects("", KEY_STORE_URL) == expected_objects
+
+
+def test_key_store_can_be_the_url_of_its_store(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_KEY_STORE"] = STORE_URL
+    deployment.create_database("acme", make_notes_script("saved"))
+    del deployment.environment["COLDPAGE_KEY_STORE"]
+    assert deployment.run_sql("acme", QUERY) == "saved"
+
+
+def test_backup_accepts_no_separate_key_store(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_KEY_STORE"] = KEY_STORE_URL
+    deployment.create_database("acme")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.rig.delete_objects("/keys/id", KEY_STORE_URL)
+    deployment.rig.delete_objects("key-store-id", BACKUP_URL)
+    assert "unset COLDPAGE_KEY_STORE" in deployment.run_command(
+        "list", "--store", BACKUP_URL, exit_code=1).stderr
+
+
+def test_refused_backup_writes_no_key(deployment: Deployment) -> None:
+    deployment.create_database("acme")
+    deployment.run_process(["env", "COLDPAGE_MASTER_KEY=", deployment.executable, "create", "other",
+                            "--store", BACKUP_URL])
+    assert "ALREADY_EXISTS" in deployment.try_command("backup", BACKUP_URL).stderr
+    assert not deployment.rig.list_objects("/key", BACKUP_URL)
+
+
+def test_forced_backup_replaces_damaged_rings(deployment: Deployment) -> None:
+    deployment.create_database("acme", make_notes_script("saved"))
+    deployment.run_command("backup", BACKUP_URL)
+    for path, body in deployment.rig.read_objects("/keys/", BACKUP_URL).items():
+        if path.endswith(("-acme", "/fleet")):
+            deployment.rig.send_request("PUT", path, body[:-1])
+    assert "is damaged" in deployment.try_command("backup", BACKUP_URL).stderr
+    deployment.run_command("backup", BACKUP_URL, "--force")
+    assert query_backup(deployment) == "saved"
+
+
+def test_recovered_ring_accepts_plain_objects_of_its_source(deployment: Deployment) -> None:
+    del deployment.environment["COLDPAGE_MASTER_KEY"]
+    deployment.import_database("acme", "CREATE TABLE notes AS SELECT randomblob(900000) AS body")
+    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+    deployment.run_command("delete", "acme")
+    deployment.run_command("create", "acme")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.rig.delete_objects("/keys/")
+    overwrite_keys_from_backup(deployment, STORE_URL)
+    deployment.run_command("undelete", "acme", "--force")
+    deployment.run_command("verify", "acme")
 
 
 @pytest.mark.parametrize("path_pattern", [r"^/backup/prefix/keys/\w{4}-acme$",
@@ -120,7 +220,7 @@ def start_paused_backup(deployment: Deployment, method: str,
 def test_paused_backup_leaves_reused_name_readable(deployment: Deployment,
                                                    path_pattern: str) -> None:
     deployment.import_database("acme", make_notes_script("old"))
-    resume_backup = start_paused_backup(deployment, "GET", path_pattern)
+    resume_backup = start_paused_backup(deployment, path_pattern)
     deployment.run_command("key", "destroy", "acme", "--force")
     deployment.create_database("acme", make_notes_script("new"))
     deployment.run_command("backup", BACKUP_URL)
@@ -133,7 +233,7 @@ def test_backup_repairs_ring_whose_current_key_is_destroyed(deployment: Deployme
                                                             release_0_4_0: Programs) -> None:
     executable, deployment.executable = deployment.executable, release_0_4_0.executable
     deployment.import_database("acme", make_notes_script("old"))
-    resume_backup = start_paused_backup(deployment, "GET", r"^/backup/prefix/keys/\w{4}-acme$")
+    resume_backup = start_paused_backup(deployment, r"^/backup/prefix/keys/\w{4}-acme$")
     deployment.run_command("key", "destroy", "acme", "--force")
     deployment.create_database("acme", make_notes_script("new"))
     deployment.run_command("backup", BACKUP_URL)
