@@ -111,8 +111,12 @@ bool IsStableJsonPath(const SqlToken& token) {
 // Finds the expressions over one table's columns whose value can depend on the SQLite version.
 class ExpressionClassifier {
  public:
-  explicit ExpressionClassifier(std::string_view table_sql) {
-    const std::vector<DeclaredColumn> declared_columns = ParseDeclaredColumns(table_sql);
+  explicit ExpressionClassifier(std::string_view table_sql, IndexUser user = IndexUser::kWriter)
+      : user_(user) {
+    std::vector<DeclaredColumn> declared_columns = ParseDeclaredColumns(table_sql);
+    for (DeclaredColumn& column : declared_columns) {
+      if (user == IndexUser::kReplica && column.is_stored) column.expression = {};
+    }
     // A generated column counts as dependent until it is classified, which avoids recursion.
     for (const DeclaredColumn& column : declared_columns) {
       const bool is_dependent = !column.expression.empty() || column.has_unstable_default;
@@ -263,9 +267,13 @@ class ExpressionClassifier {
         uses.can_read_real |= !column->second.is_text;
       }
     }
+    if (user_ == IndexUser::kReplica && std::exchange(uses.extracts_json, false)) {
+      uses.can_read_text = uses.can_read_real = true;
+    }
     return uses;
   }
 
+  const IndexUser user_;
   std::map<std::string, Column> columns_;  // By name in lower case.
   bool has_dependent_stored_column_ = false;
   bool has_dependent_unique_column_ = false;
@@ -371,7 +379,8 @@ std::set<std::string> ListStoredDependencies(std::string_view table_sql,
   return names;
 }
 
-std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema) {
+std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema,
+                                               IndexUser user) {
   std::map<std::string, std::vector<size_t>> entries_by_table;
   for (size_t index = 0; index < schema.size(); ++index) {
     if (schema[index].type != "index") continue;
@@ -389,7 +398,7 @@ std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> sche
       });
       if (entries.mapped().empty()) continue;
     }
-    const ExpressionClassifier classifier(schema[table_index].sql);
+    const ExpressionClassifier classifier(schema[table_index].sql, user);
     for (const size_t entry_index : entries.mapped()) {
       const SchemaEntry& entry = schema[entry_index];
       ComputedIndex index{entry.name, entry.root_page, entry_index, table_index};

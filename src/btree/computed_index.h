@@ -24,8 +24,16 @@ struct ComputedIndex {
   bool uses_stored_column = false;
 };
 
+enum class IndexUser {
+  kWriter,
+  // It reads STORED values instead of computing them. A number that it extracts from JSON is as
+  // exact as one that it parses from a query, unless the expression converts it.
+  kReplica,
+};
+
 // The analysis is lexical, and can list an index that is stable. It takes linear time.
-std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema);
+std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema,
+                                               IndexUser user = IndexUser::kWriter);
 // The result is empty if the database is empty or ReadSchema finds it malformed.
 Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages);
 

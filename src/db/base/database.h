@@ -10,6 +10,7 @@
 
 namespace coldpage {
 
+class Manifest;
 struct TrackedRequest;
 
 // The state that a transaction reads.
@@ -51,10 +52,14 @@ struct ReadOptions {
   bool is_restartable = false;
 };
 
+using ManifestEdit = std::function<void(Manifest&)>;
+
 // A connection, whose transaction can span several requests. It must outlive its transactions.
 struct WriterContext {
   TrackedRequest* request = nullptr;  // Optional. The request whose record its commits carry.
   CommitState* commits = nullptr;     // Optional, unless there is a `request`.
+  // Optional, and can be empty. Each commit applies a copy of it to the manifest that saves it.
+  const ManifestEdit* edit_manifest = nullptr;
 };
 
 class WriteTransaction;

@@ -166,14 +166,16 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
   std::vector<PageNumber> changed_pages = ListVisiblePages(*base_.version.snapshot, changes);
   commit_time_ = database_->GetEngine().runtime.GetTime();
   commit.pending = std::make_unique<Pending>(
-      *this, ManifestChange{.snapshot = commit.version.snapshot,
-                            .state_id = commit.version.state_id,
-                            .uploads = uploads->HasUploads() ? uploads : nullptr,
-                            .trace = context.trace,
-                            .request = session_.request,
-                            .follows_own_commit =
-                                session_.request != nullptr && session_.commits->MayHaveCommitted(),
-                            .changed_pages = std::move(changed_pages)});
+      *this,
+      ManifestChange{
+          .snapshot = commit.version.snapshot,
+          .state_id = commit.version.state_id,
+          .edit = session_.edit_manifest != nullptr ? *session_.edit_manifest : ManifestEdit(),
+          .uploads = uploads->HasUploads() ? uploads : nullptr,
+          .trace = context.trace,
+          .request = session_.request,
+          .follows_own_commit = session_.request != nullptr && session_.commits->MayHaveCommitted(),
+          .changed_pages = std::move(changed_pages)});
   ReleaseLock();
   return commit;
 }

@@ -155,6 +155,7 @@ Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name
   manifest.clear_epoch_starts();
   manifest.clear_removed_labels();
   manifest.clear_request_log();
+  manifest.clear_push_records();
   manifest.clear_deleted_databases();
   // An undelete restores both.
   if (!keeps_labels) {

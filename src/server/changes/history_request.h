@@ -29,6 +29,8 @@ class HistoryRequest {
 
   HttpExchange& GetExchange() const { return exchange_; }
   const std::shared_ptr<DatabaseHandle>& GetDatabase() const { return database_; }
+  Engine& GetEngine() const { return node_.engine; }
+  bool AllowsWrites() const { return access_.is_admin || access_.grant.allows_writes; }
   // Requires a success of RefreshManifest. Valid until that or WaitForChange is called again.
   const Manifest& GetManifest() const { return stored_->manifest; }
 

@@ -11,6 +11,7 @@
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/version_history.h"
 #include "db/manifest/version_selector.h"
+#include "server/api/api_error.h"
 #include "server/changes/replica_pages.h"
 #include "util/text.h"
 
@@ -97,9 +98,17 @@ Status StreamBaseFile(HistoryRequest& request, uint32_t generation, const Task& 
   ASSIGN_OR_RETURN(const auto snapshot, LoadRetainedVersion(database, manifest, version));
   record_export();
   return request.StreamResponse("application/octet-stream", [&](const auto& write) {
-    return ReadReplicaPages(request, snapshot, ListAllReplicaPages(*snapshot),
+    return ReadReplicaPages(request, ReplicaClient::kLibsql, snapshot,
+                            ListAllReplicaPages(*snapshot),
                             [&](PageNumber, const Bytes& page) { return write(page.view()); });
   });
+}
+
+Status CheckSnapshotsHaveSameEncoding(const std::shared_ptr<Snapshot>& base,
+                                      const std::shared_ptr<Snapshot>& next) {
+  return CheckEncodingIsUnchanged(base->GetDatabaseName(),
+                                  *CreatePageSource(base, GetHistoryContext()),
+                                  *CreatePageSource(next, GetHistoryContext()));
 }
 
 // Collects the frames of one generation from the index `first_index` on.
@@ -140,18 +149,30 @@ class FrameReader {
     return {StatusCode::kCancelled, "the frames are complete"};
   }
 
+  // `change` follows `position_`.
+  Status CheckEncoding(const VersionChange& change) {
+    DatabaseHandle& database = *request_.GetDatabase();
+    const Result<std::shared_ptr<Snapshot>> base =
+        change.base ? change.base : LoadRetainedVersion(database, manifest_, position_.version);
+    const Status status =
+        base.ok() ? CheckSnapshotsHaveSameEncoding(*base, change.pages) : base.status();
+    return IsMissingVersion(status) ? Status() : status;
+  }
+
   Status AddCommit(const VersionChange& change) {
     if (GetGeneration(manifest_, change.time) > key_.generation) return FinishReading();
     const std::vector<PageNumber> page_numbers = ListReplicatedPages(change);
     const uint64_t commit_end_index = position_.frame_count + page_numbers.size();
     if (next_index_ < commit_end_index) {
+      if (next_index_ == position_.frame_count) RETURN_IF_ERROR(CheckEncoding(change));
       const auto remaining = std::span(page_numbers).subspan(next_index_ - position_.frame_count);
       const auto batch = remaining.first(std::min(remaining.size(), end_index_ - next_index_));
       // The client requests a large commit in many small parts.
       CreatePageSource(change.pages, GetHistoryContext())
           ->PrefetchPages(remaining.first(std::min(remaining.size(), kPrefetchedFrameCount)));
       RETURN_IF_ERROR(ReadReplicaPages(
-          request_, change.pages, batch, [&](PageNumber page_number, const Bytes& page) {
+          request_, ReplicaClient::kLibsql, change.pages, batch,
+          [&](PageNumber page_number, const Bytes& page) {
             const bool ends_commit = ++next_index_ == commit_end_index;
             AppendFrame(page_number, ends_commit ? GetReplicaPageCount(*change.pages) : 0, page);
             return Status();
@@ -241,7 +262,9 @@ Status CheckVersionIsReadable(HistoryRequest& request, uint64_t version) {
   return request.RunAdmitted([&]() -> Status {
     ASSIGN_OR_RETURN(const auto snapshot,
                      LoadRetainedVersion(*request.GetDatabase(), request.GetManifest(), version));
-    return ReadReplicaPages(request, snapshot, std::array<PageNumber, 1>{1},
+    ASSIGN_OR_RETURN(const auto current, LoadCurrentVersion(request));
+    RETURN_IF_ERROR(CheckSnapshotsHaveSameEncoding(snapshot, current));
+    return ReadReplicaPages(request, ReplicaClient::kLibsql, snapshot, std::array<PageNumber, 1>{1},
                             [](PageNumber, const Bytes&) { return Status(); });
   });
 }
@@ -294,26 +317,8 @@ Result<HttpResponse> DescribeCurrentGeneration(HistoryRequest& request, uint64_t
                                           GetCurrentGeneration(request.GetManifest()))};
 }
 
-}  // namespace
-
-std::optional<FramePositionCache::Position> FramePositionCache::FindPosition(
-    const Key& key, uint64_t max_frame_count) {
-  const MutexLock lock(mutex_);
-  const auto following = versions_.upper_bound({key, max_frame_count});
-  if (following == versions_.begin()) return std::nullopt;
-  const auto& [entry_key, version] = *std::prev(following);
-  return entry_key.first == key ? std::optional(Position{entry_key.second, version}) : std::nullopt;
-}
-
-void FramePositionCache::AddPosition(const Key& key, const Position& position) {
-  const MutexLock lock(mutex_);
-  if (versions_.size() == kMaxCachedPositionCount) versions_.clear();
-  versions_[{key, position.frame_count}] = position.version;
-}
-
-Result<HttpResponse> HandleLibsqlReplication(HistoryRequest& request, std::string_view endpoint,
-                                             FramePositionCache& positions,
-                                             const Task& record_export) {
+Result<HttpResponse> AnswerLibsqlRequest(HistoryRequest& request, std::string_view endpoint,
+                                         FramePositionCache& positions, const Task& record_export) {
   ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers, ParseReplicationPath(endpoint));
   uint64_t interval =
       request.GetDatabase()->GetEngine().GetUnixMilliseconds() / kReplicaIntervalMilliseconds;
@@ -342,6 +347,38 @@ Result<HttpResponse> HandleLibsqlReplication(HistoryRequest& request, std::strin
     RETURN_IF_ERROR(StartNewHistory(request, settled_time));
   }
   return error;
+}
+
+}  // namespace
+
+std::optional<FramePositionCache::Position> FramePositionCache::FindPosition(
+    const Key& key, uint64_t max_frame_count) {
+  const MutexLock lock(mutex_);
+  const auto following = versions_.upper_bound({key, max_frame_count});
+  if (following == versions_.begin()) return std::nullopt;
+  const auto& [entry_key, version] = *std::prev(following);
+  return entry_key.first == key ? std::optional(Position{entry_key.second, version}) : std::nullopt;
+}
+
+void FramePositionCache::AddPosition(const Key& key, const Position& position) {
+  const MutexLock lock(mutex_);
+  if (versions_.size() == kMaxCachedPositionCount) versions_.clear();
+  versions_[{key, position.frame_count}] = position.version;
+}
+
+Result<HttpResponse> HandleLibsqlReplication(HistoryRequest& request, std::string_view endpoint,
+                                             FramePositionCache& positions,
+                                             const Task& record_export) {
+  Result<HttpResponse> result = AnswerLibsqlRequest(request, endpoint, positions, record_export);
+  if (result.ok() || endpoint == "/info" || request.GetExchange().IsResponseStreamed())
+    return result;
+  // The client syncs after each write, and reports this error instead of the write's result. Most
+  // other codes promise that nothing was saved.
+  HttpResponse response = MakeQueryErrorResponse(result.status());
+  const std::string message = ToApiError(result.status()).message +
+                              "; a statement that preceded this sync can have been saved";
+  response.body = MakeErrorResponse(response.status_code, {"REPLICA_SYNC_FAILED", message}).body;
+  return response;
 }
 
 }  // namespace coldpage

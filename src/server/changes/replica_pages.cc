@@ -9,6 +9,8 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kWriteVersionOffset = 18;  // The read version follows it.
+constexpr char kWalVersion = 2;
+constexpr char kReadOnlyVersion = 3;  // SQLite does not write a file with a write version above 2.
 constexpr size_t kPayloadFractionsOffset = 21;
 constexpr size_t kSchemaFormatOffset = 44;
 constexpr size_t kTextEncodingOffset = 56;
@@ -28,23 +30,35 @@ std::string CreateEmptyFirstPage() {
 
 // A forced import can have the old database's schema cookie with another schema, which the
 // replica's open connections would not notice. So a replica's cookie is a hash of its schema.
-Result<uint32_t> ComputeSchemaCookie(PageSource& pages) {
-  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
-  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
+uint32_t ComputeSchemaCookie(std::span<const SchemaEntry> schema) {
   uint64_t hash = 0;
   for (const SchemaEntry& entry : schema) hash = ComputeChecksum(entry.sql, hash + entry.root_page);
   return static_cast<uint32_t>(hash >> 34);  // A client adds to it.
 }
 
-Result<Bytes> ReadFirstReplicaPage(PageSource& pages) {
+// libSQL's replica passes through each version. It continues once the refused object is dropped.
+Status CheckServedSchema(HistoryRequest& request, ReplicaClient client,
+                         const ReplicaSchema& schema) {
+  if (CheckReplicaSchema(client, schema).ok()) return {};
+  ASSIGN_OR_RETURN(const auto current, LoadCurrentVersion(request));
+  ASSIGN_OR_RETURN(const ReplicaSchema current_schema, ReadReplicaSchema(current));
+  return CheckReplicaSchema(client, current_schema);
+}
+
+Result<Bytes> ReadFirstReplicaPage(HistoryRequest& request, ReplicaClient client,
+                                   PageSource& pages) {
   std::string page = CreateEmptyFirstPage();
   if (pages.GetPageCount() > 0) {
     ASSIGN_OR_RETURN(const Bytes image, pages.ReadPage(1));
-    ASSIGN_OR_RETURN(const uint32_t schema_cookie, ComputeSchemaCookie(pages));
+    ASSIGN_OR_RETURN(const ReplicaSchema schema,
+                     ReadReplicaSchema(request.GetDatabase()->GetName(), pages));
+    RETURN_IF_ERROR(CheckServedSchema(request, client, schema));
     page = image.view();
-    StoreBigEndian32(&page[kSchemaCookieOffset], schema_cookie);
+    StoreBigEndian32(&page[kSchemaCookieOffset], ComputeSchemaCookie(schema.entries));
   }
-  page.replace(kWriteVersionOffset, 2, 2, '\2');  // WAL mode.
+  // libSQL's client runs the SQL that it cannot classify on its own file, and never sends it.
+  page[kWriteVersionOffset] = client == ReplicaClient::kLibsql ? kReadOnlyVersion : kWalVersion;
+  page[kWriteVersionOffset + 1] = kWalVersion;
   page.replace(kReservedFieldsOffset, kReservedFieldsSize, kReservedFieldsSize, '\0');
   StoreBigEndian32(&page[kPageCountOffset], std::max(pages.GetPageCount(), 1U));
   StoreBigEndian32(&page[kVersionValidForOffset], LoadBigEndian32(&page[kChangeCounterOffset]));
@@ -53,12 +67,14 @@ Result<Bytes> ReadFirstReplicaPage(PageSource& pages) {
 
 }  // namespace
 
-Status CheckReplicaPageSize(const std::string& database_name, const Content& content) {
-  if (content.page_count() == 0 || content.page_size() == kReplicaPageSize) return {};
-  return MakeError(StatusCode::kUnsupported,
-                   "database {:?} has page_size={}, but the clients of embedded replicas need "
-                   "{}; export it, run PRAGMA page_size={} and VACUUM on the file, and import that",
-                   database_name, content.page_size(), kReplicaPageSize, kReplicaPageSize);
+Result<std::shared_ptr<Snapshot>> LoadCurrentVersion(HistoryRequest& request) {
+  return request.GetDatabase()->GetReader().GetLoader().LoadSnapshot(
+      request.GetManifest().content(), GetHistoryContext());
+}
+
+Result<ReplicaSchema> ReadReplicaSchema(const std::shared_ptr<Snapshot>& snapshot) {
+  return ReadReplicaSchema(snapshot->GetDatabaseName(),
+                           *CreatePageSource(snapshot, GetHistoryContext()));
 }
 
 std::vector<PageNumber> ListAllReplicaPages(const Snapshot& snapshot) {
@@ -82,13 +98,14 @@ std::vector<PageNumber> ListReplicatedPages(const VersionChange& change) {
   return page_numbers;
 }
 
-Status ReadReplicaPages(HistoryRequest& request, const std::shared_ptr<Snapshot>& snapshot,
+Status ReadReplicaPages(HistoryRequest& request, ReplicaClient client,
+                        const std::shared_ptr<Snapshot>& snapshot,
                         std::span<const PageNumber> page_numbers,
                         const PageConsumer& consume_page) {
-  RETURN_IF_ERROR(CheckReplicaPageSize(snapshot->GetDatabaseName(), snapshot->GetContent()));
   const std::unique_ptr<PageSource> pages = CreatePageSource(snapshot, GetHistoryContext());
+  RETURN_IF_ERROR(CheckReplicaPageSize(snapshot->GetDatabaseName(), *pages));
   if (!page_numbers.empty() && page_numbers.front() == 1) {
-    ASSIGN_OR_RETURN(const Bytes first_page, ReadFirstReplicaPage(*pages));
+    ASSIGN_OR_RETURN(const Bytes first_page, ReadFirstReplicaPage(request, client, *pages));
     RETURN_IF_ERROR(consume_page(1, first_page));
     page_numbers = page_numbers.subspan(1);
   }

@@ -3,6 +3,7 @@
 #include "db/manifest/history_identity.h"
 #include "server/changes/replica_pages.h"
 #include "server/changes/turso_sync.pb.h"
+#include "server/query/push_records.h"
 #include "util/coding.h"
 #include "util/text.h"
 
@@ -77,6 +78,41 @@ Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& 
   return std::optional(std::move(page_numbers));
 }
 
+// The client repeats the changes that the pulled pages do not show as pushed.
+Status PreparePullOfWriter(HistoryRequest& request, const TursoPullRequest& pull) {
+  if (!request.AllowsWrites() || pull.client_revision().empty()) return {};
+  if (pull.wait_milliseconds() > 0 && !request.GetManifest().push_records().empty()) {
+    return MakeError(StatusCode::kUnsupported,
+                     "replicas push to database {:?}, and the client repeats a push that overlaps "
+                     "a pull; remove longPollTimeoutMs and await each pull() and push(), or use a "
+                     "read-only token",
+                     request.GetDatabase()->GetName());
+  }
+  if (!HasUnmergedPushRecords(request.GetManifest())) return {};
+  if (const Status status = CommitPushRecords(request.GetEngine(), *request.GetDatabase());
+      !status.ok()) {
+    return status.AddContext(fmt::format("restore the rows of table {}", kPushTableName));
+  }
+  RETURN_IF_ERROR(request.RefreshManifest());
+  if (!HasUnmergedPushRecords(request.GetManifest())) return {};
+  return {StatusCode::kUnavailable, "the database was replaced during the pull; pull again"};
+}
+
+// Succeeds if the version of `revision` is no longer readable, since nothing is known of it.
+Status CheckColumnsOfWriter(HistoryRequest& request, std::string_view revision,
+                            const std::shared_ptr<Snapshot>& snapshot) {
+  const Manifest& manifest = request.GetManifest();
+  const uint64_t version = ParseRevisionVersion(revision);
+  if (!request.AllowsWrites() || version == 0 || version > manifest.state_version()) return {};
+  const auto base = LoadRetainedVersion(*request.GetDatabase(), manifest, version);
+  const Result<ReplicaSchema> base_schema =
+      base.ok() ? ReadReplicaSchema(*base) : Result<ReplicaSchema>(base.status());
+  if (IsMissingVersion(base_schema.status())) return {};
+  RETURN_IF_ERROR(base_schema);
+  ASSIGN_OR_RETURN(const ReplicaSchema schema, ReadReplicaSchema(snapshot));
+  return CheckColumnsKeepPositions(*base_schema, schema);
+}
+
 Status WriteMessage(const google::protobuf::MessageLite& message, const BodyConsumer& write) {
   std::string bytes;
   AppendVarint(bytes, message.ByteSizeLong());
@@ -97,6 +133,7 @@ Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
     RETURN_IF_ERROR(ReloadManifest(*request.GetDatabase()));
     RETURN_IF_ERROR(request.RefreshManifest());
   }
+  RETURN_IF_ERROR(PreparePullOfWriter(request, pull));
   if (pull.client_revision() == get_revision() && pull.wait_milliseconds() > 0) {
     RETURN_IF_ERROR(request.StartFollowing());
     const Duration wait_time = std::chrono::milliseconds(pull.wait_milliseconds());
@@ -104,9 +141,9 @@ Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
                                std::min(wait_time, kMaxPullWaitTime))) {
       RETURN_IF_ERROR(request.RefreshManifest());
     }
+    RETURN_IF_ERROR(PreparePullOfWriter(request, pull));
   }
   const Manifest& manifest = request.GetManifest();
-  RETURN_IF_ERROR(CheckReplicaPageSize(manifest.database_name(), manifest.content()));
   TursoPullHeader header;
   header.set_revision(get_revision());
   header.set_page_count(std::max(manifest.content().page_count(), 1U));
@@ -116,13 +153,12 @@ Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
     RETURN_IF_ERROR(WriteMessage(header, write));
     if (pull.client_revision() == header.revision()) return {};
     ASSIGN_OR_RETURN(auto page_numbers, ListUpdatedPages(request, pull.client_revision()));
-    ASSIGN_OR_RETURN(const auto snapshot,
-                     request.GetDatabase()->GetReader().GetLoader().LoadSnapshot(
-                         manifest.content(), GetHistoryContext()));
+    ASSIGN_OR_RETURN(const auto snapshot, LoadCurrentVersion(request));
+    RETURN_IF_ERROR(CheckColumnsOfWriter(request, pull.client_revision(), snapshot));
     if (!page_numbers) page_numbers = ListAllReplicaPages(*snapshot);
     record_export();
     TursoPage page;
-    return ReadReplicaPages(request, snapshot, *page_numbers,
+    return ReadReplicaPages(request, ReplicaClient::kTurso, snapshot, *page_numbers,
                             [&](PageNumber page_number, const Bytes& image) {
                               page.set_page_index(page_number - 1);
                               page.set_image(image.data(), image.size());

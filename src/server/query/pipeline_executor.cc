@@ -5,6 +5,7 @@
 #include "server/admission/limits.h"
 #include "server/api/statement_codec.h"
 #include "server/api/transaction_scope.h"
+#include "server/query/turso_push.h"
 #include "sql/page_limit.h"
 #include "sql/tokenizer.h"
 
@@ -78,6 +79,9 @@ class PipelineRun {
         precedes_write_(FindStatementsThatPrecedeWrites(pipeline)),
         last_write_index_(FindLastWriteIndex(pipeline)) {
     outcome_.statements.resize(pipeline.statements.size());
+    if (TursoPush::HandlesPipeline(pipeline, session, context)) {
+      push_.emplace(pipeline, session, context);
+    }
   }
 
   Result<PipelineOutcome> Run() {
@@ -96,7 +100,8 @@ class PipelineRun {
         .upgrade_lock_timeout = options_.upgrade_lock_timeout,
         .check_index_progress =
             [this] { return context_.CheckProgress(ProgressMonitor::Phase::kCheckingIndexes); },
-        .writer = {options_.tracked_request, &context_.commits}};
+        .writer = {options_.tracked_request, &context_.commits,
+                   push_ ? &push_->GetManifestEdit() : nullptr}};
     const bool had_undetected_rollback = session_.HasUndetectedRollback();
     const Status begun = session_.BeginRequest(request, context_);
     if (begun.ok()) RunRequests();
@@ -122,7 +127,8 @@ class PipelineRun {
     if (has_failed_transaction && pipeline_.client.SendsStatementsAfterError()) {
       outcome_.autocommit_states.assign(outcome_.autocommit_states.size(), false);
     }
-    outcome_.is_stream_closed |= !ended.ok() || has_failed_transaction || session_.IsInterrupted();
+    outcome_.is_stream_closed |= !ended.ok() || has_failed_transaction ||
+                                 session_.IsInterrupted() || (push_ && push_->HasChangedSession());
     return std::move(outcome_);
   }
 
@@ -218,7 +224,8 @@ class PipelineRun {
       } else if (settings.wants_rows) {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
-      record_result(session_.Execute(call, outcome.summary));
+      record_result(push_ ? push_->Execute(call, outcome.summary)
+                          : session_.Execute(call, outcome.summary));
       if (session_.IsInterrupted() && IsPragmaBeforeClose(pipeline_, index)) {
         outcome.error.reset();
         outcome.summary.columns_json = "[]";
@@ -457,6 +464,7 @@ class PipelineRun {
   const ExecutionOptions& options_;
   const std::vector<bool> precedes_write_;
   const size_t last_write_index_;
+  std::optional<TursoPush> push_;
   PipelineOutcome outcome_;
   std::vector<CommitPoint> commits_;    // Saved or deferred. After EndRequest, only the saved ones.
   bool is_transaction_failed_ = false;  // Until the client's COMMIT or ROLLBACK.

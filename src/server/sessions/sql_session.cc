@@ -463,6 +463,32 @@ std::optional<ApiError> SqlSession::Describe(size_t statement_index, std::string
   return std::move(result.error);
 }
 
+std::optional<ApiError> SqlSession::RunInternalTask(const std::function<Status(sqlite3*)>& task) {
+  const bool was_autocommit = IsAutocommit();
+  const Status status = task(handle_);
+  StatementResult result;
+  if (status.code() == StatusCode::kIoError || HasStatementFailed()) {
+    result.error = MakeSqliteError(sqlite3_errcode(handle_));
+  } else if (!status.ok()) {
+    result.error = ToApiError(status);
+  }
+  FinishStatement({}, was_autocommit, result);
+  return std::move(result.error);
+}
+
+Status SqlSession::ResetSchemas() {
+  statement_cache_.InvalidateStatements();
+  if (sandbox_.ResetSchemas() == SQLITE_OK) return {};
+  return {StatusCode::kIoError, sqlite3_errmsg(handle_)};
+}
+
+ManifestPointer SqlSession::GetLatestManifest() const {
+  return static_cast<DatabaseHandle&>(connection_->GetDatabase())
+      .GetReader()
+      .GetTracker()
+      .GetLatest();
+}
+
 Status SqlSession::RestartTransaction() {
   // A rollback resets this pragma.
   bool defers_foreign_keys = false;
@@ -568,7 +594,8 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   if (is_write) {
     if (auto refusal = CheckWriteIsAllowed()) return {std::move(refusal)};
-    if (GetSqlLimits() != nullptr && !prepared.is_dml && !prepared.actions.begins_transaction) {
+    if (GetSqlLimits() != nullptr && !prepared.is_dml && !prepared.actions.begins_transaction &&
+        !call.is_exempt_from_sql_limits) {
       return {ApiError{"SQLITE_AUTH",
                        "the token allows no other writes than INSERT, UPDATE and DELETE"}};
     }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "db/manifest/manifest_store.h"
 #include "execution/foreign_key_policy.h"
 #include "execution/sql_limits.h"
 #include "server/admission/memory_budget.h"
@@ -37,9 +38,10 @@ struct StatementCall {
   bool client_detects_rollback = true;  // See ClientProfile.
   // If false, the client considers its transaction open after a failed COMMIT.
   bool client_detects_commit_rollback = true;
-  bool defers_commit = false;  // See Connection::SetDefersNextCommit.
-  RowConsumer consume_row;     // Optional.
-  SizeReserver reserve_bytes;  // Optional. For the JSON of the columns.
+  bool defers_commit = false;              // See Connection::SetDefersNextCommit.
+  RowConsumer consume_row;                 // Optional.
+  SizeReserver reserve_bytes;              // Optional. For the JSON of the columns.
+  bool is_exempt_from_sql_limits = false;  // A limited token may run it, although it is DDL.
 };
 
 struct StatementSummary {
@@ -80,6 +82,11 @@ class SqlSession {
   std::optional<StatementResult> ExecuteNext(const StatementCall& call, std::string_view& sql);
   std::optional<ApiError> Describe(size_t statement_index, std::string& description_json,
                                    const SizeReserver& reserve_bytes = nullptr);
+  // Runs the node's own SQL between two statements of a request. `task` returns kIoError if the
+  // connection holds the error of a SQLite call.
+  std::optional<ApiError> RunInternalTask(const std::function<Status(sqlite3*)>& task);
+  // For such a task. See Sandbox.
+  Status ResetSchemas();
   // Call it after the failure of the request's context, which already refuses write statements.
   void RefuseCommits() { connection_->RefuseCommits(context_->GetWriteRefusal()); }
 
@@ -100,6 +107,8 @@ class SqlSession {
   bool IsInterrupted() const { return !interruption_.ok(); }
   const std::string& GetDatabaseName() const { return database_name_; }
   const std::string& GetVersionSelector() const { return connection_options_.version_selector; }
+  // Includes the version of the current request, if that is published. Null before the first read.
+  ManifestPointer GetLatestManifest() const;
   uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
   // See ReaderSnapshots.
   bool IsReaderExpired() const { return reader_ && reader_->IsExpired(); }

@@ -1,0 +1,66 @@
+# Pushes of @tursodatabase/sync
+
+## Problem
+
+Up to 0.4.0, a push ran as an ordinary batch. But it is a log of changed rows, and the client (0.7.2, `send_push_batch`) assumes three things of
+the server: that nothing repeats or undoes those rows, that its row in `turso_sync_last_change_id` never goes back, and that no other push of its own commits between its query of that
+row and its batch. `TursoPush` now runs both requests. The bugs are in [turso-push-changes-other-rows.md](bugs/turso-push-changes-other-rows.md).
+
+## The client's log is incomplete
+
+The first implementation ran no trigger and no foreign key action, on the assumption that the batch has their rows. The tests with the real package refuted that.
+In the table `turso_cdc`, a statement's own records take the ids of records that its triggers and actions have written:
+
+| Statement, with a trigger that inserts one row | Trigger rows on the replica | In the batch |
+|---|---|---|
+| `INSERT` of one row | 1 | 1 |
+| `DELETE` or upsert of one row | 1 | 0, or 1 after `BEGIN` |
+| `INSERT` or `UPDATE` of four rows | 4 | 2, or 1 after `BEGIN` |
+
+A cascading `DELETE` of a parent with one child sends only the parent. So that design lost audit rows, and refused the commonest delete. The database must compute both effects itself.
+
+## Foreign keys
+
+| Option | Assessment |
+|---|---|
+| No actions | Built and discarded, as above. |
+| Keys off, and `OrphanCheck` at the commit | Not built. It scans every child table twice, for each push. |
+| Omit a `DELETE` whose row the next statement inserts | Not built. It still cascades if the replica gives the children another parent later in the push. |
+| Defer the keys, and run the actions at the commit for the rows that are orphans by then | Chosen: `DeferredKeyActions`. |
+
+`defer_foreign_keys` does not defer actions. The flag of `SQLITE_CHANGESETAPPLY_FKNOACTION` disables them, and only `sqlite3_test_control` sets it outside a changeset. SQLite uses a cached
+action whatever the flag says, so the push reloads the schema, and its connection is not reused. Temporary triggers record the removed keys, so older orphans stay, and a pushed child
+of a parent that another client has deleted is refused.
+
+## Triggers
+
+| Option | Assessment |
+|---|---|
+| No triggers | Built and discarded, as above. Any `data` token could also have bypassed a trigger with this batch. |
+| Drop each change that a trigger can have made | Not built. It would lose a direct write of the same table. |
+| Refuse each such change | Not built. Every writing trigger would need a `transform`. |
+| Drop it if the database's trigger writes the same values, and otherwise refuse | Chosen: `TriggerRowFilter`. |
+
+An update that the trigger merely overwrites, as of `updated_at`, is applied as before. So are deletes. The analysis is lexical, because a push can change the schema before its rows.
+
+## The position
+
+| Option | Assessment |
+|---|---|
+| Write the rows into the replacing content | Not built. Restore, import, fork, creation and undelete would each have to run SQL before they publish, and a restore by 0.4.0 would not. |
+| Only in the manifest | The client reads the row from the pages of a pull, and the pull names no client. |
+| In the manifest too, and back into the table when it is needed | Chosen. The push's own manifest write carries the record, so a commit gains no request. 0.4.0 keeps the fields, and changes `lineage_id`, which is the signal. |
+
+The first push, or pull of an existing replica with a token that can write, merges the records. Until then the node answers the query from the manifest.
+The records are limited to 32 KiB, about 570 clients. They outlast a purge, and hold only the client's name, its random id and two numbers.
+
+A batch names only its last change id. So a push that timed out can commit between the query and the batch of the next one, which still advances the id.
+`PushTracker` remembers each query's answer and a hash of the last batch. A false positive, as for equal batches under `pushOperationsThreshold`, fails one `push()`.
+If the database moves between the two requests, only the count of changes is compared with the ids.
+
+## What no node can detect
+
+A pull that was downloaded before a push, and is applied after it, makes the client renumber the pushed changes as new ones. The next batch equals that of a program which
+has made the same changes twice, so dropping it would lose valid rows. Serving a `turso_cdc` table whose ids encode the version would reveal the case, but the client
+repeats an upsert as `DELETE` and `INSERT`, so a node could only refuse the replica for good. A long poll causes the overlap in normal use, so it is refused for a token that can write, once the
+database has had a push. The pull names no client, so that also refuses such a replica that never pushes.

@@ -1,0 +1,111 @@
+#include "server/query/pushed_change.h"
+
+#include <bit>
+#include <cmath>
+#include <span>
+
+#include "sql/tokenizer.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+class PushedChangeParser {
+ public:
+  explicit PushedChangeParser(const BoundStatement& statement)
+      : tokenizer_(statement.sql), arguments_(statement.arguments) {}
+
+  std::optional<PushedChange> ParseChange() && {
+    bool is_valid = false;
+    if (tokenizer_.SkipToken("INSERT")) {
+      is_valid = tokenizer_.SkipToken("INTO") && ReadTableName() && ReadInsertedColumns();
+    } else if (tokenizer_.SkipToken("UPDATE")) {
+      change_.kind = PushedChange::Kind::kUpdate;
+      is_valid = ReadTableName() && tokenizer_.SkipToken("SET") &&
+                 ReadEqualities(",", change_.values) && ReadKey();
+    } else if (tokenizer_.SkipToken("DELETE")) {
+      change_.kind = PushedChange::Kind::kDelete;
+      is_valid = tokenizer_.SkipToken("FROM") && ReadTableName() && ReadKey();
+    }
+    return is_valid ? std::optional(std::move(change_)) : std::nullopt;
+  }
+
+ private:
+  bool ReadTableName() {
+    const SqlToken name = tokenizer_.ReadToken();
+    change_.table_name = ConvertToLowerCase(name.GetUnquotedText());
+    return name.kind == SqlTokenKind::kQuotedName;
+  }
+
+  // Gives the next argument to the column.
+  bool ReadColumn(PushedChange::ColumnValues& columns) {
+    const SqlToken name = tokenizer_.ReadToken();
+    if (name.kind != SqlTokenKind::kQuotedName || arguments_.empty()) return false;
+    columns[ConvertToLowerCase(name.GetUnquotedText())] = &arguments_.front();
+    arguments_ = arguments_.subspan(1);
+    return true;
+  }
+
+  bool ReadInsertedColumns() {
+    if (!tokenizer_.SkipToken("(")) return false;
+    do {
+      if (!ReadColumn(change_.values)) return false;
+    } while (tokenizer_.SkipToken(","));
+    return tokenizer_.SkipToken(")") && tokenizer_.SkipToken("VALUES") && arguments_.empty();
+  }
+
+  bool ReadEqualities(std::string_view separator, PushedChange::ColumnValues& columns) {
+    do {
+      if (!ReadColumn(columns) || !SkipComparedParameter()) return false;
+    } while (tokenizer_.SkipToken(separator));
+    return true;
+  }
+
+  bool SkipComparedParameter() { return tokenizer_.SkipToken("=") && tokenizer_.SkipToken("?"); }
+
+  bool ReadKey() {
+    if (!tokenizer_.SkipToken("WHERE")) return false;
+    change_.uses_rowid = tokenizer_.SkipToken("rowid");
+    return (change_.uses_rowid ? SkipComparedParameter() : ReadEqualities("AND", change_.key)) &&
+           !tokenizer_.ReadToken();
+  }
+
+  SqlTokenizer tokenizer_;
+  std::span<const SqlValue> arguments_;
+  PushedChange change_;
+};
+
+}  // namespace
+
+bool PushedChange::HasNullKey() const {
+  return std::ranges::any_of(
+      key, [](const auto& entry) { return std::holds_alternative<std::monostate>(*entry.second); });
+}
+
+bool PushedChange::AssignsKey() const {
+  return std::ranges::any_of(key, [this](const auto& entry) {
+    const auto assigned = values.find(entry.first);
+    return assigned != values.end() && *assigned->second == *entry.second;
+  });
+}
+
+std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement) {
+  return PushedChangeParser(statement).ParseChange();
+}
+
+uint64_t HashPushedValue(const SqlValue& value, uint64_t seed) {
+  std::string_view bytes;
+  if (const auto* real = std::get_if<double>(&value)) {
+    if (std::abs(*real) < 0x1p63 && std::trunc(*real) == *real) {
+      return HashPushedValue(static_cast<int64_t>(*real), seed);
+    }
+    seed += std::bit_cast<uint64_t>(*real);
+  }
+  if (const auto* integer = std::get_if<int64_t>(&value)) seed += *integer;
+  if (const auto* text = std::get_if<std::string>(&value)) bytes = *text;
+  if (const auto* blob = std::get_if<Blob>(&value)) bytes = blob->bytes;
+  const char type = static_cast<char>(value.index());
+  return ComputeChecksum(bytes, ComputeChecksum({&type, 1}, seed));
+}
+
+}  // namespace coldpage

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "prefetch/bytecode/bound_statement.h"
+
+namespace coldpage {
+
+// A statement that @tursodatabase/sync has generated for one changed row:
+//   INSERT INTO "t"("c", ...) VALUES (?, ...), and any upsert clause
+//   UPDATE "t" SET "c" = ?, ... WHERE "k" = ? AND ...
+//   DELETE FROM "t" WHERE "k" = ? AND ...
+struct PushedChange {
+  enum class Kind { kInsert, kUpdate, kDelete };
+  // By the column's name in lower case. They point to the statement's arguments.
+  using ColumnValues = std::map<std::string, const SqlValue*>;
+
+  bool HasNullKey() const;
+  // The client selects a row by the key that it has after the update, which can be a new one.
+  bool AssignsKey() const;
+
+  Kind kind = Kind::kInsert;
+  std::string table_name;  // In lower case.
+  ColumnValues values;
+  ColumnValues key;         // Empty for an insert, and with `uses_rowid`.
+  bool uses_rowid = false;  // The table has no primary key, so this is the replica's own rowid.
+};
+
+// Returns nullopt for any other statement.
+std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement);
+
+// An integer and the equal real number have the same hash.
+uint64_t HashPushedValue(const SqlValue& value, uint64_t seed);
+
+}  // namespace coldpage

@@ -1,0 +1,158 @@
+"""A replica reads what the database has, or gets an error that names the cause."""
+
+import pytest
+
+from support.deployment import Deployment
+from support.javascript import needs_npm_packages
+from support.replicas import run_replica_script
+
+pytestmark = needs_npm_packages
+
+ITEMS_SCHEMA = """CREATE TABLE items(id INTEGER PRIMARY KEY, price REAL, name TEXT, data TEXT);
+    INSERT INTO items VALUES (1, 0.1 + 0.2, 'A', '{"color": "red"}')"""
+
+
+@pytest.mark.parametrize("index", [
+    "(price || ' EUR')", "(round(price, 2))", "(name) WHERE CAST(price AS TEXT) > '0.3'",
+    "(lower(data ->> 'color'))"])
+def test_replicas_refuse_computed_index_until_it_is_dropped(deployment: Deployment,
+                                                            index: str) -> None:
+    run_replica_script(deployment, ITEMS_SCHEMA, """
+        const libsql = openLibsql(), turso = await openTurso();
+        await libsql.sync();
+        await primary.execute(`CREATE INDEX labels ON items${parameters.index}`);
+        await assert.rejects(libsql.sync(), /computed index.*labels/);
+        await assert.rejects(turso.pull(), /computed index.*labels/);
+        await assert.rejects(openTurso({}, "new"), /computed index.*labels/);
+        await primary.executeMultiple("DROP INDEX labels; UPDATE items SET name = 'B'");
+        await libsql.sync();
+        await turso.pull();
+        assert.equal((await libsql.execute("SELECT name FROM items")).rows[0].name, "B");
+        assert.deepEqual(await queryTurso(turso, "SELECT name FROM items"), [["B"]])""",
+                       index=index)
+
+
+def test_replicas_accept_stable_schema(deployment: Deployment) -> None:
+    run_replica_script(deployment, f"""{ITEMS_SCHEMA};
+        CREATE INDEX names ON items(lower(name)) WHERE price IS NOT NULL;
+        CREATE INDEX colors ON items(json_extract(data, '$.color'));
+        CREATE TABLE members(a, b, PRIMARY KEY(b, a)) WITHOUT ROWID""", """
+        const libsql = openLibsql(), turso = await openTurso();
+        const sql = "SELECT id FROM items WHERE json_extract(data, '$.color') = 'red'";
+        assert.deepEqual(await queryTurso(turso, sql), [[1]]);
+        await primary.executeMultiple(`CREATE VIRTUAL TABLE search USING fts5(body);
+          CREATE TABLE totals(price REAL, rounded AS (round(price, 2)) STORED UNIQUE)`);
+        await libsql.sync();
+        assert.equal((await libsql.execute(sql)).rows.length, 1)""")
+
+
+@pytest.mark.parametrize(("sql", "error"), [
+    ("CREATE VIRTUAL TABLE other USING fts5(body)", "virtual table.*other"),
+    ("CREATE VIRTUAL TABLE other USING rtree(id, a, b)", "virtual table.*other"),
+    ("CREATE TABLE other(a PRIMARY KEY, b) WITHOUT ROWID; CREATE INDEX i ON OTHER(b)",
+     "WITHOUT ROWID table.*other"),
+    ("CREATE TABLE other(a PRIMARY KEY, b UNIQUE) WITHOUT ROWID", "WITHOUT ROWID table.*other"),
+    ("CREATE TABLE other(a, b AS (a) STORED)", "STORED column.*b.*other")],
+    ids=["fts5", "rtree", "index", "unique", "stored"])
+def test_turso_replica_refuses_table_until_it_is_dropped(deployment: Deployment, sql: str,
+                                                         error: str) -> None:
+    run_replica_script(deployment, ITEMS_SCHEMA, """
+        const replica = await openTurso();
+        await primary.executeMultiple(parameters.sql);
+        await assert.rejects(replica.pull(), new RegExp(parameters.error));
+        await assert.rejects(openTurso({}, "new"), new RegExp(parameters.error));
+        await primary.execute("DROP TABLE other");
+        assert.equal(await replica.pull(), true);
+        await openTurso({}, "new")""", sql=sql, error=error)
+
+
+@pytest.mark.parametrize(("pragma", "error"), [("encoding = 'UTF-16le'", "has the encoding UTF-16"),
+                                               ("auto_vacuum = FULL", "has auto_vacuum")])
+def test_turso_replica_refuses_header(deployment: Deployment, pragma: str, error: str) -> None:
+    deployment.create_file("other.db", f"PRAGMA {pragma}; {ITEMS_SCHEMA}")
+    run_replica_script(deployment, ITEMS_SCHEMA, """
+        const replica = await openTurso();
+        await callAdmin("PUT", "/file?force=true", readFileSync(`${directory}/other.db`));
+        await assert.rejects(replica.pull(), new RegExp(parameters.error))""", error=error)
+
+
+def test_libsql_replica_refuses_change_of_encoding(deployment: Deployment) -> None:
+    deployment.create_file("other.db", """PRAGMA encoding = 'UTF-16le';
+        CREATE TABLE items(name); INSERT INTO items VALUES ('Bernadette')""")
+    run_replica_script(deployment, ITEMS_SCHEMA, """
+        const replica = openLibsql();
+        await replica.sync();
+        await callAdmin("PUT", "/file?force=true", readFileSync(`${directory}/other.db`));
+        await assert.rejects(replica.sync(), /delete its file/);
+        const created = openLibsql("new");
+        await created.sync();
+        assert.equal((await created.execute("SELECT name FROM items")).rows[0].name, "Bernadette")
+        """)
+
+
+@pytest.mark.parametrize("sql", [
+    "ALTER TABLE contacts DROP COLUMN note",
+    "CREATE TABLE copy(id INTEGER PRIMARY KEY, note, email, phone);"
+    "INSERT INTO copy SELECT id, note, email, phone FROM contacts;"
+    "DROP TABLE contacts; ALTER TABLE copy RENAME TO contacts"], ids=["drop", "rebuild"])
+def test_pull_moves_no_unpushed_value_to_other_column(deployment: Deployment, sql: str) -> None:
+    run_replica_script(deployment, """
+        CREATE TABLE contacts(id INTEGER PRIMARY KEY, remark, phone, email);
+        INSERT INTO contacts VALUES (1, '', '', '')""", """
+        let token = tokens.rw;
+        const replica = await openTurso({ authToken: async () => token });
+        await replica.exec("UPDATE contacts SET phone = '555'");
+        await primary.executeMultiple(`ALTER TABLE contacts RENAME remark TO note;
+          ALTER TABLE contacts ADD COLUMN age`);
+        await replica.pull();
+        await primary.executeMultiple(parameters.sql);
+        await assert.rejects(replica.pull(), /moved column.*contacts.*read-only token/);
+        await replica.push();
+        token = tokens.ro;
+        await replica.pull();
+        token = tokens.rw;
+        await primary.execute("UPDATE contacts SET email = 'a@example.org'");
+        await replica.pull();
+        assert.deepEqual(await queryTurso(replica, "SELECT phone, email FROM contacts"),
+                         [["555", "a@example.org"]])""", sql=sql)
+
+
+def test_libsql_replica_cannot_write_its_file(deployment: Deployment) -> None:
+    run_replica_script(deployment, "CREATE TABLE notes(body)", """
+        const replica = openLibsql();
+        await replica.sync();
+        for (const sql of ["PRAGMA busy_timeout = 5000; INSERT INTO notes VALUES ('local')",
+                           "VACUUM", "ANALYZE"]) {
+          await assert.rejects(replica.executeMultiple(sql), /readonly/);
+        }
+        await replica.execute("INSERT INTO notes VALUES ('remote')");
+        assert.deepEqual((await replica.execute("SELECT body FROM notes")).rows.map(Object.values),
+                         [["remote"]])""")
+
+
+def test_sync_error_does_not_deny_saved_write(deployment: Deployment) -> None:
+    run_replica_script(deployment, "CREATE TABLE notes(body)", """
+        const replica = createClient({ url: `file:${directory}/a.db`, syncUrl: url,
+                                       authToken: tokens.admin });
+        await replica.sync();
+        await callAdmin("DELETE");
+        await callAdmin("PUT");
+        await primary.execute("CREATE TABLE notes(body)");
+        await assert.rejects(replica.execute("INSERT INTO notes VALUES (1)"), (error) =>
+          /REPLICA_SYNC_FAILED/.test(error.message) && !/SNAPSHOT_EXPIRED/.test(error.message));
+        await checkPrimary("SELECT body FROM notes", [[1]])""")
+
+
+def test_failed_sync_leaves_transaction_open(deployment: Deployment) -> None:
+    """The index makes the sync after BEGIN fail."""
+    run_replica_script(deployment, ITEMS_SCHEMA, """
+        const { default: Database } = await import("libsql");
+        const replica = new Database(`${directory}/a.db`, { syncUrl: url, authToken: tokens.rw,
+                                                            readYourWrites: true });
+        replica.sync();
+        await primary.execute("CREATE INDEX labels ON items(price || '')");
+        assert.throws(replica.transaction(() => {}));
+        await primary.execute("DROP INDEX labels");
+        replica.prepare("INSERT INTO items(id) VALUES (2)").run();
+        replica.close();
+        await checkPrimary("SELECT id FROM items", [[1], [2]])""")
