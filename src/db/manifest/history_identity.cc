@@ -75,6 +75,15 @@ bool IsLostVersion(const Manifest& manifest, uint64_t version) {
   });
 }
 
+bool MayBeReplacedSince(const Manifest& manifest, uint64_t version) {
+  const auto& starts = manifest.epoch_starts();
+  if (starts.empty()) return true;
+  // A replacement starts an epoch. One that is not listed precedes the first that is.
+  const auto later_count = static_cast<int>(
+      std::min<uint64_t>(manifest.epoch() - manifest.lineage_id(), starts.size() - 1));
+  return manifest.state_version() > version && starts.rbegin()[later_count].version() > version;
+}
+
 void StartRecovery(Manifest& manifest, uint64_t time, uint64_t random_value) {
   SkipVersions(manifest, time, random_value);
   // Release 0.4.0 gives the identity of a copy to each recovery from it.

@@ -24,6 +24,9 @@ uint64_t ComputeHistoryIdentity(const Manifest& manifest);
 // Returns whether `version` is a number that a recovery has skipped.
 bool IsLostVersion(const Manifest& manifest, uint64_t version);
 
+// Returns false if no restore, import or undelete has replaced the pages since `version`.
+bool MayBeReplacedSince(const Manifest& manifest, uint64_t version);
+
 // Makes a backup's copy, or an ABSENT manifest, the base of the first write of a recovery.
 // `time` is in Unix milliseconds.
 void StartRecovery(Manifest& manifest, uint64_t time, uint64_t random_value);

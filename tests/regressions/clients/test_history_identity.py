@@ -1,6 +1,7 @@
 """A version, or the position of a replica, never means two states."""
 
 import json
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -66,7 +67,7 @@ def advance_clock(deployment: Deployment, generation_second: int) -> list[str]:
 
 
 def recover_database(deployment: Deployment, lost_path_fragment: str) -> None:
-    deployment.rig.delete_objects(lost_path_fragment)
+    deployment.rig.delete_objects(lost_path_fragment, deployment.environment["COLDPAGE_STORE"])
     path = deployment.work_directory / "recovered.db"
     deployment.run_command("export", "acme", path, "--store", BACKUP_URL)
     deployment.run_command("import", path, "acme", "--force")
@@ -148,14 +149,14 @@ def test_each_recovery_ends_libsql_replicas(deployment: Deployment) -> None:
     assert 410 in statuses
 
 
-@pytest.mark.slow
 def test_recreated_name_has_another_tag(deployment: Deployment) -> None:
     node = deployment.start_node(command_prefix=advance_clock(deployment, 5))
     node.create_database("acme", f"{NOTES_SCHEMA}; INSERT INTO notes VALUES (1, 0)")
     generation = get_generation(node)
     # The delete and the creation take one version each.
-    while node.call_admin("GET", "acme")["version"] < 1 + TAG_COUNT - 2:
-        node.run_sql("acme", "UPDATE notes SET body = body + 1")
+    while (commit_count := 1 + TAG_COUNT - 2 - node.call_admin("GET", "acme")["version"]) > 0:
+        # A compaction takes a version too, so the last commits are sent one at a time.
+        node.run_sql("acme", *["UPDATE notes SET body = body + 1"] * max(commit_count // 2, 1))
     node.call_admin("DELETE", "acme")
     node.create_database("acme", NOTES_SCHEMA)
     assert get_sync_status(node, generation) == 410
@@ -219,6 +220,22 @@ def test_replica_skips_damaged_versions(deployment: Deployment, kind: str) -> No
         assert count_replica_rows(deployment, deployment.start_node(), kind) == 3000
     deployment.run_sql("acme", "UPDATE notes SET body = 'changed' WHERE id = 1500")
     assert count_replica_rows(deployment, lose_objects_and_recover(deployment), kind) == 3001
+
+
+def test_damaged_current_version_ends_no_libsql_replica(deployment: Deployment) -> None:
+    """Until the database is recovered, a replica can be the only copy of its pages."""
+    node = deployment.start_node()
+    node.create_database("acme", LARGE_NOTES_SCHEMA)
+    sizes = deployment.rig.list_objects("-acme/objects/")
+    # This commit stores the first page in an object that stays.
+    node.run_sql("acme", "CREATE TABLE copies AS SELECT * FROM notes")
+    deployment.run_command("compact", "acme")
+    generation = get_generation(node)
+    deployment.kill_nodes()
+    deployment.rig.delete_objects(max(sizes, key=sizes.__getitem__))
+    node = deployment.start_node()
+    assert get_sync_status(node, generation) == 500
+    assert get_generation(node) == generation
 
 
 def import_with_page_size(deployment: Deployment, page_size: int) -> None:
@@ -287,3 +304,73 @@ def test_version_function_includes_unsaved_base(deployment: Deployment,
         (row_count, version), = node.run_sql(
             "acme", *statements, "SELECT count(*), coldpage_version() FROM notes")
     assert (row_count > 0) == (version != first_version)
+
+
+ROWS_SOURCE = """
+import { createClient } from "@libsql/client";
+
+try {
+  const client = createClient({ url: `file:${process.argv[3]}`, syncUrl: process.argv[2] });
+  await client.sync();
+  const { rows } = await client.execute("SELECT * FROM notes UNION ALL SELECT * FROM tags");
+  console.log(JSON.stringify(rows.map(Object.values)));
+} catch (error) {
+  console.log(JSON.stringify(error.message));
+}
+process.exit(0);
+"""
+
+
+@pytest.mark.slow
+@needs_npm_packages
+@pytest.mark.parametrize("seed", [1, 2])
+def test_readers_equal_database_after_random_breaks(deployment: Deployment, seed: int) -> None:
+    generator = random.Random(seed)
+    schema = f"{NOTES_SCHEMA}; CREATE TABLE tags(id INTEGER PRIMARY KEY, body)"
+    node = deployment.start_node()
+    node.create_database("acme", schema)
+    deployment.run_command("backup", BACKUP_URL)
+    copy = FeedCopy()
+    replica_generation, is_recovered = 0, False
+
+    def sync_replica(is_new: bool) -> object:
+        for path in deployment.work_directory.glob("replica.db*") if is_new else []:
+            path.unlink()
+        return json.loads(deployment.run_javascript(ROWS_SOURCE, f"{node.url}/db/acme/",
+                                                    deployment.work_directory / "replica.db"))
+
+    for step in range(14):
+        action = generator.choice(["store", "manifest", "recreate", "undelete", "restore", "none"])
+        if action == "store":
+            recover_store(deployment, f"{BACKUP_URL}-{step}")
+            node = deployment.start_node()
+        elif action == "manifest":
+            (deployment.work_directory / "recovered.db").unlink(missing_ok=True)
+            recover_database(deployment, "-acme/manifest")
+        elif action == "restore":
+            node.call_admin("POST", f"acme/restore?version={get_feed_version(node)}")
+        elif action != "none":
+            node.call_admin("DELETE", "acme")
+            if action == "undelete":
+                node.call_admin("POST", "acme/undelete")
+            else:
+                node.create_database("acme", schema)
+        is_recovered |= action in ("store", "manifest")
+        for _ in range(generator.randrange(4)):
+            node.run_sql("acme", f"REPLACE INTO {generator.choice(['notes', 'tags'])} "
+                                 f"VALUES ({generator.randrange(3)}, {generator.getrandbits(30)})")
+        if generator.random() < 0.3:
+            continue
+        tables = {name: node.run_sql("acme", f"SELECT * FROM {name}") for name in ("notes", "tags")}
+        if node.send_request("GET", f"/db/acme/changes?since={copy.version}").status == 410:
+            copy = FeedCopy()
+        copy.apply_changes(read_changes(node, "acme", f"since={copy.version}"))
+        assert read_tables(copy.connection) == tables
+        # A recovery that cannot know the replica's tag repeats it once in TAG_COUNT times.
+        generation = get_generation(node)
+        rows = sync_replica(is_new=is_recovered and generation == replica_generation)
+        if isinstance(rows, str):
+            assert "delete its file" in rows
+            rows = sync_replica(is_new=True)
+        assert rows == [list(row) for row in tables["notes"] + tables["tags"]]
+        replica_generation, is_recovered = generation, False
