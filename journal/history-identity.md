@@ -27,14 +27,15 @@ that write. Otherwise a few barriers would reach the lost numbers.
 nodes compute the same identity from the same manifest, and existing replicas continue. A new field would have made the two releases refuse each other's replicas.
 
 libSQL's generation has room for 1,023 tags. The manifest lists the name's last 32 identities, and a new one gets a tag that none of them has. Two recoveries from one backup do
-not know of each other. A generation before the recovery is refused, so they collide only within one quarter of an hour, and then once in 1,023 times. Deriving the tag
+not know of each other, and that of a lost manifest does not know the lost identity. A generation before the recovery is refused, so they collide only within one quarter of an hour, and then once in 1,023 times. Deriving the tag
 from the second of the recovery would exclude that, except within one second, where it would make it certain. It was not built.
 
 ## Unreadable versions
 
 Turso's client gets all pages, and the row feed a `reset`. libSQL's frames are numbered from the version at the start of a generation, and every node must number them alike, so a
 node cannot skip a version by itself. It stores the decision with a barrier: a new identity that starts at the current version. One rule then covers lost objects and every
-past version that the client would misread. Changing the identity at each forced import would end replicas that can follow it.
+past version that the client would misread. Damage counts only after an import or a restore: the first version of this rule told replicas to delete their files
+while they had the only copy of the lost pages. Changing the identity at each forced import would end replicas that can follow it.
 
 ## What remains
 

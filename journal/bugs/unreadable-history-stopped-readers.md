@@ -14,4 +14,4 @@ node [starts a new history](../history-identity.md#unreadable-versions) at the c
 **Cost.** The feed omits the commits between the damaged version and the current one, and logs that. `/info` reads the schema of the generation's first version. If the
 unreadable version is a later one, one sync fails and asks to delete the replica. A new history ends the database's other libSQL replicas, and nodes of 0.4.0 refuse its own.
 
-**Tests.** `test_row_feed_skips_damaged_versions` and the four tests after it in `tests/regressions/clients/test_history_identity.py`.
+**Tests.** `test_row_feed_skips_damaged_versions` and the five tests after it in `tests/regressions/clients/test_history_identity.py`.

@@ -252,9 +252,13 @@ Result<HttpResponse> SendPages(HistoryRequest& request, std::span<const uint32_t
   return response;
 }
 
-// The version is damaged, or the client would misread it.
-bool IsUnreadableVersion(const Status& status) {
-  return status.code() == StatusCode::kCorrupt || status.code() == StatusCode::kUnsupported;
+// Returns whether `status` shows a version from `generation` on that the client would misread, or a
+// damaged one that has been replaced. Until then, a replica can have the only copy of a page.
+bool IsUnreadableVersion(HistoryRequest& request, uint32_t generation, const Status& status) {
+  if (status.code() != StatusCode::kCorrupt) return status.code() == StatusCode::kUnsupported;
+  const Manifest& manifest = request.GetManifest();
+  const Result<uint64_t> base = FindBaseVersion(*request.GetDatabase(), manifest, generation);
+  return MayBeReplacedSince(manifest, base.ok() ? *base : GetCreationVersion(manifest));
 }
 
 // Reads the header and the schema as a replica gets them.
@@ -310,7 +314,7 @@ Result<HttpResponse> DescribeCurrentGeneration(HistoryRequest& request, uint64_t
                                                : CheckVersionIsReadable(request, version);
   };
   // The client hides an error of /info, and /export reports the same one.
-  if (IsUnreadableVersion(check_base()) && CanSkipPastVersions(request)) {
+  if (IsUnreadableVersion(request, GetCurrentGeneration(request.GetManifest()), check_base()) && CanSkipPastVersions(request)) {
     RETURN_IF_ERROR(StartNewHistory(request, settled_time));
   }
   return HttpResponse{.body = fmt::format(R"({{"current_generation":{}}})",
@@ -339,7 +343,10 @@ Result<HttpResponse> AnswerLibsqlRequest(HistoryRequest& request, std::string_vi
     RETURN_IF_ERROR(request.RefreshManifest(settled_time));
     response = SendPages(request, numbers, positions, record_export);
   }
-  if (!IsUnreadableVersion(response.status()) || !CanSkipPastVersions(request)) return response;
+  if (!IsUnreadableVersion(request, numbers[0], response.status()) ||
+      !CanSkipPastVersions(request)) {
+    return response;
+  }
   const Status error =
       MakeReplicaError(request.GetManifest(), "needs an unreadable past version of");
   // Otherwise a new replica would need that version too.
