@@ -314,7 +314,8 @@ Result<HttpResponse> DescribeCurrentGeneration(HistoryRequest& request, uint64_t
                                                : CheckVersionIsReadable(request, version);
   };
   // The client hides an error of /info, and /export reports the same one.
-  if (IsUnreadableVersion(request, GetCurrentGeneration(request.GetManifest()), check_base()) && CanSkipPastVersions(request)) {
+  if (IsUnreadableVersion(request, GetCurrentGeneration(request.GetManifest()), check_base()) &&
+      CanSkipPastVersions(request)) {
     RETURN_IF_ERROR(StartNewHistory(request, settled_time));
   }
   return HttpResponse{.body = fmt::format(R"({{"current_generation":{}}})",
