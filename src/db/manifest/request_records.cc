@@ -26,15 +26,21 @@ uint64_t GetFailureIdentifier(const IdempotencyKey& key) {
 RequestRecords::RequestRecords(const Manifest& manifest)
     : ids_(DecodeRecords(manifest.request_log().id_records())),
       keys_(DecodeRecords(manifest.request_log().key_records())),
-      min_request_time_(manifest.request_log().min_request_time()) {}
+      min_request_time_(manifest.request_log().min_request_time()) {
+  const auto& hash_highs = manifest.request_log().body_hash_highs();
+  if (std::cmp_not_equal(hash_highs.size(), keys_.size())) return;
+  for (int index = 0; index < hash_highs.size(); ++index)
+    keys_[index].body_hash_high = hash_highs[index];
+}
 
 RequestLookup RequestRecords::LookUpRequest(const RequestIdentity& identity,
                                             bool is_admitted) const {
   using Kind = RequestLookup::Kind;
   const std::optional<IdempotencyKey>& key = identity.key;
   if (const Record* record = key ? FindRequestRecord(keys_, key->key_hash) : nullptr) {
-    return {record->body_hash == key->body_hash ? Kind::kCommitted : Kind::kKeyReused,
-            record->position};
+    const bool has_same_body =
+        key->HasSameBody({record->identifier, record->body_hash, record->body_hash_high});
+    return {has_same_body ? Kind::kCommitted : Kind::kKeyReused, record->position};
   }
   if (key && FindRequestRecord(keys_, GetFailureIdentifier(*key)) != nullptr) {
     return {Kind::kKeyFailed};
@@ -50,7 +56,8 @@ RequestLookup RequestRecords::LookUpRequest(const RequestIdentity& identity,
 Status RequestRecords::RecordCommit(const RequestIdentity& identity, SavedPosition position,
                                     uint64_t now) {
   if (const std::optional<IdempotencyKey>& key = identity.key) {
-    RETURN_IF_ERROR(InsertKeyRecord({now, key->key_hash, key->body_hash, position}));
+    RETURN_IF_ERROR(
+        InsertKeyRecord({now, key->key_hash, key->body_hash, position, key->body_hash_high}));
   }
   InsertRecord(ids_, {identity.id.time, identity.id.nonce, 0, position});
   return {};
@@ -118,6 +125,7 @@ RequestLog RequestRecords::EncodeLog() const {
   RequestLog log;
   log.set_id_records(EncodeRecords(ids_));
   log.set_key_records(EncodeRecords(keys_));
+  for (const Record& record : keys_) log.add_body_hash_highs(record.body_hash_high);
   log.set_min_request_time(min_request_time_);
   return log;
 }

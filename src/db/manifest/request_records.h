@@ -28,8 +28,14 @@ struct RequestId {
 };
 
 struct IdempotencyKey {
+  bool HasSameBody(const IdempotencyKey& other) const {
+    return body_hash == other.body_hash && (body_hash_high == other.body_hash_high ||
+                                            body_hash_high == 0 || other.body_hash_high == 0);
+  }
+
   uint64_t key_hash = 0;
-  uint32_t body_hash = 0;
+  uint32_t body_hash = 0;       // The low half of a 64-bit hash.
+  uint32_t body_hash_high = 0;  // Zero if release 0.4.0 has forwarded or stored the key.
 };
 
 struct RequestIdentity {
@@ -103,6 +109,7 @@ class RequestRecords {
     uint64_t identifier = 0;  // RequestId::nonce or IdempotencyKey::key_hash.
     uint32_t body_hash = 0;
     SavedPosition position;  // Zero in an empty record.
+    uint32_t body_hash_high = 0;
 
     bool IsEmpty() const { return position.statement_count == 0; }
   };

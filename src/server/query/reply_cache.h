@@ -24,9 +24,9 @@ class ReplyCache {
 
   struct Reply {
     HttpResponse response;
-    uint32_t body_hash = 0;         // Of a request with an idempotency key.
-    uint64_t token_issue_time = 0;  // The maximum for an admin.
-    uint64_t sql_limits_hash = 0;   // Zero for no limits.
+    IdempotencyKey idempotency_key;  // Zero for a request without one.
+    uint64_t token_issue_time = 0;   // The maximum for an admin.
+    uint64_t sql_limits_hash = 0;    // Zero for no limits.
   };
 
   explicit ReplyCache(Runtime& runtime) : runtime_(runtime) {}

@@ -12,8 +12,8 @@ namespace {
 // A sender also disconnects when it resends a request. Its next copy normally arrives in this time.
 constexpr Duration kResendGracePeriod = std::chrono::seconds(2);
 
-uint32_t GetBodyHash(const RequestIdentity& identity) {
-  return identity.key ? identity.key->body_hash : 0;
+IdempotencyKey GetKeyOrZero(const RequestIdentity& identity) {
+  return identity.key.value_or(IdempotencyKey());
 }
 
 uint64_t GetIssueTime(const PipelineRequest& query) {
@@ -76,7 +76,8 @@ RequestAttempt::RequestAttempt(Engine& engine, ReplyCache& replies, StreamRegist
       id_key_(request_.identity.id.nonce, query.database_name),
       shared_key_(request_.identity.key ? request_.identity.key->key_hash : id_key_.first,
                   query.database_name),
-      shared_reply_key_(shared_key_.first ^ GetBodyHash(request_.identity), query.database_name) {}
+      shared_reply_key_(shared_key_.first ^ GetKeyOrZero(request_.identity).body_hash,
+                        query.database_name) {}
 
 Result<HttpResponse> RequestAttempt::RunOnce(
     const std::function<Result<HttpResponse>()>& run_query) {
@@ -97,7 +98,7 @@ Result<HttpResponse> RequestAttempt::RunOnce(
                            (request_.has_final_reply && first_error_code_ == StatusCode::kOk);
     replies_.AddReply(
         is_shared ? shared_reply_key_ : id_key_,
-        {*response, GetBodyHash(request_.identity), GetIssueTime(query_), HashSqlLimits(query_)});
+        {*response, GetKeyOrZero(request_.identity), GetIssueTime(query_), HashSqlLimits(query_)});
   }
   lock->reset();  // Two nodes can ask each other for the reply.
   // A client's repetition has passed CheckToken only if `response` reports the record.
@@ -130,7 +131,7 @@ std::optional<HttpResponse> RequestAttempt::FindCachedReply() const {
     reply = replies_.FindReply(shared_reply_key_);
   }
   // Another token can be for an earlier or later database of the same name, or allow other tables.
-  if (!reply || reply->body_hash != GetBodyHash(request_.identity) ||
+  if (!reply || !reply->idempotency_key.HasSameBody(GetKeyOrZero(request_.identity)) ||
       reply->token_issue_time != GetIssueTime(query_) ||
       reply->sql_limits_hash != HashSqlLimits(query_)) {
     return std::nullopt;

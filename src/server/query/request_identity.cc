@@ -18,6 +18,10 @@ constexpr Duration kMaxRenewedIdAge = std::chrono::milliseconds(RequestRecords::
 constexpr std::string_view kIdentityField = "Coldpage-Request-Id";
 constexpr std::string_view kExpiredIdMessage = "the request's id expired; the oldest safe time is ";
 
+IdempotencyKey MakeIdempotencyKey(uint64_t key_hash, uint64_t body_hash) {
+  return {key_hash, static_cast<uint32_t>(body_hash), static_cast<uint32_t>(body_hash >> 32)};
+}
+
 Result<std::optional<IdempotencyKey>> ReadIdempotencyKey(const HttpHead& head,
                                                          std::string_view body) {
   const auto field_count = std::ranges::count_if(head.fields, [](const auto& field) {
@@ -30,7 +34,7 @@ Result<std::optional<IdempotencyKey>> ReadIdempotencyKey(const HttpHead& head,
     return MakeError(StatusCode::kInvalidArgument, "{} must occur once, with 1 to {} bytes",
                      kIdempotencyKeyField, kMaxIdempotencyKeyBytes);
   }
-  return IdempotencyKey{ComputeChecksum(key), static_cast<uint32_t>(ComputeChecksum(body))};
+  return MakeIdempotencyKey(ComputeChecksum(key), ComputeChecksum(body));
 }
 
 Result<std::optional<RequestIdentity>> ParseIdentityField(std::string_view text) {
@@ -47,7 +51,7 @@ Result<std::optional<RequestIdentity>> ParseIdentityField(std::string_view text)
     return MakeError(StatusCode::kInvalidArgument, "{} is not 3 or 5 numbers", kIdentityField);
   }
   RequestIdentity identity{.id = {numbers[1], numbers[2]}, .is_resent = numbers[0] != 0};
-  if (numbers.size() == 5) identity.key = {numbers[3], static_cast<uint32_t>(numbers[4])};
+  if (numbers.size() == 5) identity.key = MakeIdempotencyKey(numbers[3], numbers[4]);
   return identity;
 }
 
@@ -67,7 +71,10 @@ Result<std::optional<RequestIdentity>> ReadRequestIdentity(const HttpHead& head,
 void AddIdentityField(const RequestIdentity& identity, HttpFields& fields) {
   std::string text =
       fmt::format("{:d} {} {}", identity.is_resent, identity.id.time, identity.id.nonce);
-  if (identity.key) text += fmt::format(" {} {}", identity.key->key_hash, identity.key->body_hash);
+  if (const std::optional<IdempotencyKey>& key = identity.key) {
+    text +=
+        fmt::format(" {} {}", key->key_hash, uint64_t{key->body_hash_high} << 32 | key->body_hash);
+  }
   fields.Add(kIdentityField, text);
 }
 
