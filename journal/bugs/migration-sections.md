@@ -29,7 +29,7 @@ missed. They are now possible markers. A marker without any of the keywords cann
 **Third report:** a model testing the operator's tools saw the sections after `-- reverse` and tern's
 `create above / drop below` run. A line with only such words is now a possible marker; `-- Reverse lookup index` is not.
 
-**Open:** an unlisted marker, such as `-- unapply`, is an ordinary comment, so its section runs. No rule tells it from a comment without
+**Open in 0.4.0:** an unlisted marker, such as `-- unapply`, is an ordinary comment, so its section runs. No rule tells it from a comment without
 listing it (`test_section_of_unknown_down_marker_does_not_run`).
 
 Two rules without keywords were prototyped in Python, on 16 model-written files with one comment between two sections. Eight had a down section.
@@ -40,3 +40,16 @@ Two rules without keywords were prototyped in Python, on 16 model-written files 
 | The second section has `DROP` or `DELETE` | 4 of 8 | 5 of 8 |
 
 Neither was adopted. An `INSERT`, a comment and a `DELETE` are also an ordinary migration, so only the comment's words differ.
+
+**Fourth fix:** a narrower rule without keywords was adopted. A file is refused if the statements after a comment line remove *all* that the earlier ones write, and nothing else.
+Such a file has no useful effect, so the backfill through a helper table and the recreated index are accepted. `-- unapply` before a `DROP`, or a `DELETE` without `WHERE`, is now refused.
+
+| Safe program that is now refused | Way forward, which the error names |
+|---|---|
+| A file that only creates a permanent helper table, fills it, and drops it after a comment line, such as an assertion or a way to fire triggers | Delete that comment. |
+
+Requiring each directory to declare its tool was not built: every directory of plain files with a comment between two statements would need a new option. So the keywords stay,
+because only they find a section that reverses an `UPDATE`.
+
+**Still open:** after an unlisted marker, a section runs if it has an `UPDATE`, an `INSERT`, a rename or a `DELETE ... WHERE`, or reverses only a part of the file. An ordinary
+migration has the same statements (`test_section_of_unknown_down_marker_does_not_revert_update`). The new cases are in `tests/regressions/migrations/test_migration_comments.py`.

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <utility>
 
+#include "server/migration/migration_directives.h"
 #include "server/migration/migration_files.h"
 #include "server/migration/migration_sections.h"
 #include "server/migration/script_validation.h"
@@ -179,8 +180,9 @@ Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file, Status& 
   migration.alternative_ids.push_back(file.id + ".sql");
   ASSIGN_OR_RETURN(const UpSection section, FindUpSection(migration.sql));
   migration.sql.resize(section.size);
-  const Status text_ambiguity =
+  Status text_ambiguity =
       section.ambiguity.ok() ? CheckHasNoPlaceholder(migration) : section.ambiguity;
+  if (text_ambiguity.ok()) text_ambiguity = CheckHasNoExecutionCondition(file.path);
   migration.ambiguity =
       text_ambiguity.ok() ? file.ambiguity : MakeAmbiguityError(file, text_ambiguity);
   migration.sql_hashes = Migration(migration.sql).sql_hashes;

@@ -2,6 +2,8 @@
 
 #include <regex>
 
+#include "server/migration/migration_directives.h"
+#include "server/migration/migration_reversal.h"
 #include "server/migration/script_validation.h"
 #include "sql/analysis.h"
 #include "sql/tokenizer.h"
@@ -178,16 +180,10 @@ class SectionParser {
                        "\"-- migrate:down\" if it does, and reword it otherwise",
                        GetLineNumber(sql_, marker.offset));
     }
-    static const std::regex kSubstitutionPattern(R"(\+goose\s+envsub\s+on\b)");
-    for (const CommentLine& line : lines_) {
-      if (line.offset >= end.offset || !std::regex_search(line.text, kSubstitutionPattern))
-        continue;
-      return MakeError(StatusCode::kInvalidArgument,
-                       "line {} enables variable substitution, which is not supported; remove it, "
-                       "and write the values into the file",
-                       GetLineNumber(sql_, line.offset));
-    }
-    return {};
+    std::vector<size_t> offsets;
+    for (const CommentLine& line : lines_) offsets.push_back(line.offset);
+    RETURN_IF_ERROR(CheckHasNoDirective(sql_, offsets, end.offset));
+    return end.offset == sql_.size() ? CheckHasNoReversal(sql_) : Status();
   }
 
   const std::string_view sql_;

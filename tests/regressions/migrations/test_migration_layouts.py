@@ -187,3 +187,7 @@ def test_section_of_unknown_down_marker_does_not_run(deployment: Deployment) -> 
         "1_row.sql": "INSERT INTO t VALUES (2);\n-- unapply\nDELETE FROM t;"})
     deployment.try_command("sql", "acme", "--migrations", directory)
     assert deployment.run_sql("acme", "SELECT min(a) FROM t") == "1"
+
+
+def test_section_of_unknown_down_marker_does_not_revert_update(deployment: Deployment) -> None:
+    check_migrations(deployment, {"1_cents.sql": f"{MULTIPLY_SQL}-- unapply\n{DIVIDE_SQL}"}, "2500")
