@@ -4,7 +4,7 @@
 
 Streams and scripts start with foreign keys on. `PRAGMA foreign_keys=OFF` works inside a transaction.
 A table with child rows is dropped without enforcement, and the commit is refused unless those rows
-have parents again. SQL that [would restore those rows](bugs/rebuild-restores-kept-rows.md) is refused. `ForeignKeyPolicy` has the exact rules.
+have parents again. Rows that SQLite would delete [commit only after an `OFF`](bugs/rebuild-restores-kept-rows.md). `ForeignKeyPolicy` has the exact rules.
 
 ## Problem
 

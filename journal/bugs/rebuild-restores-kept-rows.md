@@ -6,7 +6,7 @@
 
 **Cause.** The file expects SQLite's `ON DELETE CASCADE`, and [nodes and the CLI omit it](../foreign-keys.md).
 
-**Fix.** `KeptRows` has the tables that `ON DELETE CASCADE` can reach from the dropped one. While such a table has rows, the transaction
+**First fix, in 0.4.0.** `KeptRows` has the tables that `ON DELETE CASCADE` can reach from the dropped one. While such a table has rows, the transaction
 cannot insert into it. A stream has no state after its commit, so the commit is refused if the rest of the script has such an insert, or if a whole copy
 of the table remains. After the transaction or script has turned foreign keys off, as Drizzle's and Prisma's files do, only an insert beside a whole copy is refused, if it names that copy or any view, or is in a trigger.
 Django's keys have no action.
@@ -29,8 +29,35 @@ Django's keys have no action.
 is refused also where a key would have prevented duplicates. Each prepare collects the
 targets of its inserts. The session test's reference has the same refusals, and still compares every outcome.
 
-**Open.** A later request or migration can restore the rows from elsewhere, such as the application's memory or a partial copy. Nothing
-distinguishes that from an ordinary insert. The rest of a script is not prepared before the commit, so its inserts through triggers are not seen either.
+## Second fix
 
-**Tests.** `tests/regressions/test_rebuild_with_child_backup.py`. `test_later_request_restores_rows_without_copy` and
-`test_trigger_restores_rows_after_commit` are expected failures.
+A model reviewing the known bugs noted that a later request, or a trigger after the commit, still restored the rows, and that a sibling table counted as a copy.
+
+**Cause.** Without `OFF`, the SQL does not say whether it expects the cascade, and Coldpage guessed from copies and later statements.
+
+**Fix.** Without `OFF`, kept rows never commit, so that case needs no search for copies. The refusal is at the commit and not at `DROP TABLE`: a transaction can still drop or
+empty the children afterwards, and a pipeline that ignores errors saves no half of a rebuild. Keys with `SET NULL`, `RESTRICT` or no action need no pragma.
+
+After an `OFF` that SQLite or D1 would ignore, the copies are now found at `DROP TABLE`, and followed through renames. A *backup*, which is a copy without
+another column or a foreign key, refuses the commit while it remains. History tables and siblings are no backups.
+
+| Option | Result |
+|---|---|
+| Delete `KeptRows`, and trust every `OFF` | Not built. D1's files have the pragma and a restoration, so files that 0.4.0 refuses would duplicate rows. |
+| Exempt every rebuild beside `__new_NAME` | Not built. The reported scripts use that name. Only the lone `DROP TABLE` of drizzle-kit's `push` counts as following an `OFF`. |
+| Refuse any copy at the commit | Not built. Prisma's rebuilds would fail for each tenant whose history table has one version of each row. |
+
+| Safe program that is now refused | Way forward, which the error names |
+|---|---|
+| A rebuild of a parent with cascading child rows, without any `OFF`, as in Alembic's batch mode | Add `PRAGMA foreign_keys=OFF` in its transaction or script. |
+| The same, where `OFF` went to another stream, and the copy is not `__new_NAME` | The same |
+| The same, where the only rows of the cascading table have NULL keys, and another child has `SET NULL` | The same |
+| A rebuild after `OFF` beside a current backup of a child, which nothing restores | Drop the backup, or add a column to it. |
+
+**Cost.** Each such `DROP TABLE` after `OFF` lists the columns of every table, and reads the tables that have all columns of a child. The session test's reference has the new rules.
+Its seed 1040691 no longer reaches its known difference, and was removed from the expected failures; seed 1401 still shows that cause.
+
+**Open.** After `OFF`, SQL can restore the rows from the application's memory, a partial copy, or in a later request from a copy with further columns. An ordinary insert after a valid
+rebuild sends the same statements (`test_off_pragma_hides_restoration_without_copy`).
+
+**Tests.** `tests/regressions/migrations/test_rebuild_with_child_backup.py`, `test_rebuild_without_pragma_is_refused_only_for_cascade`.

@@ -8,18 +8,15 @@ namespace coldpage {
 namespace {
 
 constexpr std::string_view kOrphanRemedy =
-    "rebuild the table within one transaction, or delete its rows or drop its child tables first, "
-    "or run PRAGMA foreign_keys=OFF on the same connection before the transaction";
+    "rebuild the table within one transaction that starts with PRAGMA foreign_keys=OFF, or delete "
+    "its rows or drop its child tables first, or run that pragma on the same connection before the "
+    "transaction";
 constexpr std::string_view kDeferredViolationRemedy =
     "resolve them first, or run PRAGMA foreign_keys=OFF before the transaction";
 constexpr std::string_view kDisabledActionsRemedy =
     "a Drizzle migration runs with foreign keys off, as in drizzle-kit, so no ON DELETE or ON "
     "UPDATE "
     "action applies; make the migration delete or update those rows itself";
-constexpr std::string_view kKeptRowsRemedy =
-    "to run the actions, DELETE the rows of the table before DROP TABLE; to keep the rows, remove "
-    "their copy and its restoration; to insert new rows, also run PRAGMA foreign_keys=OFF before "
-    "DROP TABLE";
 
 // Returns whether `status` is OK.
 bool RecordCheckResult(const Status& status, const StatementCallbacks& callbacks,
@@ -28,7 +25,7 @@ bool RecordCheckResult(const Status& status, const StatementCallbacks& callbacks
     callbacks.record_violation(
         fmt::format("FOREIGN KEY constraint failed: {}; {}", status.message(), remedy));
   } else if (status.code() == StatusCode::kAlreadyExists) {
-    callbacks.record_violation(fmt::format("{}; {}", status.message(), kKeptRowsRemedy));
+    callbacks.record_violation(status.message());
   } else if (!status.ok()) {
     callbacks.record_sqlite_error();
   }
@@ -54,8 +51,28 @@ std::optional<TableRename> ParseTableRename(SqlTokenizer tokenizer) {
   return TableRename{std::move(old_name), ReadQualifiedTableName(tokenizer).table_name};
 }
 
-QualifiedTableName GetDrizzleCopyName(const QualifiedTableName& table) {
-  return {table.schema_name, "__new_" + table.table_name};
+// Returns whether drizzle-kit's copy of `table` exists. Its push has no transaction, so this fails
+// with kAlreadyExists if DROP TABLE would discard a write that followed the copy.
+Result<bool> CheckDrizzleCopy(sqlite3* connection, const QualifiedTableName& table) {
+  const QualifiedTableName copy = GetDrizzleCopyName(table);
+  // Unlike HasTable, a query reads the current schema.
+  ASSIGN_OR_RETURN(auto names, ListTableNames(connection, table.schema_name));
+  for (std::string& name : names) name = ConvertToLowerCase(name);
+  if (std::ranges::count(names, copy.table_name) == 0 ||
+      std::ranges::count(names, table.table_name) == 0) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const bool has_rows, HasRows(connection, table));
+  ASSIGN_OR_RETURN(const bool copy_has_rows, HasRows(connection, copy));
+  if (!has_rows && !copy_has_rows) return true;
+  ASSIGN_OR_RETURN(const bool is_current,
+                   IsCopyOfTable(connection, copy, table, /*needs_all_columns=*/false));
+  if (is_current) return true;
+  return MakeError(StatusCode::kAlreadyExists,
+                   "table {0} has other rows than table {1}, so DROP TABLE {1} could discard "
+                   "writes that followed the copy; drop table {0} and repeat the rebuild, or send "
+                   "the rebuild in one transaction if it changes rows on purpose",
+                   copy.table_name, table.table_name);
 }
 
 // Searches the schemas in SQLite's order. Only the copy of the main schema can be outdated, so a
@@ -193,21 +210,19 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
                          callbacks)) {
     return;
   }
-  if (dropped_table && GetStreamSetting() == ForeignKeySetting::kOn) {
-    if (is_autocommit) {
-      RunDropInAutocommit(statement, *dropped_table, remaining_sql, callbacks);
-    } else {
-      RunDropInTransaction(statement, *dropped_table, callbacks);
-    }
+  if (dropped_table && is_autocommit) {
+    RunDropInAutocommit(statement, *dropped_table, remaining_sql, callbacks);
+  } else if (dropped_table) {
+    RunDropInTransaction(statement, *dropped_table, was_turned_off_, callbacks);
   } else if (keyword.Matches("RELEASE") && is_savepoint_transaction_) {
     RunRelease(statement, remaining_sql, callbacks);
-  } else if (callbacks.step_statement(statement) && !orphan_checks_.empty()) {
-    if (keyword.Matches("ROLLBACK")) {
+  } else if (callbacks.step_statement(statement)) {
+    if (keyword.Matches("ROLLBACK")) kept_rows_.RecordRollback();
+    if (keyword.Matches("ROLLBACK") && !orphan_checks_.empty()) {
       ClearEndedTransaction();
       std::erase_if(orphan_checks_, [](const auto& entry) { return entry.second.IsRolledBack(); });
       may_have_new_orphans_ = !orphan_checks_.empty();
       if (orphan_checks_.empty()) kept_rows_ = {};
-      kept_rows_.RecordRollback();
     } else if (const auto rename = ParseTableRename(tokenizer)) {
       for (auto& [schema_name, check] : orphan_checks_) {
         check.RecordRename(rename->old_name, rename->new_name);
@@ -294,8 +309,9 @@ void ForeignKeyPolicy::RunRelease(sqlite3_stmt* statement, std::string_view rema
 }
 
 bool ForeignKeyPolicy::RunDropInTransaction(sqlite3_stmt* statement,
-                                            const QualifiedTableName& table,
+                                            const QualifiedTableName& table, bool was_turned_off,
                                             const StatementCallbacks& callbacks) {
+  if (GetStreamSetting() != ForeignKeySetting::kOn) return callbacks.step_statement(statement);
   const auto search_result = FindChildTable(connection_, table);
   if (!RecordCheckResult(search_result.status(), callbacks)) return false;
   const std::optional<ChildTable>& child = *search_result;
@@ -317,7 +333,7 @@ bool ForeignKeyPolicy::RunDropInTransaction(sqlite3_stmt* statement,
   const bool is_dropped = callbacks.step_statement(statement);
   SetEnforcement(!is_suspended_);
   if (!is_dropped || !child->has_delete_action) return is_dropped;
-  return RecordCheckResult(kept_rows_.AddTables(connection_, table, was_turned_off_), callbacks);
+  return RecordCheckResult(kept_rows_.AddTables(connection_, table, was_turned_off), callbacks);
 }
 
 // The search for child rows, the statement and the check must see the same version.
@@ -326,20 +342,19 @@ void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const Qualif
                                            const StatementCallbacks& callbacks) {
   std::string_view transaction_sql = "BEGIN; COMMIT";
   if (!RunFirstStatement(transaction_sql, callbacks)) return;
-  const QualifiedTableName copy = GetDrizzleCopyName(table);
-  const bool has_copy = !HasStatement(remaining_sql) && HasTable(connection_, copy);
-  const Result<bool> is_copy_current =
-      has_copy ? IsCopyOfTable(connection_, copy, table, /*needs_all_columns=*/false)
-               : Result<bool>(false);
-  bool has_succeeded = RecordCheckResult(is_copy_current.status(), callbacks) &&
-                       RunDropInTransaction(statement, table, callbacks);
+  const Result<bool> has_copy =
+      HasStatement(remaining_sql) ? Result<bool>(false) : CheckDrizzleCopy(connection_, table);
+  // drizzle-kit has turned foreign keys off on another stream.
+  bool has_succeeded =
+      RecordCheckResult(has_copy.status(), callbacks) &&
+      RunDropInTransaction(statement, table, was_turned_off_ || *has_copy, callbacks);
   if (has_succeeded && may_have_new_orphans_) {
     const auto rename = ParseTableRename(TokenizeFirstStatement(remaining_sql));
     if (rename && rename->new_name == table.table_name) {
       has_succeeded = RunFirstStatement(remaining_sql, callbacks);
       kept_rows_.RecordRename(rename->old_name, rename->new_name);
-    } else if (has_copy) {
-      has_succeeded = MoveReferencesToCopy(table, *is_copy_current, callbacks);
+    } else if (*has_copy) {
+      has_succeeded = MoveReferencesToCopy(table, callbacks);
     }
   }
   if (has_succeeded && CheckCommit(callbacks, remaining_sql))
@@ -350,17 +365,11 @@ void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const Qualif
 }
 
 bool ForeignKeyPolicy::MoveReferencesToCopy(const QualifiedTableName& dropped_table,
-                                            bool is_copy_current,
                                             const StatementCallbacks& callbacks) {
   const auto& [schema_name, table_name] = dropped_table;
   const std::string copy_name = GetDrizzleCopyName(dropped_table).table_name;
   const Status status = VerifyNoNewOrphans();
   if (status.code() != StatusCode::kPreconditionFailed) return RecordCheckResult(status, callbacks);
-  if (!is_copy_current) {
-    return RecordCheckResult(status.AddContext(fmt::format("table {} has other rows than table {}",
-                                                           copy_name, table_name)),
-                             callbacks);
-  }
   // The references follow the second rename.
   const std::string sql = fmt::format(
       "ALTER TABLE {0}.{1} RENAME TO {2}; ALTER TABLE {0}.{2} RENAME TO {1}",

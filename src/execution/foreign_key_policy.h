@@ -36,7 +36,7 @@ bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* fir
 // another stream. There are two differences from SQLite (journal/foreign-keys.md):
 //  1. Inside a transaction, OFF applies until ON or the end of the transaction.
 //  2. DROP TABLE runs no ON DELETE action. The commit is refused if the child rows have
-//     no parent row by then. KeptRows refuses SQL that would restore those rows.
+//     no parent row by then. KeptRows refuses SQL that can expect their deletion.
 class ForeignKeyPolicy {
  public:
   // With `is_transaction_implicit`, the transaction is not the user's, and pragmas act as they do
@@ -79,13 +79,12 @@ class ForeignKeyPolicy {
   void RunRelease(sqlite3_stmt* statement, std::string_view remaining_sql,
                   const StatementCallbacks& callbacks);
   bool RunDropInTransaction(sqlite3_stmt* statement, const QualifiedTableName& table,
-                            const StatementCallbacks& callbacks);
+                            bool was_turned_off, const StatementCallbacks& callbacks);
   void RunDropInAutocommit(sqlite3_stmt* statement, const QualifiedTableName& table,
                            std::string_view& remaining_sql, const StatementCallbacks& callbacks);
   // drizzle-kit's push drops NAME on one stream, and renames its copy __new_NAME on the next. If
-  // the child rows need that copy, this makes it their parent in between. `is_copy_current` is
-  // whether it had the rows of NAME.
-  bool MoveReferencesToCopy(const QualifiedTableName& dropped_table, bool is_copy_current,
+  // the child rows need that copy, this makes it their parent in between.
+  bool MoveReferencesToCopy(const QualifiedTableName& dropped_table,
                             const StatementCallbacks& callbacks);
   // Runs the first statement of `sql`, and removes it from `sql`.
   bool RunFirstStatement(std::string_view& sql, const StatementCallbacks& callbacks);

@@ -29,9 +29,8 @@ MIGRATIONS = {
     "drizzle": [DISABLE, *REBUILD, ENABLE, *REBUILD],
     "prisma": ["PRAGMA defer_foreign_keys=ON", DISABLE, *REBUILD, ENABLE,
                "PRAGMA defer_foreign_keys=OFF"],
-    "alembic": REBUILD,
-    "after_enabling": [ENABLE, *REBUILD],
-    "copy_back": COPY_BACK,
+    "after_enabling": [DISABLE, ENABLE, *REBUILD],
+    "copy_back": [DISABLE, ENABLE, *COPY_BACK],
     "rename_first": [DISABLE, "PRAGMA legacy_alter_table=ON",
                      "ALTER TABLE parent RENAME TO old_parent",
                      "CREATE TABLE parent(id INTEGER PRIMARY KEY, name TEXT)",
@@ -90,6 +89,18 @@ def test_table_rebuild_keeps_child_rows(
         (1, None), (2, None)]
     with expect_error("SQLITE_CONSTRAINT"):
         client.execute(INSERT_ORPHAN)
+
+
+@pytest.mark.parametrize("action", ACTIONS)
+@pytest.mark.parametrize("statements", [REBUILD, [ENABLE, *REBUILD], COPY_BACK])
+def test_rebuild_without_pragma_is_refused_only_for_cascade(client: HranaClient, action: str,
+                                                            statements: list[str]) -> None:
+    client.execute_script(SCHEMA.format(action=action))
+    results = client.send_pipeline(
+        [make_execute_request(sql) for sql in ["BEGIN", *statements, "COMMIT"]])
+    assert ["error" in result for result in results] == [
+        *[False] * (len(statements) + 1), action == "CASCADE"]
+    assert client.execute(SELECT_JOINED_IDS) == [(1,), (2,)]
 
 
 @pytest.mark.parametrize("migration_name", SCRIPT_MIGRATION_NAMES)
@@ -227,7 +238,7 @@ def test_commit_refuses_orphans_of_dropped_table(client: HranaClient, begin: str
 
 def test_transaction_continues_after_refused_commit(client: HranaClient) -> None:
     client.execute_script(SCHEMA.format(action="CASCADE"))
-    statements = ["BEGIN", *REBUILD[:3], "COMMIT", REBUILD[3], "END"]
+    statements = ["BEGIN", DISABLE, ENABLE, *REBUILD[:3], "COMMIT", REBUILD[3], "END"]
     assert list_failed_statements(client, statements) == ["COMMIT"]
     assert client.execute(f"{SELECT_JOINED_IDS} WHERE name IS NULL") == [(1,), (2,)]
 
@@ -243,7 +254,7 @@ def test_transaction_continues_after_refused_commit(client: HranaClient) -> None
 def test_existing_orphans_do_not_prevent_rebuild(client: HranaClient,
                                                  statements: list[str]) -> None:
     client.execute_script(f"{SCHEMA.format(action='CASCADE')}; {DISABLE}; {INSERT_ORPHAN}")
-    send_as_transaction(client, statements)
+    send_as_transaction(client, [DISABLE, ENABLE, *statements])
     assert client.execute("SELECT count(*) FROM child") == [(3,)]
 
 
@@ -278,7 +289,7 @@ def test_rebuild_keeps_children_of_other_affinity(client: HranaClient, parent_ty
         f"{DISABLE}; CREATE TABLE parent(id {parent_type} PRIMARY KEY);"
         f"CREATE TABLE child(parent_id {child_type} REFERENCES parent ON DELETE {action});"
         f"INSERT INTO parent VALUES ({parent_key}); INSERT INTO child VALUES ({child_key})")
-    send_as_transaction(client, REBUILD)
+    send_as_transaction(client, [DISABLE, ENABLE, *REBUILD])
     assert client.execute(SELECT_JOINED_IDS) == [(1,)]
 
 

@@ -27,6 +27,7 @@ INITIAL_ROWS = [(2, 1, "1note", 2)]
 REBUILD = ["CREATE TABLE __new_deals(id INTEGER PRIMARY KEY, stage)",
            "INSERT INTO __new_deals(id) SELECT id FROM deals", "DROP TABLE deals",
            "ALTER TABLE __new_deals RENAME TO deals"]
+DISABLE = "PRAGMA foreign_keys = OFF"
 BACKUP = "CREATE TABLE saved AS SELECT * FROM payments"
 RESTORATIONS = {
     "child": ["INSERT INTO payments VALUES (NULL, 1)"],
@@ -69,7 +70,7 @@ def test_script_cannot_restore_after_commit(deployment: Deployment, begin_sql: s
 
 
 @pytest.mark.parametrize("statements", [
-    [BACKUP, *REBUILD], [BACKUP, "BEGIN", *REBUILD, "COMMIT"],
+    [BACKUP, *REBUILD], [BACKUP, "BEGIN", DISABLE, *REBUILD, "COMMIT"],
     [BACKUP.replace("TABLE", "TEMP TABLE"), *REBUILD]], ids=["autocommit", "transaction", "temp"])
 def test_copy_for_later_request_refuses_drop(deployment: Deployment, statements: list[str]) -> None:
     node = deployment.start_node()
@@ -83,8 +84,17 @@ def test_parent_and_sibling_are_no_copies(deployment: Deployment) -> None:
         CREATE TABLE deals(id INTEGER PRIMARY KEY); INSERT INTO deals VALUES (1);
         CREATE TABLE won(id REFERENCES deals ON DELETE CASCADE); INSERT INTO won VALUES (1);
         CREATE TABLE paid(id REFERENCES deals ON DELETE CASCADE); INSERT INTO paid VALUES (1)""")
-    deployment.run_sql("acme", ";".join(REBUILD))
+    deployment.run_sql("acme", ";".join(["BEGIN", DISABLE, *REBUILD, "COMMIT"]))
     assert deployment.run_sql("acme", "SELECT count(*) FROM won JOIN paid USING (id)") == "1"
+
+
+def test_replacement_of_child_is_no_copy(deployment: Deployment) -> None:
+    deployment.create_database("acme", f"{SCHEMA}; DROP TABLE imports")
+    deployment.run_sql("acme", ";".join([
+        "BEGIN", DISABLE, "CREATE TABLE new_refunds AS SELECT * FROM refunds", *REBUILD,
+        "DROP TABLE refunds", "ALTER TABLE new_refunds RENAME TO refunds",
+        "INSERT INTO refunds VALUES (1, 60)", "COMMIT"]))
+    assert deployment.run_sql("acme", "SELECT cents FROM refunds") == "50\n60"
 
 
 def test_sibling_without_cascade_is_no_copy(deployment: Deployment) -> None:
@@ -92,7 +102,50 @@ def test_sibling_without_cascade_is_no_copy(deployment: Deployment) -> None:
         CREATE TABLE deals(id INTEGER PRIMARY KEY); INSERT INTO deals VALUES (1);
         CREATE TABLE won(id REFERENCES deals ON DELETE CASCADE); INSERT INTO won VALUES (1);
         CREATE TABLE paid(id REFERENCES deals); INSERT INTO paid VALUES (1)""")
-    assert REFUSAL_TEXT not in deployment.try_command("sql", "acme", ";".join(REBUILD)).stderr
+    deployment.run_sql("acme", ";".join(["BEGIN", DISABLE, *REBUILD, "COMMIT"]))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM won JOIN paid USING (id)") == "1"
+
+
+@pytest.mark.parametrize("interface", ["transaction", "script", "migration"])
+@pytest.mark.parametrize("remedy, expected_count", [(DISABLE, 2), ("DELETE FROM deals", 1)])
+def test_rebuild_must_choose_to_keep_or_delete_rows(deployment: Deployment, interface: str,
+                                                    remedy: str, expected_count: int) -> None:
+    def run_rebuild(name: str, statements: list[str]) -> str:
+        deployment.create_database(name, f"{SCHEMA}; UPDATE payments SET deal = NULL WHERE id = 1")
+        script = ";".join(statements)
+        directory = deployment.write_files(name, {"1.sql": script})
+        arguments = {"transaction": [f"BEGIN; {script}; COMMIT"], "script": [script],
+                     "migration": ["--migrations", str(directory)]}[interface]
+        return deployment.try_command("sql", name, *arguments).stderr
+
+    error_text = run_rebuild("refused", REBUILD)
+    assert "add PRAGMA foreign_keys=OFF" in error_text and "add DELETE FROM deals" in error_text
+    assert deployment.run_sql("refused", "SELECT * FROM deals") == "1"
+    assert deployment.run_sql("refused", ROWS_SQL) == "2|1|1note|2"
+    run_rebuild("corrected", [*REBUILD[:2], remedy, *REBUILD[2:]])
+    assert deployment.run_sql("corrected", "SELECT id FROM deals WHERE stage IS NULL") == "1"
+    assert deployment.run_sql("corrected", "SELECT count(*) FROM payments") == str(expected_count)
+
+
+@pytest.mark.parametrize("statements", [
+    ["DROP TABLE deals", "DROP TABLE payments", "DROP TABLE refunds", "DROP TABLE notes"],
+    ["DELETE FROM payments", *REBUILD]], ids=["children_dropped", "only_set_null"])
+def test_drop_without_kept_rows_needs_no_pragma(deployment: Deployment,
+                                                statements: list[str]) -> None:
+    deployment.create_database("acme", f"{SCHEMA}; DROP TABLE imports")
+    deployment.run_sql("acme", ";".join(["BEGIN", *statements, "COMMIT"]))
+
+
+@pytest.mark.parametrize("remedy", ["DROP TABLE saved", "ALTER TABLE saved ADD COLUMN is_archived"])
+def test_backup_of_earlier_migration_refuses_rebuild(deployment: Deployment, remedy: str) -> None:
+    deployment.create_database("acme", SCHEMA)
+    directory = deployment.write_files("migrations", {
+        "1.sql": BACKUP, "2.sql": ";".join([DISABLE, *REBUILD])})
+    command = ["sql", "acme", "--migrations", str(directory)]
+    assert "its copy saved" in deployment.run_command(*command, exit_code=1).stderr
+    deployment.write_files("migrations", {"2.sql": ";".join([remedy, DISABLE, *REBUILD])})
+    deployment.run_command(*command)
+    assert deployment.run_sql("acme", ROWS_SQL) == "2|1|1note|2"
 
 
 def test_later_request_restores_rows_without_copy(deployment: Deployment) -> None:
@@ -128,11 +181,13 @@ RESTORATION = "INSERT INTO payments SELECT * FROM saved"
 def test_unambiguous_transaction_commits(deployment: Deployment, statements: list[str]) -> None:
     node = deployment.start_node()
     node.create_database("acme", SCHEMA)
-    node.run_sql("acme", "BEGIN", *statements, "COMMIT")
+    is_emptied = "DELETE FROM deals" in statements or "DELETE FROM payments" in statements
+    pragmas = [] if is_emptied or "SAVEPOINT s" in statements else [DISABLE]
+    node.run_sql("acme", "BEGIN", *pragmas, *statements, "COMMIT")
     with closing(sqlite3.connect(":memory:")) as connection:
         # The actions of DROP TABLE are the only ones that a node omits.
         connection.executescript(";".join([SCHEMA, "PRAGMA foreign_keys = ON"]))
-        if "DELETE FROM deals" not in statements and "DELETE FROM payments" not in statements:
+        if not is_emptied:
             connection.execute("PRAGMA foreign_keys = OFF")
         connection.executescript(";".join(["BEGIN", *statements, "COMMIT"]))
         assert node.run_sql("acme", ROWS_SQL) == connection.execute(ROWS_SQL).fetchall()
@@ -169,7 +224,8 @@ def test_off_pragma_allows_no_restoration_of_copy(deployment: Deployment, pragma
 
 def test_script_updates_child_after_rebuild(deployment: Deployment) -> None:
     deployment.create_database("acme", SCHEMA)
-    deployment.run_sql("acme", ";".join([*REBUILD, "UPDATE refunds SET cents = cents + 1"]))
+    deployment.run_sql("acme", ";".join([DISABLE, "PRAGMA foreign_keys = ON", *REBUILD,
+                                         "UPDATE refunds SET cents = cents + 1"]))
     assert deployment.run_sql("acme", "SELECT cents FROM refunds") == "51"
 
 
@@ -185,7 +241,8 @@ def test_large_copy_without_index_is_found(deployment: Deployment, column_count:
         WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT {row_count})
           INSERT INTO payments(deal, value0) SELECT 1, n FROM s;
         {BACKUP}""")
-    assert "its copy saved" in str(node.send_sql("acme", "BEGIN", *REBUILD, "COMMIT").error)
+    reply = node.send_sql("acme", "BEGIN", DISABLE, *REBUILD, "COMMIT")
+    assert "its copy saved" in str(reply.error)
 
 
 @pytest.mark.parametrize("insert_sql, is_refused", [
@@ -242,3 +299,11 @@ def test_off_pragma_hides_indirect_restoration(deployment: Deployment,
     deployment.try_command(
         "sql", "acme", ";".join(["BEGIN", "PRAGMA foreign_keys = OFF", *REBUILD, *statements]))
     assert deployment.run_sql("acme", "SELECT count(*) FROM refunds WHERE cents = 50") == "1"
+
+
+def test_off_pragma_hides_restoration_without_copy(deployment: Deployment) -> None:
+    """SQLite ignores this pragma, so the insert restores a deleted row there."""
+    deployment.create_database("acme", SCHEMA)
+    deployment.try_command("sql", "acme", ";".join([
+        "BEGIN", DISABLE, *REBUILD, *RESTORATIONS["child"], "COMMIT"]))
+    assert deployment.run_sql("acme", "SELECT count(*) FROM payments WHERE id IS NULL") == "1"

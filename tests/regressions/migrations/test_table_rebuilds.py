@@ -59,7 +59,7 @@ def test_self_reference_rebuild_loses_rows(deployment: Deployment, migration: st
         apply_migrations(deployment, exit_code=None)
     else:
         node.send_sql("acme", make_sequence_request("""
-            BEGIN;
+            BEGIN; PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON;
             CREATE TABLE new_comments(id INTEGER PRIMARY KEY,
               parentId INTEGER REFERENCES new_comments(id) ON DELETE CASCADE, body TEXT NOT NULL);
             INSERT INTO new_comments SELECT * FROM comments;
@@ -96,7 +96,8 @@ def test_drizzle_migration_differs_on_fleet(deployment: Deployment, migration: s
 def test_drop_cascades_across_affinities(deployment: Deployment) -> None:
     """The parent's key holds text. Joins match its children, and foreign_key_check does not."""
     deployment.import_database("acme", PARENTS_SCHEMA.replace("INTEGER PRIMARY", "PRIMARY"))
-    deployment.start_node().send_sql("acme", "BEGIN", *REBUILD_STATEMENTS, "COMMIT")
+    deployment.start_node().send_sql("acme", "BEGIN", "PRAGMA foreign_keys=OFF",
+                                     "PRAGMA foreign_keys=ON", *REBUILD_STATEMENTS, "COMMIT")
     assert deployment.run_sql("acme", "SELECT count(*) FROM children") == "3"
 
 
