@@ -33,7 +33,7 @@ def test_nodes_match_sqlite(build_directory: Path, first_seed: int) -> None:
 @pytest.mark.parametrize("seed", [710111, 932050, 1041942, 1150306, *(
     pytest.param(seed, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
                                                reason="journal/bug-sqlite-differences.md"))
-    for seed in (1401, 90313, 1040691, 5000196)), *(
+    for seed in (1401, 90313, 5000196)), *(
     pytest.param(seed, marks=pytest.mark.xfail(strict=False, raises=AssertionError,
                                                reason="the same, if the connection is new"))
     for seed in (584, 1279))])

@@ -32,11 +32,26 @@ VIEW_NAMES_SQL = """
 TABLE_NAMES_SQL = """
     SELECT 'main', name FROM main.sqlite_schema WHERE type = 'table' AND rootpage
     UNION ALL SELECT 'temp', name FROM sqlite_temp_schema WHERE type = 'table' AND rootpage"""
+# The foreign keys of table ?2.?1, and its columns that table ?3 lacks.
+OWN_DEFINITIONS_SQL = """
+    SELECT 1 FROM pragma_foreign_key_list(?1, ?2) UNION ALL SELECT 1 FROM pragma_table_info(?1, ?2)
+    WHERE name NOT IN (SELECT name FROM pragma_table_xinfo(?3, 'main'))"""
 REFERENCES_SQL = """
     SELECT child.name, key."from", key.on_delete,
       (SELECT name FROM pragma_table_info(?1, 'main') WHERE ifnull(name = key."to", pk))
     FROM sqlite_schema child, pragma_foreign_key_list(child.name, 'main') key
     WHERE child.type = 'table' AND key."table" = ?1"""
+
+
+@dataclasses.dataclass
+class KeptTable:
+    """A table that ON DELETE CASCADE can reach from a dropped one."""
+
+    parent_name: str = ""
+    follows_pragma: bool = False  # PRAGMA foreign_keys = OFF preceded the drop.
+    was_emptied: bool = False
+    copy_names: frozenset[str] = frozenset()  # At the time of the drop.
+    backup_names: frozenset[str] = frozenset()  # The copies without other columns or foreign keys.
 
 
 class AllowedDifferences:
@@ -53,9 +68,7 @@ class AllowedDifferences:
         self.has_restored_parents = False
         self.checks_all_tables = False
         self.has_turned_off_foreign_keys = False  # In this transaction or script.
-        self.parent_by_kept_table: dict[str, str] = {}
-        self.source_names_by_table: dict[str, set[str]] = {}  # An insert must not name them.
-        self.tables_kept_after_pragma: set[str] = set()
+        self.kept_tables: dict[str, KeptTable] = {}
         self.later_statements: list[Statement] = []  # Of the running script.
         connection.configure_foreign_keys(True)  # Difference: defaults.
 
@@ -108,7 +121,7 @@ class AllowedDifferences:
             self.connection.query_rows("BEGIN")
             self.connection.query_rows("ROLLBACK")
         self.orphans_before_drop.clear()
-        self.parent_by_kept_table.clear()
+        self.kept_tables.clear()
         self.has_turned_off_foreign_keys &= bool(self.later_statements)
         self.suspend_foreign_keys(False)
 
@@ -206,62 +219,62 @@ class AllowedDifferences:
             self.connection.configure_foreign_keys(not self.are_foreign_keys_suspended)
         if actions - {"NO ACTION", "RESTRICT"}:
             names = {str(row[0]) for row in self.connection.query_rows(CASCADE_TARGETS_SQL, name)}
-            self.parent_by_kept_table.update(dict.fromkeys(names, name))
-            for table_name in names:
-                self.source_names_by_table.pop(table_name, None)
-            self.tables_kept_after_pragma -= names
-            if self.has_turned_off_foreign_keys:
-                self.tables_kept_after_pragma |= names
+            tables = {child: self.kept_tables.setdefault(child, KeptTable()) for child in names}
+            for child_name, table in tables.items():
+                table.parent_name, table.was_emptied = name, False
+                table.follows_pragma = self.has_turned_off_foreign_keys
+                if table.follows_pragma:
+                    self.record_copies(child_name, table)
         return outcome
 
     def has_kept_rows(self, name: str) -> bool:
-        return self.source_names_by_table.get(name) != set() and bool(
+        return not self.kept_tables[name].was_emptied and bool(
             self.connection.query_rows(
                 "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ?", name)
             and self.connection.query_rows(f"SELECT 1 FROM main.{name} LIMIT 1"))
 
+    def select_existing_copies(self, table: KeptTable, names: frozenset[str]) -> frozenset[str]:
+        existing_names = {str(name) for _, name in self.connection.query_rows(TABLE_NAMES_SQL)}
+        return (names & existing_names) - {table.parent_name, *self.kept_tables}
+
     def restores_kept_rows(self, uses_trigger_by_table: dict[str, bool], sql: str) -> bool:
-        for name in sorted(uses_trigger_by_table.keys() & self.parent_by_kept_table.keys()):
-            if not self.has_kept_rows(name):
-                self.source_names_by_table[name] = set()
+        for name in sorted(uses_trigger_by_table.keys() & self.kept_tables.keys()):
+            table = self.kept_tables[name]
+            table.was_emptied = not self.has_kept_rows(name)
+            if table.was_emptied:
                 continue
-            if name not in self.tables_kept_after_pragma:
+            if not table.follows_pragma:
                 return True
-            if name not in self.source_names_by_table:
-                names = self.list_copies(name)
-                if names:
-                    names |= {str(row[0]) for row in self.connection.query_rows(VIEW_NAMES_SQL)}
-                self.source_names_by_table[name] = names
-            source_names = self.source_names_by_table[name]
-            if source_names and (uses_trigger_by_table[name]
-                                 or source_names.intersection(re.findall(r"\w+", sql))):
-                return True
+            if source_names := self.select_existing_copies(table, table.copy_names):
+                source_names |= {str(row[0]) for row in self.connection.query_rows(VIEW_NAMES_SQL)}
+                if uses_trigger_by_table[name] or source_names & set(re.findall(r"\w+", sql)):
+                    return True
         return False
 
-    def list_copies(self, name: str) -> set[str]:
-        copy_names = set()
+    def record_copies(self, name: str, table: KeptTable) -> None:
         condition = " AND ".join(
             f"copy.{column!s} IS +original.{column!s} COLLATE BINARY" for column, in
             self.connection.query_rows("SELECT name FROM pragma_table_info(?, 'main')", name))
-        excluded_names = {*self.parent_by_kept_table, self.parent_by_kept_table[name]}
         for schema_name, other_name in self.connection.query_rows(TABLE_NAMES_SQL):
             other = f"{schema_name!s}.{other_name!s}"
             with suppress(SqlError):  # It lacks a column.
-                if other_name not in excluded_names and self.connection.query_rows(f"""
+                if other_name not in self.kept_tables and self.connection.query_rows(f"""
                         SELECT count(*) = (SELECT count(*) FROM {other})
                           AND min(EXISTS (SELECT 1 FROM {other} copy WHERE {condition}))
                         FROM main.{name} original""") == [(1,)]:
-                    copy_names.add(str(other_name))
-        return copy_names
+                    table.copy_names |= {str(other_name)}
+                    if not self.connection.query_rows(OWN_DEFINITIONS_SQL, other_name, schema_name,
+                                                      name):
+                        table.backup_names |= {str(other_name)}
 
     def is_commit_refused(self) -> bool:
         matches = (INSERT_PATTERN.match(later.sql) for later in self.later_statements)
         return (self.has_new_orphans()
+                or any((not table.follows_pragma
+                        or self.select_existing_copies(table, table.backup_names))
+                       and self.has_kept_rows(name) for name, table in self.kept_tables.items())
                 or any(self.restores_kept_rows({match[1]: False}, match.string)
-                       for match in matches if match)
-                or any(self.has_kept_rows(name) and self.list_copies(name)
-                       for name in self.parent_by_kept_table.keys()
-                       - self.tables_kept_after_pragma))
+                       for match in matches if match))
 
     def update_checked_tables(self) -> None:
         """A write before the parent rows are restored extends the check to all foreign keys."""
@@ -281,7 +294,7 @@ class AllowedDifferences:
         if sql.startswith("RELEASE") and self.is_commit_refused():
             with self.connection.refuse_commit():
                 return self.connection.execute_statement(statement)
-        if (self.parent_by_kept_table and DML_PATTERN.match(sql)
+        if (self.kept_tables and DML_PATTERN.match(sql)
                 and self.restores_kept_rows(self.connection.list_insert_targets(sql), sql)):
             raise SqlError("SQLITE_CONSTRAINT")
         if DML_PATTERN.match(sql) and self.connection.configure_foreign_keys():
@@ -290,17 +303,20 @@ class AllowedDifferences:
         outcome = self.connection.execute_statement(statement)
         if sql.startswith("ROLLBACK TO"):
             self.has_restored_parents = False
-            self.source_names_by_table.clear()
+            for table in self.kept_tables.values():
+                table.was_emptied = False
             if self.read_schema_version() <= self.schema_version_before_drop:
                 self.orphans_before_drop.clear()
-                self.parent_by_kept_table.clear()
+                self.kept_tables.clear()
         if (rename := RENAME_PATTERN.match(sql)) and rename[1] in self.orphans_before_drop:
             self.orphans_before_drop.setdefault(rename[2], self.orphans_before_drop[rename[1]])
-        if rename and rename[1] in self.parent_by_kept_table:
-            self.parent_by_kept_table[rename[2]] = self.parent_by_kept_table[rename[1]]
-            self.tables_kept_after_pragma.discard(rename[2])
-            if rename[1] in self.tables_kept_after_pragma:
-                self.tables_kept_after_pragma.add(rename[2])
+        if rename and rename[1] in self.kept_tables:
+            self.kept_tables[rename[2]] = dataclasses.replace(self.kept_tables[rename[1]])
+        for table in self.kept_tables.values():
+            if rename and rename[1] in table.copy_names:
+                table.copy_names |= {rename[2]}
+            if rename and rename[1] in table.backup_names:
+                table.backup_names |= {rename[2]}
         return outcome
 
     def replace_parent_table(self, drop: Statement, rename: Statement) -> None:
