@@ -41,7 +41,8 @@ of a parent that another client has deleted is refused.
 | Refuse each such change | Not built. Every writing trigger would need a `transform`. |
 | Drop it if the database's trigger writes the same values, and otherwise refuse | Chosen: `TriggerRowFilter`. |
 
-An update that the trigger merely overwrites, as of `updated_at`, is applied as before. So are deletes. The analysis is lexical, because a push can change the schema before its rows.
+`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. If a `DELETE` trigger or an `ON UPDATE` action exists, the node runs the
+upsert, which removes nothing. An update that the trigger merely overwrites, as of `updated_at`, is applied as before. So are deletes. The analysis is lexical, because a push can change the schema before its rows.
 
 ## The position
 

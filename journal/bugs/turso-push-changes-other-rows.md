@@ -16,7 +16,10 @@ Found by models testing the clients, reading the client's source, and replaying 
 
 A refused change blocks the replica's later ones, so each error names a way forward, and the tests take it: the option `transform`, which has the old row, or a pull, which drops the change.
 
-**Cost.** A trigger that inserts a time, or counts beside other writers, needs a `transform`. A table without a primary key accepts only inserts, also from its only
+**Bugs of the fix.** A model ran 1,807 random pushes against SQLite. After an upsert and a rename of a parent, the upsert's `DELETE` still cascaded, so only a key's last removal now
+counts. The triggers of a cascade were not analyzed, and wrote their rows twice. `REPLACE` still fired `DELETE` triggers.
+
+**Cost.** The median `push()` of one row on a store without latency took 6 ms as before with 6 tables, and 10.6 ms instead of 6.1 to 7.3 ms with 301 (two runs of 60). A trigger that inserts a time, or counts beside other writers, needs a `transform`. A table without a primary key accepts only inserts, also from its only
 writer. Each push parses the schema twice more, and closes its connection. The manifest grows by about 57 bytes for each replica that has pushed. After a
 replacement, the first pull that can write takes the database over for one commit.
 
@@ -29,6 +32,8 @@ precede it, but `UPDATE posts SET author = 'b' WHERE author = 'a'; UPDATE users 
 |---|---|
 | `test_pull_that_overlaps_push_repeats_it` | `pull()` beside `push()`, without a long poll |
 | `test_divided_push_repeats_trigger` | The client ends a transaction after each statement of a trigger, so the threshold sends its row alone, as a direct write. |
+| `test_push_keeps_cascaded_child_of_inserted_parent` | The client omits the cascaded row, so the batch equals that of a replica with foreign keys off. |
+| `test_pushed_upsert_fires_insert_trigger` | An upsert that assigns an integer key is sent as `REPLACE` is. |
 | `test_push_keeps_old_row_of_key_changed_by_upsert` | The batch has only the insert of the new key. |
 | `test_push_overwrites_row_with_same_automatic_id` | An insert and an upsert are the same statement. |
 | `test_client_cannot_encode_change` | The client fails on an update of an integer key, sends `null` for infinity, and sends no columns for a table that it has since renamed. |

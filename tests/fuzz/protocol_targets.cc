@@ -11,6 +11,7 @@
 #include "server/api/pipeline_parser.h"
 #include "server/auth/public_key.h"
 #include "server/auth/token_grant.h"
+#include "server/query/pushed_change.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
@@ -357,6 +358,21 @@ bool FuzzChannelFrames(std::string_view input) {
   return !received.empty();
 }
 
+Inputs CreatePushedChanges() {
+  return {R"(INSERT INTO "t"("k", "a") VALUES (?,?) ON CONFLICT("k") DO NOTHING)",
+          R"(UPDATE "t" SET "k" = ? WHERE "k" = ?)", R"(UPDATE "t" SET "a" = ? WHERE rowid = ?)",
+          R"(DELETE FROM "t" WHERE "j" = ? AND "k" = ?)"};
+}
+
+bool FuzzPushedChange(std::string_view input) {
+  const BoundStatement statement{std::string(input), {int64_t{1}, int64_t{1}}};
+  const std::optional<PushedChange> change = ParsePushedChange(statement);
+  if (!change) return false;
+  COLDPAGE_CHECK(!change->HasNullKey());
+  COLDPAGE_CHECK(!change->AssignsKey() || change->kind == PushedChange::Kind::kUpdate);
+  return true;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListProtocolTargets() {
@@ -364,6 +380,7 @@ std::vector<FuzzTarget> ListProtocolTargets() {
           {"node_record", CreateNodeRecords, FuzzNodeRecord},
           {"hrana", CreateHranaBodies, FuzzHrana},
           {"sql_text", CreateSqlTexts, FuzzSqlText},
+          {"pushed_change", CreatePushedChanges, FuzzPushedChange},
           {"token", CreateTokenTexts, FuzzToken},
           {"key_file", CreateKeyFiles, FuzzKeyFile},
           {"s3_reply", CreateS3Replies, FuzzS3Reply},

@@ -16,17 +16,17 @@ namespace coldpage {
 class DeferredKeyActions {
  public:
   // Call it once, in a transaction in which SQLite runs no action and defers all foreign keys. It
-  // adds temporary tables and triggers, which record the parent keys that `effects` can remove.
-  Status WatchParentKeys(sqlite3* connection, const PushEffects& effects);
+  // adds temporary tables and triggers, which record the removed parent keys.
+  Status WatchParentKeys(sqlite3* connection, std::span<const KeyWithAction> keys);
   Status RunActions(sqlite3* connection) const;
 
  private:
-  struct ForeignKey;
+  struct Action {
+    std::string condition_sql;  // Without a row, `sql` would scan the child table for nothing.
+    std::string sql;
+  };
 
-  static Result<std::multimap<std::string, ForeignKey>> ListKeysWithActions(sqlite3* connection);
-  Status WatchParentKey(sqlite3* connection, const ForeignKey& key, bool is_delete);
-
-  std::vector<std::string> action_statements_;
+  std::vector<Action> actions_;
 };
 
 }  // namespace coldpage

@@ -1,6 +1,7 @@
 #pragma once
 
-// A lexical analysis of what the statements of a push can write, also through triggers.
+// A lexical analysis of what the statements of a push can write, also through triggers and foreign
+// key actions.
 
 #include <map>
 #include <set>
@@ -14,6 +15,8 @@ namespace coldpage {
 // All names of tables and columns are in lower case.
 struct TableEffects {
   std::set<std::string> events;  // "insert", "update" and "delete".
+  // A DELETE trigger or an ON UPDATE action tells an update from a DELETE and an INSERT.
+  bool distinguishes_replacement = false;
   // The other members describe only the writes of triggers.
   std::string inserting_trigger_name;
   std::set<std::string> assigned_columns;
@@ -21,7 +24,24 @@ struct TableEffects {
   std::map<std::string, std::string> accumulated_columns;
 };
 
-using PushEffects = std::map<std::string, TableEffects>;  // By the table's name.
+struct KeyWithAction {
+  struct Column {
+    std::string child_name;
+    std::string parent_name;
+    std::string default_sql;
+  };
+
+  std::string parent_table_name;
+  std::string child_table_name;
+  std::string delete_action;  // Each is CASCADE, SET NULL, SET DEFAULT or empty.
+  std::string update_action;
+  std::vector<Column> columns;
+};
+
+struct PushEffects {
+  std::map<std::string, TableEffects> tables;
+  std::vector<KeyWithAction> keys;  // Those whose actions can run.
+};
 
 // kIoError means that `connection` holds the error of a SQLite call.
 Result<PushEffects> AnalyzePushEffects(sqlite3* connection,

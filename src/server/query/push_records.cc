@@ -21,6 +21,18 @@ Status RunPushRecordSql(sqlite3* connection, const std::string& sql) {
   return QueryFirstColumn(connection, sql).status();
 }
 
+// Another definition, or an index, could run the tenant's expressions.
+Status CheckPushTableDefinition(sqlite3* connection) {
+  const std::string sql = FormatSql(
+      "SELECT name FROM main.sqlite_schema WHERE tbl_name = 'turso_sync_last_change_id' COLLATE "
+      "NOCASE AND type <> 'trigger' AND sql <> replace(%Q, 'IF NOT EXISTS ', '')",
+      kCreatePushTableSql);
+  ASSIGN_OR_RETURN(const auto names, QueryFirstColumn(connection, sql));
+  if (names.empty()) return {};
+  return MakeError(StatusCode::kUnsupported, "the client has not created {:?}; drop it",
+                   names.front());
+}
+
 }  // namespace
 
 bool HasUnmergedPushRecords(const Manifest& manifest) {
@@ -99,6 +111,7 @@ Status CommitPushRecords(Engine& engine, DatabaseHandle& database) {
     const ManifestPointer base = database.GetReader().GetTracker().GetLatest();
     if (!HasUnmergedPushRecords(base->manifest)) return {};
     RETURN_IF_ERROR(RunPushRecordSql(handle, kCreatePushTableSql));
+    RETURN_IF_ERROR(CheckPushTableDefinition(handle));
     RETURN_IF_ERROR(MergePushRecords(handle, base->manifest));
     return RunPushRecordSql(handle, "COMMIT");
   };

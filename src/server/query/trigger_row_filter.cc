@@ -19,6 +19,17 @@ std::string FindRepeatingTrigger(const PushedChange& change, const TableEffects&
   return trigger_name;
 }
 
+bool DeletesInsertedRow(const BoundStatement& statement, const PushedChange& insert) {
+  const std::optional<PushedChange> change = ParsePushedChange(statement);
+  return change && change->kind == PushedChange::Kind::kDelete && !change->uses_rowid &&
+         !change->HasNullKey() && insert.kind == PushedChange::Kind::kInsert &&
+         change->table_name == insert.table_name &&
+         std::ranges::all_of(change->key, [&](const auto& entry) {
+           const auto inserted = insert.values.find(entry.first);
+           return inserted != insert.values.end() && *inserted->second == *entry.second;
+         });
+}
+
 SqlValue CopyFunctionArgument(sqlite3_value* value) {
   const int type = sqlite3_value_type(value);
   if (type == SQLITE_NULL) return {};
@@ -42,12 +53,16 @@ Status TriggerRowFilter::SelectChanges(sqlite3* connection, const PushEffects& e
   is_skipped_.resize(changes.size());
   for (size_t index = 0; index < changes.size(); ++index) {
     std::optional<PushedChange> change = ParsePushedChange(changes[index]);
-    const auto table = change ? effects.find(change->table_name) : effects.end();
-    if (!change || table == effects.end()) continue;
+    const auto table = change ? effects.tables.find(change->table_name) : effects.tables.end();
+    if (!change || table == effects.tables.end()) continue;
     const std::string trigger_name = FindRepeatingTrigger(*change, table->second);
-    is_skipped_[index] = !trigger_name.empty();
-    if (is_skipped_[index])
+    if (!trigger_name.empty()) {
+      is_skipped_[index] = true;
       RETURN_IF_ERROR(ExpectRow(connection, *std::move(change), trigger_name));
+    } else if (index > 0 && table->second.distinguishes_replacement &&
+               DeletesInsertedRow(changes[index - 1], *change)) {
+      is_skipped_[index - 1] = true;
+    }
   }
   return {};
 }

@@ -14,6 +14,9 @@ namespace coldpage {
 // that it inserts into, or an update of a column that it accumulates. The push may commit only if
 // the triggers have then written those values.
 //
+// The client sends REPLACE and some upserts as DELETE and INSERT. If the table has a DELETE trigger
+// or an ON UPDATE action, that DELETE is skipped too, so the insert updates the row.
+//
 // kIoError means that the connection holds the error of a SQLite call.
 class TriggerRowFilter {
  public:

@@ -126,7 +126,7 @@ Status TursoPush::BeginChanges(sqlite3* connection) {
   RETURN_IF_ERROR(ReadPosition(connection));
   if (is_already_saved_) return {};
   ASSIGN_OR_RETURN(const PushEffects effects, AnalyzePushEffects(connection, GetChanges()));
-  RETURN_IF_ERROR(key_actions_.WatchParentKeys(connection, effects));
+  RETURN_IF_ERROR(key_actions_.WatchParentKeys(connection, effects.keys));
   return trigger_rows_.SelectChanges(connection, effects, GetChanges());
 }
 

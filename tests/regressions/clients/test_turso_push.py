@@ -4,6 +4,7 @@ import pytest
 
 from support.deployment import Deployment
 from support.javascript import needs_npm_packages
+from support.programs import Programs
 from support.replicas import run_replica_script
 
 pytestmark = needs_npm_packages
@@ -62,6 +63,28 @@ def test_push_completes_foreign_key_actions(deployment: Deployment, action: str,
         }""", sql=sql)
 
 
+@pytest.mark.parametrize("sql", [
+    "INSERT INTO users VALUES (1, 'a') ON CONFLICT(id) DO UPDATE SET id = 1;"
+    "UPDATE users SET name = name || '2'",
+    "INSERT INTO users VALUES (1, 'a') ON CONFLICT(id) DO UPDATE SET id = 1, name = 'c'",
+    "DELETE FROM users WHERE id = 2", "DELETE FROM users"])
+def test_pushed_actions_and_triggers_agree_with_replica(deployment: Deployment, sql: str) -> None:
+    run_replica_script(deployment, """
+        CREATE TABLE users(id INTEGER PRIMARY KEY, name UNIQUE);
+        CREATE TABLE posts(id INTEGER PRIMARY KEY,
+                           author REFERENCES users(name) ON DELETE CASCADE ON UPDATE CASCADE);
+        CREATE TABLE log(post_id);
+        CREATE TRIGGER log_post AFTER DELETE ON posts BEGIN INSERT INTO log VALUES (old.id); END;
+        INSERT INTO users VALUES (1, 'a'), (2, 'b');
+        INSERT INTO posts VALUES (1, 'a'), (2, 'a'), (3, 'b')""", """
+        const replica = await openTurso();
+        await replica.exec(`PRAGMA foreign_keys = ON; ${parameters.sql}`);
+        await replica.push();
+        for (const sql of ["SELECT * FROM posts", "SELECT * FROM log ORDER BY 1"]) {
+          await checkPrimary(sql, await queryTurso(replica, sql));
+        }""", sql=sql)
+
+
 def test_push_keeps_no_setting_for_later_requests(deployment: Deployment) -> None:
     run_replica_script(deployment, CASCADE_SCHEMA, """
         const replica = await openTurso();
@@ -106,6 +129,19 @@ def test_push_writes_each_trigger_row_once(deployment: Deployment, template: str
             "INSERT INTO notes(body) VALUES ('b'), ('b'), ('c'), ('d')",
             "UPDATE notes SET body = upper(body)", "UPDATE totals SET total = 100",
             "DELETE FROM notes WHERE id = 1", "DELETE FROM notes")])
+
+
+def test_pushed_replacement_fires_no_delete_trigger(deployment: Deployment) -> None:
+    run_replica_script(deployment, f"""{CASCADE_SCHEMA};
+        CREATE TRIGGER delete_posts AFTER DELETE ON users
+          BEGIN DELETE FROM posts WHERE user_id = old.id; END""", """
+        const replica = await openTurso();
+        await replica.exec(`REPLACE INTO users VALUES (1, 'A');
+          INSERT INTO users VALUES (2, 'B') ON CONFLICT DO UPDATE SET id = 2, name = 'B';
+          DELETE FROM users WHERE id = 3; INSERT INTO users VALUES (4, 'D')`);
+        await replica.push();
+        await checkPrimary("SELECT name FROM posts LEFT JOIN users ON users.id = user_id",
+                           [["A"], ["B"]])""")
 
 
 def test_push_refuses_other_values_than_those_of_trigger(deployment: Deployment) -> None:
@@ -229,6 +265,21 @@ def test_push_stays_undone_by_replacement(deployment: Deployment, replacement: s
         """, uses_other_node=True, pulls_first=pulls_first)
 
 
+def test_push_stays_undone_by_release_0_4_0(deployment: Deployment,
+                                            release_0_4_0: Programs) -> None:
+    run_replica_script(deployment, PAYMENTS_SCHEMA, """
+        const { execFileSync } = await import("node:child_process");
+        const { version } = await callAdmin("GET");
+        const replica = await openTurso();
+        await replica.exec("INSERT INTO payments VALUES (1)");
+        await replica.push();
+        execFileSync(parameters.program, ["restore", "acme", String(version)]);
+        await replica.pull();
+        await replica.push();
+        await checkPrimary("SELECT amount FROM payments", [])""",
+                       program=str(release_0_4_0.executable))
+
+
 def test_pull_merges_push_records_once(deployment: Deployment) -> None:
     run_replica_script(deployment, PAYMENTS_SCHEMA, """
         const replica = await openTurso();
@@ -242,6 +293,18 @@ def test_pull_merges_push_records_once(deployment: Deployment) -> None:
         assert.equal(await getVersion(), restoredVersion);
         assert.equal(await replica.pull(), true);
         assert.equal(await replica.pull(), false)""")
+
+
+def test_pull_runs_no_expression_of_tenant(deployment: Deployment) -> None:
+    run_replica_script(deployment, PAYMENTS_SCHEMA, """
+        const replica = await openTurso();
+        await replica.exec("INSERT INTO payments VALUES (1)");
+        await replica.push();
+        await primary.execute("CREATE INDEX ids ON turso_sync_last_change_id(lower(client_id))");
+        await callAdmin("POST", `/restore?version=${(await callAdmin("GET")).version}`);
+        await assert.rejects(replica.pull(), /has not created.*ids/);
+        await primary.execute("DROP INDEX ids");
+        await replica.pull()""")
 
 
 @pytest.mark.parametrize(("sql", "error"), [
@@ -317,6 +380,22 @@ def test_divided_push_repeats_trigger(deployment: Deployment) -> None:
         await replica.exec("INSERT INTO notes VALUES (1, 'a')");
         await replica.push();
         await checkPrimary("SELECT body FROM log", [["a"]])""")
+
+
+def test_pushed_upsert_fires_insert_trigger(deployment: Deployment) -> None:
+    run_replica_script(deployment, f"{TRIGGER_SCHEMA}; INSERT INTO notes VALUES (1, 'a')", """
+        const replica = await openTurso();
+        await replica.exec("INSERT INTO notes VALUES (1, 'b') ON CONFLICT DO UPDATE SET id = 1");
+        await replica.push().catch(() => {});
+        await checkPrimary("SELECT total FROM totals", [[1]])""")
+
+
+def test_push_keeps_cascaded_child_of_inserted_parent(deployment: Deployment) -> None:
+    run_replica_script(deployment, CASCADE_SCHEMA, """
+        const replica = await openTurso();
+        await replica.exec("PRAGMA foreign_keys = ON; REPLACE INTO users VALUES (1, 'A')");
+        await replica.push();
+        await checkPrimary("SELECT id FROM posts", [[2], [3]])""")
 
 
 def test_push_overwrites_row_with_same_automatic_id(deployment: Deployment) -> None:
