@@ -14,7 +14,9 @@
 **Cost:** three safe programs are refused, and each works inside a transaction: one that expects the 0, one that reads `changes()` after a `get()` that changed
 no row, and an insert of several rows that refers to its own previous row.
 
-**Open:** the first statement of a transaction still reads 0 for a write before `BEGIN`, and so does a view or trigger that calls the function.
+**Open:** the first statement of a transaction still reads 0 for a write before `BEGIN`, and so does a view or trigger that calls the function. The entry node
+sees neither a held stream's counters nor the schema, so that refusal belongs in the session, and was not built. `test_native_transaction_loses_earlier_rowid` is an
+expected failure.
 
 **Test:** `test_native_refuses_counters_of_closed_stream`.
 

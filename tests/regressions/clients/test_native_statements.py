@@ -52,3 +52,10 @@ def test_native_script_error_ends_enclosing_transaction(deployment: Deployment) 
         database.exec("BEGIN");
         assert.throws(() => database.exec("INSERT INTO users VALUES (1); COMMIT"));
         console.log(database.inTransaction);""")
+
+
+def test_native_transaction_loses_earlier_rowid(deployment: Deployment) -> None:
+    assert run_program(deployment, """
+        database.exec("INSERT INTO users VALUES (3)");
+        const readRowid = database.transaction(() => selectValues("SELECT last_insert_rowid()"));
+        console.log(JSON.stringify(readRowid()));""") == [3]
