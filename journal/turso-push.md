@@ -63,5 +63,5 @@ If the database moves between the two requests, only the count of changes is com
 
 A pull that was downloaded before a push, and is applied after it, makes the client renumber the pushed changes as new ones. The next batch equals that of a program which
 has made the same changes twice, so dropping it would lose valid rows. Serving a `turso_cdc` table whose ids encode the version would reveal the case, but the client
-repeats an upsert as `DELETE` and `INSERT`, so a node could only refuse the replica for good. A long poll causes the overlap in normal use, so it is refused for a token that can write, once the
+repeats an upsert as `DELETE` and `INSERT`, so a node could only refuse the replica for good. A long poll causes the overlap in normal use, so a pull that waits is refused for a token that can write, once the
 database has had a push. The pull names no client, so that also refuses such a replica that never pushes.

@@ -78,16 +78,19 @@ Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& 
   return std::optional(std::move(page_numbers));
 }
 
+// A pull that waits runs beside the replica's pushes, and names no replica.
+Status CheckPullCanWait(const HistoryRequest& request) {
+  if (!request.AllowsWrites() || request.GetManifest().push_records().empty()) return {};
+  return MakeError(StatusCode::kUnsupported,
+                   "replicas push to database {:?}, and the client repeats a push that overlaps a "
+                   "pull; remove longPollTimeoutMs and await each pull() and push(), or use a "
+                   "read-only token",
+                   request.GetDatabase()->GetName());
+}
+
 // The client repeats the changes that the pulled pages do not show as pushed.
 Status PreparePullOfWriter(HistoryRequest& request, const TursoPullRequest& pull) {
   if (!request.AllowsWrites() || pull.client_revision().empty()) return {};
-  if (pull.wait_milliseconds() > 0 && !request.GetManifest().push_records().empty()) {
-    return MakeError(StatusCode::kUnsupported,
-                     "replicas push to database {:?}, and the client repeats a push that overlaps "
-                     "a pull; remove longPollTimeoutMs and await each pull() and push(), or use a "
-                     "read-only token",
-                     request.GetDatabase()->GetName());
-  }
   if (!HasUnmergedPushRecords(request.GetManifest())) return {};
   if (const Status status = CommitPushRecords(request.GetEngine(), *request.GetDatabase());
       !status.ok()) {
@@ -135,13 +138,14 @@ Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
   }
   RETURN_IF_ERROR(PreparePullOfWriter(request, pull));
   if (pull.client_revision() == get_revision() && pull.wait_milliseconds() > 0) {
+    RETURN_IF_ERROR(CheckPullCanWait(request));
     RETURN_IF_ERROR(request.StartFollowing());
     const Duration wait_time = std::chrono::milliseconds(pull.wait_milliseconds());
     if (!request.WaitForChange(GetSystemRuntime().GetTime() +
                                std::min(wait_time, kMaxPullWaitTime))) {
       RETURN_IF_ERROR(request.RefreshManifest());
     }
-    RETURN_IF_ERROR(PreparePullOfWriter(request, pull));
+    RETURN_IF_ERROR(CheckPullCanWait(request));
   }
   const Manifest& manifest = request.GetManifest();
   TursoPullHeader header;

@@ -349,11 +349,15 @@ def test_long_poll_is_refused_if_replica_can_push(deployment: Deployment) -> Non
         const options = { longPollTimeoutMs: 20000 };
         const replica = await openTurso(options);
         const reader = await openTurso({ ...options, authToken: tokens.ro }, "reader");
-        const pulls = [assert.rejects(replica.pull(), /longPollTimeoutMs/), reader.pull()];
         await replica.exec("INSERT INTO payments VALUES (1)");
         await replica.push();
-        await Promise.all(pulls);
-        assert.deepEqual(await queryTurso(reader, "SELECT amount FROM payments"), [[1]])""")
+        assert.equal(await replica.pull(), true);
+        await assert.rejects(replica.pull(), /longPollTimeoutMs/);
+        await reader.pull();
+        const pull = reader.pull();
+        await replica.exec("INSERT INTO payments VALUES (2)");
+        await replica.push();
+        assert.equal(await pull, true)""")
 
 
 def test_pull_that_overlaps_push_repeats_it(deployment: Deployment) -> None:
