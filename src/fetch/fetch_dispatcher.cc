@@ -66,7 +66,6 @@ FetchId FetchDispatcher::Submit(StoreRequest request, FetchOptions options,
   const FetchContext& context = fetch->options.context;
   const TimePoint now = runtime_.GetTime();
   fetch->byte_count = EstimateBytes(fetch->request, fetch->options);
-  if (context.priority < Priority::kSpeculative) fetch->StartTimeout(now);
   if (context.trace) {
     fetch->trace_event_index = context.trace->StartEvent({.method = fetch->request.method,
                                                           .key = fetch->request.key,
@@ -78,6 +77,10 @@ FetchId FetchDispatcher::Submit(StoreRequest request, FetchOptions options,
   const MutexLock lock(mutex_);
   ++pending_callback_count_;
   fetch->id = next_fetch_id_++;
+  // The transfers that fill the class have timeouts for their own sizes, which can exceed this one.
+  const bool is_queued_upload = context.priority == Priority::kLarge &&
+                                fetch->request.method == StoreMethod::kPut && !HasFreeSlot(*fetch);
+  if (context.priority < Priority::kSpeculative && !is_queued_upload) fetch->StartTimeout(now);
   Status refusal = is_shut_down_ ? MakeShutdownError()
                                  : GetClass(*fetch).CheckQueueLimits(fetch->options.tenant,
                                                                      fetch->request.body.size());

@@ -115,6 +115,18 @@ TEST_F(FetchSchedulerTest, RetriesStalledWriteOnlyIfAllowed) {
   EXPECT_EQ(CountRequests(), 3);
 }
 
+TEST_F(FetchSchedulerTest, TimeoutOfUploadExcludesWaitForLargerUploads) {
+  const FetchOptions options{.context = {Priority::kLarge}, .timeout = 10s};
+  const Bytes body(std::string(64 * kMiB, 'x'));
+  InjectFaults({{.reply_delay = 40s}, {.reply_delay = 40s}});
+  for (const char* key : {"first", "second"}) {
+    scheduler_.Submit({.method = StoreMethod::kPut, .key = key, .body = body}, options,
+                      [](const Result<StoreResponse>& result) { EXPECT_OK(result); });
+  }
+  EXPECT_OK(scheduler_.Execute(MakePutRequest("last", "1"), options));
+  EXPECT_GT(GetElapsedTime(), 40s);
+}
+
 TEST_F(FetchSchedulerTest, SucceedsOnStoreSlowerThanStallTimeout) {
   store_->SetDelay(5s);
   EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
