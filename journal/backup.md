@@ -67,8 +67,8 @@ its creations after a purge prove nothing. A reversible delete no longer lifts t
 
 ## A DELETE that is applied twice
 
-This bug is open. A store or proxy repeats a `DELETE` after its reply, and a forced run has copied that key meanwhile. The next run
-repairs the copy, if the source still has the object. Two prototypes never wrote such a key again. Both passed
+A store or proxy repeats a `DELETE` after its reply, and a forced run has copied that key meanwhile. A run now
+[refuses such a key](bugs/repeated-delete-damages-backup.md), with a narrower form of the second option below. Two prototypes never wrote such a key again. Both passed
 `test_repeated_delete_damages_forced_backup`, and both made a destination unusable for a recovery on a correct store.
 
 | Option | Result |

@@ -103,7 +103,8 @@ Status CheckNoPendingDeletion(FetchScheduler& scheduler, const std::string& data
 }
 
 Result<bool> DeleteDatabaseObjects(FetchScheduler& scheduler, const Manifest& manifest,
-                                   const std::vector<ListedObject>& objects, Priority priority) {
+                                   const std::vector<ListedObject>& objects, Priority priority,
+                                   bool keeps_key_list) {
   constexpr size_t kDeleteConcurrency = 16;
   const std::string& name = manifest.database_name();
   const FetchOptions options = MakeExclusionFetchOptions(name, priority);
@@ -122,7 +123,8 @@ Result<bool> DeleteDatabaseObjects(FetchScheduler& scheduler, const Manifest& ma
     FetchOptions single_attempt = options;
     single_attempt.should_retry = false;
     const Status status = scheduler.Execute(request, single_attempt).status();
-    is_pending[index] = IsTransientError(status.code()) || status.code() == StatusCode::kCancelled;
+    is_pending[index] = keeps_key_list || IsTransientError(status.code()) ||
+                        status.code() == StatusCode::kCancelled;
     return IsTransientError(status.code()) ? scheduler.Execute(request, options).status() : status;
   };
   const auto delete_objects = [&]() -> Result<bool> {

@@ -10,6 +10,9 @@
 //  2. A key leaves its list only if each of its DELETEs had a definite reply. No list expires.
 //  3. The backup reads the lists after it writes the marker, and again after it writes the
 //     manifest. It fails while it needs a listed key. So the marker of a killed run can expire.
+//  4. A store or proxy can apply a DELETE again after its reply, so the backup copies no key that
+//     was deleted. The replaced manifest shows which keys can have died in its own history. The
+//     keys of a history that a backup has replaced stay in their list.
 
 #include "db/manifest/manifest_store.h"
 
@@ -27,8 +30,9 @@ Status CheckNoPendingDeletion(FetchScheduler& scheduler, const std::string& data
                               const std::function<bool(std::string_view)>& is_needed);
 
 // Requires that each of `objects` is a hint, or dead in `manifest`. Returns false if invariant 1
-// prevented the deletion.
+// prevented the deletion. `keeps_key_list` is for the keys of a replaced history.
 Result<bool> DeleteDatabaseObjects(FetchScheduler& scheduler, const Manifest& manifest,
-                                   const std::vector<ListedObject>& objects, Priority priority);
+                                   const std::vector<ListedObject>& objects, Priority priority,
+                                   bool keeps_key_list = false);
 
 }  // namespace coldpage

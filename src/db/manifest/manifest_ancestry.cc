@@ -64,6 +64,12 @@ std::optional<uint64_t> FindLastCommitId(const Manifest& manifest, uint64_t epoc
   return manifest.history(static_cast<int>(history_index));
 }
 
+std::optional<uint32_t> FindEpochStartId(const Manifest& manifest, uint64_t epoch) {
+  const uint64_t distance = manifest.epoch() - epoch;
+  if (distance >= static_cast<uint64_t>(manifest.epoch_starts_size())) return std::nullopt;
+  return manifest.epoch_starts().rbegin()[static_cast<int>(distance)].id();
+}
+
 // The first write after a rollback starts an epoch, with the number of the first lost version.
 // Barriers can have raised that number, but they change no page.
 bool HasOtherEpochStart(const Manifest& earlier, const Manifest& later) {
@@ -125,6 +131,13 @@ bool RecordsEpochsSince(const Manifest& earlier, const Manifest& later) {
          !earlier.epoch_starts().empty() &&
          later.epoch_starts().rbegin()[static_cast<int>(epoch_count)].id() ==
              earlier.epoch_starts().rbegin()->id();
+}
+
+bool HasDivergedAtEpoch(const Manifest& manifest, const Manifest& other, uint64_t epoch) {
+  if (!ContinuesOrigin(other, manifest)) return true;
+  const std::optional<uint32_t> id = FindEpochStartId(manifest, epoch);
+  return id && FindEpochStartId(other, epoch) &&
+         std::ranges::count(other.epoch_starts(), *id, &EpochStart::id) == 0;
 }
 
 void RecordCreationsAndRemovals(const Manifest& base, Manifest& next) {

@@ -21,6 +21,10 @@ bool HasDiverged(const Manifest& earlier, const Manifest& later);
 // HasDiverged proves descent.
 bool RecordsEpochsSince(const Manifest& earlier, const Manifest& later);
 
+// Returns true if the records prove that no ancestor of `other` has started `epoch` with the same
+// write as an ancestor of `manifest`. The records are bounded, so false proves nothing.
+bool HasDivergedAtEpoch(const Manifest& manifest, const Manifest& other, uint64_t epoch);
+
 // Records which write created each database of `next`, and which labels of `base` it lacks.
 // Must precede the expiry of deleted databases, since a missing one means an undelete.
 void RecordCreationsAndRemovals(const Manifest& base, Manifest& next);

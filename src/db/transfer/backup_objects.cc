@@ -2,6 +2,7 @@
 
 #include "db/manifest/archive_reader.h"
 #include "db/manifest/backup_exclusion.h"
+#include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/references.h"
 #include "db/transfer/backup_history.h"
 #include "fetch/confirmed_read.h"
@@ -75,6 +76,46 @@ Result<bool> BackupStores::IsListingUnchanged(const Manifest& copy) const {
   return HashListing(copy.database_name(), objects) == copy.backup_listing_hash();
 }
 
+bool BackupObjects::MayReplaceHistory() const {
+  return (stores_.options.is_forced || stores_.options.accepts_unproven_history) &&
+         previous_.state() != Manifest::ABSENT &&
+         (previous_.owner().id() != kBackupOwnerId || HasDiverged(previous_, manifest_) ||
+          (previous_.commit_id() != manifest_.commit_id() &&
+           !RecordsEpochsSince(previous_, manifest_)));
+}
+
+Status BackupObjects::CheckWereNeverDeleted(std::vector<ObjectName> names) const {
+  std::erase_if(names, [&](const ObjectName& name) {
+    return !IsSealed(name, previous_) || HasDivergedAtEpoch(manifest_, previous_, name.epoch());
+  });
+  if (names.empty() || !MayReplaceHistory()) return {};
+  const std::string& database_name = manifest_.database_name();
+  // The store has lost a missing object that `previous_` references, so it can be repaired.
+  std::set<ObjectId> live_objects;
+  const auto read_copy = [&](const ObjectName& name, uint64_t version) -> Result<Manifest> {
+    for (FetchScheduler* store : {&stores_.destination, &stores_.source.scheduler}) {
+      Result<Manifest> copy =
+          ReadManifestCopy(*store, database_name, name, MakeBackupFetchOptions().context, version);
+      const StatusCode code = copy.status().code();
+      if (code != StatusCode::kCorrupt && code != StatusCode::kSnapshotExpired) return copy;
+    }
+    return Manifest();
+  };
+  RETURN_IF_ERROR(VisitReferencedObjects(
+      stores_.destination, previous_, Priority::kLarge,
+      [&](const ObjectName& name, const ObjectRef*) { live_objects.insert(GetObjectId(name)); },
+      read_copy));
+  for (const ObjectName& name : names) {
+    if (live_objects.contains(GetObjectId(name))) continue;
+    return MakeError(StatusCode::kAlreadyExists,
+                     "the copy needs objects that the destination can have deleted, such as {}, "
+                     "and a repeated DELETE would remove them again; use a new destination, such "
+                     "as another prefix of the same bucket",
+                     GetObjectKey(database_name, name));
+  }
+  return {};
+}
+
 Status BackupObjects::CopyObjects(bool replaces_all_hints) {
   const std::string& name = manifest_.database_name();
   std::map<std::string, ObjectRef> referenced;
@@ -106,13 +147,16 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
   const bool reads_copies =
       stores_.options.is_forced || HashListing(name, copies) != previous_.backup_listing_hash();
   std::vector<std::function<Status()>> tasks;
+  std::vector<ObjectName> missing_names;
   for (auto& [key, object] : referenced) {
     if (object.identity() == 0 && originals.contains(key)) object.set_size(originals.at(key).size);
     const bool has_copy = copies.contains(key);
+    if (!has_copy && originals.contains(key)) missing_names.push_back(object.name());
     if (has_copy && !reads_copies && copies.at(key).size == object.size()) continue;
     tasks.emplace_back(
         std::bind_front(&BackupObjects::CopyObject, this, std::cref(object), has_copy));
   }
+  RETURN_IF_ERROR(CheckWereNeverDeleted(std::move(missing_names)));
   const auto is_needed_hint = [&](const std::string& key) {
     return manifest_.state() == Manifest::LIVE && originals.contains(key) &&
            !ParseObjectKey(name, key) && key != GetReplacementMarkerKey(name);
@@ -186,9 +230,13 @@ Result<bool> BackupObjects::CanLoseLoggedVersions() {
 }
 
 Status BackupObjects::DeleteUnneededObjects() const {
-  ASSIGN_OR_RETURN(
-      const bool is_deleted,
-      DeleteDatabaseObjects(stores_.destination, manifest_, unneeded_objects_, Priority::kLarge));
+  // An interrupted replacement leaves a manifest without a listing hash.
+  const bool keeps_key_list = MayReplaceHistory() || (previous_.state() != Manifest::CREATING &&
+                                                      previous_.is_backup_unfinished() &&
+                                                      previous_.backup_listing_hash() == 0);
+  ASSIGN_OR_RETURN(const bool is_deleted,
+                   DeleteDatabaseObjects(stores_.destination, manifest_, unneeded_objects_,
+                                         Priority::kLarge, keeps_key_list));
   if (is_deleted) return {};
   return {StatusCode::kPreconditionFailed, "another backup replaces the copy; repeat this one"};
 }

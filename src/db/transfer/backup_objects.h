@@ -44,7 +44,8 @@ class BackupObjects {
       : stores_(stores), previous_(previous), manifest_(manifest) {}
 
   // Gives the destination every object that the manifest references, and the changed hints.
-  // Returns kBusy if a DELETE can still reach one of those objects.
+  // Returns kBusy if a DELETE can still reach one of those objects, and kAlreadyExists if the
+  // destination can have deleted one.
   Status CopyObjects(bool replaces_all_hints);
 
   // These require CopyObjects.
@@ -63,6 +64,10 @@ class BackupObjects {
   uint64_t ComputeListingHash() const;
 
  private:
+  // Returns whether an option lets `manifest_` replace a `previous_` that may be no ancestor of it.
+  bool MayReplaceHistory() const;
+  // Enforces invariant 4 of db/manifest/backup_exclusion.h for objects that the destination lacks.
+  Status CheckWereNeverDeleted(std::vector<ObjectName> names) const;
   Result<Manifest> ReadCopy(const ObjectName& name, uint64_t archived_version);
   // `object` has no identity for a manifest copy.
   Result<Bytes> ReadIntactObject(FetchScheduler& store, const ObjectRef& object) const;

@@ -230,34 +230,89 @@ def test_undone_rollback_copies_no_listed_key(embedded: Deployment) -> None:
     assert "BUSY" in backup.stderr
 
 
-def test_forced_backup_follows_rollback_past_expiry(embedded: Deployment) -> None:
+def test_rollback_past_expiry_needs_new_destination(embedded: Deployment) -> None:
     """The source needs objects that an ordinary run has deleted in the destination."""
     expiry_options = ["--restore-window", "0s", "--reader-grace-period", "0s"]
     embedded.run_command("compact", "acme")
     roll_back_after_backup(
         embedded, ["sql", "acme", "UPDATE t SET x = 100"], ["backup", BACKUP_URL],
         ["compact", "acme"], ["gc", "acme", *expiry_options], takeover_count=1)
-    embedded.run_command("backup", BACKUP_URL, "--force")
-    embedded.run_command("verify", "acme", "--store", BACKUP_URL)
-    assert query_backup(embedded) == "2"
+    for _ in range(2):
+        refusal = embedded.run_command("backup", BACKUP_URL, "--force", exit_code=1)
+        assert "use a new destination" in refusal.stderr
+    assert query_backup(embedded) == "100"
+    embedded.run_command("backup", f"{BACKUP_URL}-new")
+    embedded.run_command("verify", "acme", "--store", f"{BACKUP_URL}-new")
 
 
-def test_repeated_delete_damages_forced_backup(embedded: Deployment) -> None:
-    """A proxy sends a DELETE twice, and its first copy arrives after the reply to the second."""
-    run_commands(embedded, ["compact acme", f"backup {BACKUP_URL}"])
+def record_object_deletes(deployment: Deployment) -> list[MockRequest]:
+    """The caller can forward them again, as a proxy does that has sent a DELETE twice."""
     deletes: list[MockRequest] = []
 
     def run_gateway(request: MockRequest) -> MockResponse:
         if request.method == "DELETE" and "/objects/" in request.target:
             deletes.append(request)
-        return forward_request(request, embedded.rig.url)
+        return forward_request(request, deployment.rig.url)
 
-    embedded.environment["AWS_ENDPOINT_URL"] = embedded.start_mock(run_gateway).url
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    return deletes
+
+
+@pytest.mark.parametrize("is_manifest_lost", [False, True], ids=["tombstone", "lost_manifest"])
+def test_repeated_delete_damages_forced_backup(embedded: Deployment,
+                                               is_manifest_lost: bool) -> None:
+    run_commands(embedded, ["compact acme", f"backup {BACKUP_URL}"])
+    deletes = record_object_deletes(embedded)
     embedded.run_command("delete", "acme", "--purge", "--store", BACKUP_URL)
+    if is_manifest_lost:
+        embedded.rig.delete_objects("-acme/manifest", BACKUP_URL)
     embedded.try_command("backup", BACKUP_URL, "--force")
     for request in deletes:
         forward_request(request, embedded.rig.url)
     assert "CORRUPT" not in embedded.try_command("verify", "acme", "--store", BACKUP_URL).stderr
+
+
+@pytest.mark.slow
+def test_undone_rollback_copies_no_deleted_key(embedded: Deployment) -> None:
+    """Each DELETE of the forced run succeeds, and is applied again after the next run."""
+    source, earlier, later = (
+        embedded.work_directory / name for name in ("source", "earlier", "later"))
+    shutil.copytree(source, earlier)
+    run_commands(embedded, ["import FILE acme --force", f"backup {BACKUP_URL}"])
+    source.rename(later)
+    earlier.rename(source)
+    deletes = record_object_deletes(embedded)
+    for _ in range(2):
+        embedded.run_command("backup", BACKUP_URL, "--force")
+    assert deletes
+    shutil.rmtree(source)
+    later.rename(source)
+    backup = embedded.try_command("backup", BACKUP_URL, "--force")
+    for request in deletes:
+        forward_request(request, embedded.rig.url)
+    embedded.run_command("verify", "acme", "--store", BACKUP_URL)
+    assert "use a new destination" in backup.stderr
+
+
+def test_forced_backup_copies_objects_of_repeated_epochs(embedded: Deployment) -> None:
+    roll_back_after_backup(embedded, *[["sql", "acme", "UPDATE t SET x = 100"]] * 6,
+                           takeover_count=1)
+    run_commands(embedded, ["compact acme", f"backup {BACKUP_URL} --force"])
+    embedded.run_command("verify", "acme", "--store", BACKUP_URL)
+    assert query_backup(embedded) == "2"
+
+
+def test_failback_repairs_lost_objects(deployment: Deployment) -> None:
+    """Both stores have written objects in the same epochs since the backup."""
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    take_over(deployment, 4)
+    deployment.rig.delete_objects("/objects/")
+    deployment.run_command("sql", "acme", "UPDATE t SET x = 100", "--store", BACKUP_URL)
+    deployment.run_command("compact", "acme", "--store", BACKUP_URL)
+    deployment.run_command("backup", STORE_URL, "--store", BACKUP_URL, "--force")
+    deployment.run_command("verify", "acme")
+    assert deployment.run_sql("acme", "SELECT x FROM t") == "100"
 
 
 @pytest.mark.slow

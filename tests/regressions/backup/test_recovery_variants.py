@@ -450,18 +450,24 @@ def test_earlier_cleanup_damages_forced_backup(deployment: Deployment, command: 
 
 def check_forced_backup_survives(deployment: Deployment, paused_command: subprocess.Popen[str],
                                  can_be_busy: bool) -> None:
-    """The backup may fail only without a change, and must then succeed after `paused_command`."""
+    """The backup may fail only without a change. After `paused_command`, it then needs a new
+    destination."""
     manifests = deployment.rig.read_objects("/manifest", BACKUP_URL)
     backup = deployment.try_command("backup", BACKUP_URL, "--force")
     if backup.returncode != 0:
         assert can_be_busy and "BUSY" in backup.stderr
         assert deployment.rig.read_objects("/manifest", BACKUP_URL) == manifests
     resume_command(paused_command)
+    url = BACKUP_URL
     if backup.returncode != 0:
-        deployment.run_command("backup", BACKUP_URL, "--force")
-    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
-    assert query_backup(deployment) == "1"
-    assert not deployment.rig.list_objects("deleting/", BACKUP_URL)
+        assert not deployment.rig.list_objects("deleting/", BACKUP_URL)
+        refusal = deployment.run_command("backup", BACKUP_URL, "--force", exit_code=1)
+        assert "use a new destination" in refusal.stderr
+        url = f"{BACKUP_URL}-new"
+        deployment.run_command("backup", url)
+    deployment.run_command("verify", "acme", "--store", url)
+    result = deployment.run_command("sql", "acme", "SELECT x FROM t", "--store", url)
+    assert result.stdout == "1\n"
 
 
 @pytest.mark.slow
