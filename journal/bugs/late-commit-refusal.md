@@ -4,6 +4,9 @@
 `extension/replaced_commit_partly_applied` and `extension/retry_after_failed_release`. Another found
 `python_hides_refused_commit` and `shell_import_hides_refused_commit`.
 
+Later refusals replace the precheck of an earlier file and cover most of what is not fixed below: see
+[ignored commit results](ignored-commit-result.md) and [earlier local files](earlier-local-file-commits-alone.md).
+
 ## `RETURNING`
 
 **Cause.** better-sqlite3's `get()` (12.11.1 and 13.3.0) takes the row and discards the result of `sqlite3_reset`, in which

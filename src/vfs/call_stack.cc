@@ -42,4 +42,11 @@ bool IsCalledFromOtherObject(const void* function) {
          dladdr(function, &callee) != 0 && caller.dli_fbase != callee.dli_fbase;
 }
 
+std::string_view FindCallerSymbol(const void* function) {
+  Dl_info caller{};
+  const void* const return_address = FindReturnAddress(function);
+  if (return_address == nullptr || dladdr(return_address, &caller) == 0) return {};
+  return caller.dli_sname == nullptr ? "" : caller.dli_sname;
+}
+
 }  // namespace coldpage

@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from support.deployment import Deployment
-from support.javascript import BETTER_SQLITE3_DIRECTORY, needs_better_sqlite3
 from support.node_limits import make_series
 
 pytestmark = pytest.mark.parametrize("is_local", [True, False], ids=["local", "coldpage"])
@@ -106,49 +105,11 @@ def run_with_refused_commit(deployment: Deployment, uri: str, command: list[str 
     return output
 
 
-@needs_better_sqlite3
-def test_better_sqlite3_get_ignores_commit_result(deployment: Deployment, is_local: bool) -> None:
-    uri = create_database(deployment, is_local, NOTES_SCHEMA)
-    deployment.environment["SQLITE_USE_URI"] = "1"
-    assert run_with_refused_commit(deployment, uri, ["node", "-e", f"""
-        const Database = require("{BETTER_SQLITE3_DIRECTORY}");
-        new Database(":memory:").loadExtension("{deployment.extension}");
-        console.log(new Database("{uri}", {{timeout: 0}})
-            .prepare("INSERT INTO notes VALUES ('c') RETURNING body").pluck().get())"""]) == "c\n"
-
-
 def test_shell_import_ignores_commit_result(deployment: Deployment, is_local: bool) -> None:
     uri = create_database(deployment, is_local, NOTES_SCHEMA)
     path = deployment.write_files("input", {"notes.csv": "c\n"}) / "notes.csv"
     script = f".load {deployment.extension}\n.open {uri}\n.import --csv {path} notes\n"
     assert run_with_refused_commit(deployment, uri, ["sqlite3", "-bail"], script) == ""
-
-
-@pytest.mark.parametrize("write_source", [
-    """handle = connection.execute("INSERT INTO files VALUES (1), (2) RETURNING body")""",
-    """handle = connection.blobopen("files", "body", 1); handle.write(b"new")"""],
-    ids=["cursor", "blob"])
-def test_python_close_ignores_commit_result(deployment: Deployment, is_local: bool,
-                                            write_source: str) -> None:
-    assert run_program(deployment, is_local, "CREATE TABLE files AS SELECT 'old' AS body", f"""
-        {write_source}
-        set_fault("write")
-        handle.close()
-        set_fault(None)
-        print(open_uri().execute("SELECT * FROM files").fetchall())""") == "[('old',)]"
-
-
-def test_failed_commit_saves_earlier_wal_file(deployment: Deployment, is_local: bool) -> None:
-    path = deployment.create_file("main.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
-    assert run_program(deployment, is_local, NOTES_SCHEMA, f"""
-        connection = open_uri("file:{path}")
-        connection.executescript(f'''ATTACH '{{URI}}' AS tenant; BEGIN;
-            INSERT INTO notes VALUES ('c'); INSERT INTO sent VALUES (1)''')
-        set_fault("write")
-        print(try_sql("COMMIT"))
-        set_fault(None)
-        print(try_sql("SELECT * FROM sent"), try_sql("{NOTES_SQL}"))
-        """) == "SQLITE_IOERR_WRITE\n[(1,)] [('ab',)]"
 
 
 def test_failed_release_leaves_autocommit_off(deployment: Deployment, is_local: bool) -> None:

@@ -29,47 +29,16 @@ def read_manifest(deployment: Deployment) -> dict[str, bytes]:
 
 
 @pytest.mark.load
-@pytest.mark.parametrize("uses_blob", [False, True], ids=["cursor", "blob"])
 @run_in_host_process
-def test_node_waits_for_ignored_commit(deployment: Deployment, uses_blob: bool) -> None:
+def test_node_waits_for_ignored_commit(deployment: Deployment) -> None:
     node, connection = share_database(deployment)
-    handle: sqlite3.Blob | sqlite3.Cursor
-    if uses_blob:
-        handle = connection.blobopen("notes", "body", 1)
-        handle.write(b"new")
-    else:
-        handle = connection.execute("INSERT INTO notes VALUES ('new'), ('new') RETURNING body")
+    cursor = connection.execute("INSERT INTO notes VALUES ('new'), ('new') RETURNING body")
     with ThreadPoolExecutor() as executor:
         node_write = executor.submit(node.run_sql, "acme", NODE_WRITE_SQL)
         time.sleep(0.3)
-        handle.close()
+        cursor.close()
         node_write.result()
     assert deployment.run_sql("acme", "SELECT min(body) FROM notes, events") == "new"
-
-
-@pytest.mark.load
-@run_in_host_process
-def test_node_waits_for_commit_after_earlier_file(deployment: Deployment) -> None:
-    node, _ = share_database(deployment)
-    path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
-    connection = sqlite3.connect(f"file:{path}", uri=True, isolation_level=None)
-    connection.executescript("""ATTACH 'file:acme?vfs=coldpage' AS tenant; BEGIN;
-        UPDATE notes SET body = randomblob(3000000); INSERT INTO sent VALUES (1)""")
-    # The commit uploads its pages after the local file's commit, and before the manifest.
-    deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=600)
-
-    def write_after_local_commit() -> None:
-        reader = sqlite3.connect(path)
-        deadline = time.monotonic() + 30
-        while not reader.execute("SELECT * FROM sent").fetchall() and time.monotonic() < deadline:
-            time.sleep(0.005)
-        node.run_sql("acme", NODE_WRITE_SQL)
-
-    with ThreadPoolExecutor() as executor:
-        node_write = executor.submit(write_after_local_commit)
-        assert connection.execute("COMMIT").fetchall() == []
-        node_write.result()
-    assert deployment.run_sql("acme", "SELECT length(body) FROM notes, events") == "3000000"
 
 
 @run_in_host_process
@@ -141,10 +110,7 @@ def test_statement_without_changes_fails_no_local_writer(
 
 @run_in_host_process
 def test_flush_of_previous_owner_fails_no_reservation(deployment: Deployment) -> None:
-    share_database(deployment)
-    path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
-    connection = sqlite3.connect(f"file:{path}", uri=True, isolation_level=None)
-    connection.execute("ATTACH 'file:acme?vfs=coldpage' AS tenant")
+    _, connection = share_database(deployment)
     # The owner's flush uploads objects, while its commits only write the manifest.
     deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=1000)
     deployment.start_python("""
@@ -154,9 +120,10 @@ def test_flush_of_previous_owner_fails_no_reservation(deployment: Deployment) ->
         print("ready")
         input()""")
     manifest = read_manifest(deployment)
-    connection.executescript(f"BEGIN; {NODE_WRITE_SQL}; INSERT INTO sent VALUES (1)")
+    cursor = connection.execute("SELECT * FROM sqlite_schema")  # It keeps the earlier manifest.
     wait_until(lambda: read_manifest(deployment) != manifest)
-    assert try_statements(connection, "COMMIT") == []
+    assert try_statements(connection, f"{NODE_WRITE_SQL} RETURNING id") == [(1,)]
+    cursor.close()
     assert deployment.run_sql("acme", "SELECT count(*) FROM events") == "1"
 
 

@@ -354,21 +354,10 @@ int ApplicationFile::CheckTableList(int lock_result_code) {
   return is_unreadable ? lock_result_code : ReportError(SQLITE_IOERR_RDLOCK, status);
 }
 
-// SQLite takes the exclusive lock of every written file before it commits the first one.
-int ApplicationFile::PrecheckCommit() {
-  if (!GetHost().HasEarlierLocalWrite() || !GetHost().HasJournal()) return SQLITE_OK;
-  Status status = commit_precheck_.CheckCommit(base_epoch_);
-  if (status.ok()) status = ReserveDatabase();
-  if (status.ok()) return SQLITE_OK;
-  if (status.code() != StatusCode::kFenced) return ReportError(SQLITE_IOERR_WRITE, status);
-  // See KeepsReplacedTransaction. The application's own busy handler could retry without end.
-  if (std::exchange(has_failed_precheck_, true) ||
-      !HasBusyStatement(GetHost().GetHandle(), "RELEASE")) {
-    return ReportError(SQLITE_IOERR_LOCK, status);
-  }
-  const Duration busy_timeout = GetHost().GetBusyTimeout();
-  if (busy_timeout > Duration()) GetHost().ExpireBusyTimeout(busy_timeout);
-  return ReportError(SQLITE_BUSY, std::move(status));
+// After BEGIN EXCLUSIVE or a cache spill, the commit takes no further lock.
+Status ApplicationFile::CheckPageChange() const {
+  if (GetLockLevel() == SQLITE_LOCK_EXCLUSIVE) RETURN_IF_ERROR(commit_precheck_.CheckCommitOrder());
+  return commit_precheck_.CheckPageChange();
 }
 
 int ApplicationFile::Lock(int level) {
@@ -385,9 +374,10 @@ int ApplicationFile::Lock(int level) {
     return ReportError(std::exchange(ignored_commit_code_, SQLITE_OK), ignored_commit_error_);
   }
   const bool begins_write = GetLockLevel() == SQLITE_LOCK_SHARED && level > SQLITE_LOCK_SHARED;
-  if (level == SQLITE_LOCK_EXCLUSIVE) {
-    if (const int result_code = PrecheckCommit(); result_code != SQLITE_OK) return result_code;
-  }
+  Status refusal = begins_write ? commit_precheck_.CheckWrite() : Status();
+  // SQLite takes the exclusive lock of every written file before it commits the first one.
+  if (refusal.ok() && level == SQLITE_LOCK_EXCLUSIVE) refusal = commit_precheck_.CheckCommitOrder();
+  if (!refusal.ok()) return ReportError(SQLITE_IOERR_WRITE, std::move(refusal));
   const bool begins_transaction = !IsLocked();
   if (begins_transaction) {
     transaction_start_time_ = GetSystemRuntime().GetTime();
@@ -450,7 +440,6 @@ int ApplicationFile::Lock(int level) {
 
 int ApplicationFile::Unlock(int level) {
   deferred_lock_error_ = SQLITE_OK;
-  has_failed_precheck_ = false;
   if (IsLocked() && is_attached_) fallback_version_ = GetSession().GetVersion();
   const int result_code = DatabaseFile::Unlock(level);
   machine_lock_.Release();
@@ -601,6 +590,7 @@ void ApplicationFile::WaitForOverdueRewrite() {
 }
 
 Status ApplicationFile::SaveChanges(PageChanges& changes) {
+  commit_precheck_.RecordCommit();
   RETURN_IF_ERROR(CheckStoresAreOpen());
   // The checks of this commit can have called the host. A write of cached pages calls no VFS.
   RETURN_IF_ERROR(GetTransactionError());

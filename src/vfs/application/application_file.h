@@ -58,7 +58,6 @@ class ApplicationFile final : public DatabaseFile {
   int PreparePragma(const SqlToken& name);
   int ConfigureEmptyDatabase(const char* pragma_name, const char* value);
   int CheckTableList(int lock_result_code);
-  int PrecheckCommit();
   void RecordIgnorableCommitError(int result_code);
   bool HasReadableFallbackVersion() const;
   bool CanLoadFallbackSchema() const;
@@ -70,7 +69,7 @@ class ApplicationFile final : public DatabaseFile {
   Status BeginWrite(Duration lock_timeout) override;
   Status UpgradeToWrite() override;
   Status SaveChanges(PageChanges& changes) override;
-  Status CheckPageChange() const override { return commit_precheck_.CheckPageChange(); }
+  Status CheckPageChange() const override;
   bool HasPublishedBase() const override { return true; }
   // Called when the session has taken the writer lock. An error releases it.
   Status PrepareWrite();
@@ -112,7 +111,6 @@ class ApplicationFile final : public DatabaseFile {
   std::optional<DatabaseVersion> fallback_version_;
   bool needs_fallback_schema_ = false;  // See CanDeferLockError.
   bool has_unloaded_schema_ = false;    // From a deferred lock error until that version is read.
-  bool has_failed_precheck_ = false;    // In the current write transaction.
   bool has_waited_for_clock_ = false;   // In the current call of Lock.
   CommitPrecheck commit_precheck_{GetHost(), GetSession()};
 };

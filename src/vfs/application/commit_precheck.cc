@@ -6,26 +6,45 @@
 #include "db/engine/settings.h"
 #include "sql/tokenizer.h"
 #include "util/fork_safety.h"
+#include "vfs/call_stack.h"
 #include "vfs/running_statement.h"
 
 namespace coldpage {
 namespace {
 
-DatabaseHandle& GetDatabaseHandle(TransactionManager& session) {
-  return dynamic_cast<DatabaseHandle&>(session.GetDatabase());
-}
+// The symbol prefixes of two methods of better-sqlite3 that reset a statement after its first row.
+// get() ignores the result of that, and run() reports it.
+constexpr std::string_view kBetterSqlite3GetSymbol = "_ZN9Statement6JS_getE";
+constexpr std::string_view kBetterSqlite3RunSymbol = "_ZN9Statement6JS_runE";
 
 Status CheckKnownWriteBlock(TransactionManager& session) {
-  const ManifestPointer latest = GetDatabaseHandle(session).GetReader().GetTracker().GetLatest();
+  auto& database = dynamic_cast<DatabaseHandle&>(session.GetDatabase());
+  const ManifestPointer latest = database.GetReader().GetTracker().GetLatest();
   return latest ? CheckWritesAreNotBlocked(latest->manifest) : Status();
 }
 
-// A blob is a statement without text. PRAGMA incremental_vacuum returns rows without columns.
-bool ReturnsBeforeCommit(sqlite3_stmt* statement) {
+// A blob is a statement without text.
+bool IsWritableBlob(sqlite3_stmt* statement) {
+  return sqlite3_stmt_readonly(statement) == 0 && sqlite3_sql(statement) == nullptr;
+}
+
+bool IsWriteWithResult(sqlite3_stmt* statement) {
   const char* sql = sqlite3_sql(statement);
-  return sqlite3_stmt_readonly(statement) == 0 &&
-         (sqlite3_column_count(statement) > 0 || sql == nullptr ||
-          TokenizeFirstStatement(sql).ReadToken().Matches("PRAGMA"));
+  return sqlite3_stmt_readonly(statement) == 0 && sqlite3_column_count(statement) > 0 &&
+         sql != nullptr &&
+         !TokenizeFirstStatement(sql).ReadToken().MatchesAny({"PRAGMA", "EXPLAIN"});
+}
+
+// PRAGMA incremental_vacuum returns rows without columns.
+bool ReturnsBeforeCommit(sqlite3_stmt* statement) {
+  return IsWritableBlob(statement) || IsWriteWithResult(statement) ||
+         (sqlite3_stmt_readonly(statement) == 0 &&
+          TokenizeFirstStatement(sqlite3_sql(statement)).ReadToken().Matches("PRAGMA"));
+}
+
+bool HasAutocommitStatement(const HostConnection& host, bool (*predicate)(sqlite3_stmt*)) {
+  return sqlite3_get_autocommit(host.GetHandle()) != 0 &&
+         std::ranges::any_of(ListBusyStatements(host.GetHandle()), predicate);
 }
 
 // Returns whether a lease was ever written to the store, as by a node, or that is unknown.
@@ -59,6 +78,34 @@ bool MayHaveLeaseHolder(Engine& engine) {
 
 }  // namespace
 
+Status CommitPrecheck::CheckWrite() const {
+  if (HasAutocommitStatement(host_, IsWritableBlob)) {
+    return {StatusCode::kUnsupported,
+            "outside a transaction, a writable blob commits in sqlite3_blob_close, whose error "
+            "drivers can ignore; open and close the blob between BEGIN and COMMIT"};
+  }
+  if (!HasAutocommitStatement(host_, IsWriteWithResult)) return {};
+  const std::string_view caller = FindCallerSymbol(reinterpret_cast<const void*>(sqlite3_step));
+  if (caller.starts_with(kBetterSqlite3GetSymbol)) {
+    return {StatusCode::kUnsupported,
+            "outside a transaction, get() of better-sqlite3 returns the row of RETURNING even if "
+            "the commit fails; call all(), or run the statement between BEGIN and COMMIT"};
+  }
+  if (!has_committed_in_reset_ || caller.starts_with(kBetterSqlite3RunSymbol)) return {};
+  return {StatusCode::kUnsupported,
+          "this connection has left the rows of an earlier RETURNING unread, so that its commit "
+          "ran in sqlite3_reset or sqlite3_finalize, whose error drivers can ignore; read all rows "
+          "of each statement with RETURNING, or run it between BEGIN and COMMIT"};
+}
+
+void CommitPrecheck::RecordCommit() {
+  if (!HasAutocommitStatement(host_, IsWriteWithResult)) return;
+  const auto* const reset = reinterpret_cast<const void*>(sqlite3_reset);
+  has_committed_in_reset_ |=
+      IsCalledFrom(reinterpret_cast<const void*>(sqlite3_finalize)) ||
+      (IsCalledFrom(reset) && !FindCallerSymbol(reset).starts_with(kBetterSqlite3RunSymbol));
+}
+
 void CommitPrecheck::BeginWrite() {
   write_block_error_ = CheckKnownWriteBlock(session_);
   // Beside an open cursor, no other call reads the manifest again.
@@ -68,8 +115,7 @@ void CommitPrecheck::BeginWrite() {
 }
 
 bool CommitPrecheck::CanDiscardCommitResult() const {
-  return sqlite3_get_autocommit(host_.GetHandle()) != 0 &&
-         std::ranges::any_of(ListBusyStatements(host_.GetHandle()), ReturnsBeforeCommit);
+  return HasAutocommitStatement(host_, ReturnsBeforeCommit);
 }
 
 bool CommitPrecheck::NeedsReservation() const {
@@ -89,17 +135,15 @@ Status CommitPrecheck::CheckPageChange() const {
   return !write_block_error_.ok() && CanDiscardCommitResult() ? write_block_error_ : Status();
 }
 
-Status CommitPrecheck::CheckCommit(uint64_t base_epoch) {
-  RETURN_IF_ERROR(write_block_error_);
-  ASSIGN_OR_RETURN(const DatabaseVersion current, session_.ReadCurrentVersion());
-  DatabaseHandle& database = GetDatabaseHandle(session_);
-  const ManifestPointer latest = database.GetReader().GetTracker().GetLatest();
-  if (current.state_id == session_.GetVersion().state_id && latest &&
-      (latest->manifest.epoch() == base_epoch ||
-       database.GetOwnership().IsOwner(latest->manifest))) {
-    return {};
-  }
-  return MakeError(StatusCode::kFenced, "another writer took database {} over", database.GetName());
+Status CommitPrecheck::CheckCommitOrder() const {
+  if (!host_.HasEarlierLocalWrite() || !host_.HasJournal()) return {};
+  return MakeError(
+      StatusCode::kUnsupported,
+      "the transaction also writes a local file that SQLite would commit first, and keep if the "
+      "commit of database {} fails; open the Coldpage database as main or attach it before that "
+      "file, or write them in separate transactions; note that BEGIN IMMEDIATE and BEGIN EXCLUSIVE "
+      "count as a write to every attached database",
+      session_.GetDatabase().GetName());
 }
 
 }  // namespace coldpage

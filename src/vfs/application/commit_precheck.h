@@ -5,7 +5,7 @@
 
 namespace coldpage {
 
-// Prevents or predicts the refusal of a commit, where the refusal itself would be too late:
+// Refuses a write, or prevents the failure of its commit, where that failure would be too late:
 //  - In autocommit mode, a statement returns the rows of RETURNING before it commits, and some
 //    drivers ignore the result of sqlite3_reset.
 //  - SQLite commits the files of a transaction one after another.
@@ -23,19 +23,24 @@ class CommitPrecheck {
   // See WriteTransaction. An error releases the session's writer lock.
   Status ReserveDatabase();
 
+  // Called before SQLite takes the write lock. Returns an error if the commit is expected to run in
+  // sqlite3_reset, sqlite3_finalize or sqlite3_blob_close, for a caller that can ignore its result.
+  Status CheckWrite() const;
   // Called when SQLite has taken the write lock.
   void BeginWrite();
+  // Called for each commit with changes.
+  void RecordCommit();
 
   // Returns the error of a write block if CanDiscardCommitResult().
   Status CheckPageChange() const;
-  // Returns the error of a write block, or kFenced if another writer has taken the database over
-  // since `base_epoch`. Blocks for a manifest read.
-  Status CheckCommit(uint64_t base_epoch);
+  // Returns an error if SQLite would commit a local file before this changed database.
+  Status CheckCommitOrder() const;
 
  private:
   const HostConnection& host_;
   TransactionManager& session_;
   Status write_block_error_;
+  bool has_committed_in_reset_ = false;  // Or in sqlite3_finalize.
 };
 
 }  // namespace coldpage

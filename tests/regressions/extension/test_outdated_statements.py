@@ -234,14 +234,11 @@ def test_layout_after_failed_lock_matches_local_file(run_host: HostRunner, scrip
         run_command("verify", "empty")""")
 
 
-@pytest.mark.parametrize("write_code", [
-    pytest.param("handle = connection.blobopen('old', 'id', 1); handle.write(b'new')", id="blob"),
-    pytest.param("handle = connection.execute('UPDATE old SET id = 1 RETURNING id')", id="cursor")])
-def test_python_hides_refused_commit(run_host: HostRunner, write_code: str) -> None:
-    run_host(f"""
+def test_python_hides_refused_commit(run_host: HostRunner) -> None:
+    run_host("""
         connection = connect("acme")
         try_sql("INSERT INTO old VALUES ('old')")
-        {write_code}
+        handle = connection.execute("UPDATE old SET id = 1 RETURNING id")
         run_command("sql", "acme", "DELETE FROM notes")
         handle.close()
         assert try_sql("SELECT * FROM old") == "SQLITE_IOERR_LOCK"

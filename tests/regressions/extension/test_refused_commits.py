@@ -117,7 +117,7 @@ def test_returning_hides_failed_commit(deployment: Deployment) -> None:
         const insertNote = database.prepare("INSERT INTO notes VALUES (?) RETURNING body");
         for (let index = 0; index < 40; ++index) {
           try {
-            console.log(insertNote.get(`note-${index}`).body);
+            console.log(insertNote.all(`note-${index}`)[0].body);
           } catch (error) {
             if (!error.code.startsWith("SQLITE_")) throw error;
           }
@@ -179,9 +179,12 @@ def test_refused_header_stays_visible(deployment: Deployment) -> None:
 
 
 @needs_better_sqlite3
-@pytest.mark.parametrize("option, error_code", [("--writes=blocked", "SQLITE_IOERR_WRITE"),
-                                                ("--max-size=64KiB", "SQLITE_FULL")])
-def test_returning_reports_tenant_limit(deployment: Deployment, option: str,
+@pytest.mark.parametrize("option, call, error_code", [
+    ("--writes=blocked", "get()", "SQLITE_IOERR_WRITE"),
+    ("--writes=blocked", "all()[0]", "SQLITE_IOERR_WRITE"),
+    ("--max-size=64KiB", "get()", "SQLITE_IOERR_WRITE"),
+    ("--max-size=64KiB", "all()[0]", "SQLITE_FULL")])
+def test_returning_reports_tenant_limit(deployment: Deployment, option: str, call: str,
                                         error_code: str) -> None:
     deployment.create_database("acme", SCHEMA)
     deployment.run_command("configure", "acme", option)
@@ -190,11 +193,11 @@ def test_returning_reports_tenant_limit(deployment: Deployment, option: str,
         const insert = database.prepare("INSERT INTO notes VALUES (zeroblob(9000)) RETURNING 1");
         for (let index = 0; index < 12; ++index) {
           try {
-            console.log(insert.pluck().get());
+            console.log(insert.pluck().CALL);
           } catch (error) {
             console.log(error.code);
           }
-        }""")).stdout.split()
+        }""".replace("CALL", call))).stdout.split()
     row_count = int(deployment.run_sql("acme", "SELECT count(*) FROM notes"))
     assert row_count < 12 and lines == ["1"] * row_count + [error_code] * (12 - row_count)
 
@@ -213,29 +216,6 @@ def test_returning_keeps_max_page_count(deployment: Deployment, max_page_count: 
         assert try_statements(connection, "PRAGMA max_page_count") == [(max_page_count,)]
 
 
-@pytest.mark.parametrize("begin_sql, command, end_sql", [
-    pytest.param("BEGIN", ["sql", "acme", "INSERT INTO events VALUES (1)"], "COMMIT", id="commit"),
-    pytest.param("BEGIN IMMEDIATE", ["snapshot", "acme", "nightly"], "COMMIT", id="label"),
-    pytest.param("BEGIN", ["configure", "acme", "--writes=blocked"], "COMMIT", id="block"),
-    pytest.param("BEGIN", ["delete", "acme"], "COMMIT", id="delete"),
-    pytest.param("SAVEPOINT move", ["snapshot", "acme", "nightly"], "RELEASE move", id="release"),
-    pytest.param("BEGIN EXCLUSIVE", ["snapshot", "acme", "nightly"], "COMMIT", id="exclusive")])
-@run_in_host_process
-def test_refused_commit_saves_earlier_wal_file(deployment: Deployment, begin_sql: str,
-                                               command: list[str], end_sql: str) -> None:
-    deployment.create_database("acme", SCHEMA)
-    path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
-    connection = sqlite3.connect(f"file:{path}", uri=True, isolation_level=None, timeout=600)
-    connection.execute("ATTACH 'file:acme?vfs=coldpage' AS tenant")
-    statements = [begin_sql, "INSERT INTO notes VALUES (1)", "INSERT INTO sent VALUES (1)"]
-    assert try_statements(connection, *statements, end_sql, *statements) == []
-    deployment.run_command(*command)
-    error = try_statements(connection, end_sql)
-    assert error != [] and connection.in_transaction == (error == "SQLITE_BUSY")
-    connection.rollback()
-    assert try_statements(connection, "SELECT count(*) FROM sent") == [(1,)]
-
-
 @pytest.mark.parametrize("blob_bytes", [1, 20_000_000])
 @run_in_host_process
 def test_refused_commit_of_two_tables_saves_earlier_wal_file(deployment: Deployment,
@@ -247,7 +227,7 @@ def test_refused_commit_of_two_tables_saves_earlier_wal_file(deployment: Deploym
                           f"INSERT INTO notes VALUES (zeroblob({blob_bytes}))",
                           "INSERT INTO events VALUES (1)", "INSERT INTO sent VALUES (1)") == []
     replace_writer(deployment)
-    assert try_statements(connection, "COMMIT") == "SQLITE_IOERR_LOCK"
+    assert try_statements(connection, "COMMIT") == "SQLITE_IOERR_WRITE"
     assert try_statements(connection, "SELECT count(*) FROM sent") == [(0,)]
 
 
@@ -269,10 +249,7 @@ def test_write_block_has_extended_result_code(deployment: Deployment) -> None:
     connection = open_database("acme")
     for target in ("texts5 VALUES ('a')", "texts4 VALUES ('a')", "boxes VALUES (1, 0, 1)"):
         assert try_statements(connection, f"INSERT INTO {target}") == "SQLITE_IOERR_WRITE"
-    with connection.blobopen("notes", "body", 1) as blob:
-        with pytest.raises(sqlite3.OperationalError) as error:
-            blob.write(b"new")
-    assert error.value.sqlite_errorname == "SQLITE_IOERR_WRITE"
+    assert try_statements(connection, "DELETE FROM notes RETURNING 1") == "SQLITE_IOERR_WRITE"
 
 
 @needs_better_sqlite3

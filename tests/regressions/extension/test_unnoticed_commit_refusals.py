@@ -1,6 +1,5 @@
 """Refused commits that a reservation does not prevent, or that it causes."""
 
-import itertools
 import sqlite3
 import time
 
@@ -8,7 +7,6 @@ import pytest
 
 from support.deployment import Deployment
 from support.host_process import run_in_host_process, try_statements
-from support.http_mock import MockRequest, MockResponse, forward_request
 
 SCHEMA = "CREATE TABLE notes(body); CREATE TABLE events(id);"
 COMPETING_SQL = "INSERT INTO events VALUES (1)"
@@ -25,43 +23,15 @@ def test_large_refused_commit_saves_earlier_wal_file(deployment: Deployment, cau
         deployment.run_command("configure", "acme", "--max-size=64KiB")
     path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
     connection = sqlite3.connect(f"file:{path}", uri=True, isolation_level=None)
-    for sql in ("ATTACH 'file:acme?vfs=coldpage' AS tenant", "BEGIN", "INSERT INTO sent VALUES (1)",
-                f"INSERT INTO notes VALUES (zeroblob({blob_bytes}))"):
-        connection.execute(sql)
+    error = try_statements(connection, "ATTACH 'file:acme?vfs=coldpage' AS tenant", "BEGIN",
+                           "INSERT INTO sent VALUES (1)",
+                           f"INSERT INTO notes VALUES (zeroblob({blob_bytes}))")
     if cause == "takeover":
         deployment.run_sql("acme", COMPETING_SQL)
-    try_statements(connection, "COMMIT")
+    assert (error or try_statements(connection, "COMMIT")) == "SQLITE_IOERR_WRITE"
     connection.rollback()
     [(local_count,)] = connection.execute("SELECT count(*) FROM sent")
     assert local_count == int(deployment.run_sql("acme", "SELECT count(*) FROM notes"))
-
-
-@pytest.mark.parametrize("delayed_write_number", [1, 2], ids=["reservation", "commit"])
-def test_expired_reservation_saves_earlier_wal_file(deployment: Deployment,
-                                                    delayed_write_number: int) -> None:
-    """One manifest write of the extension reaches the store only after a node's commit."""
-    deployment.create_database("acme", SCHEMA)
-    node = deployment.start_node()
-    path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
-    write_numbers = itertools.count(1)
-
-    def run_gateway(request: MockRequest) -> MockResponse:
-        if (request.method == "PUT" and request.target.endswith("/manifest")
-                and next(write_numbers) == delayed_write_number):
-            node.run_sql("acme", COMPETING_SQL)
-        return forward_request(request, deployment.rig.url)
-
-    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
-    local_count = int(deployment.run_python(f"""
-        connection = sqlite3.connect("file:{path}", uri=True, isolation_level=None)
-        connection.executescript("ATTACH 'file:acme?vfs=coldpage' AS tenant; BEGIN;"
-                                 "INSERT INTO sent VALUES (1); INSERT INTO notes VALUES (1)")
-        try:
-            connection.commit()
-        except sqlite3.OperationalError:
-            connection.rollback()
-        print(*connection.execute("SELECT count(*) FROM sent").fetchone())""").stdout)
-    assert node.run_sql("acme", "SELECT count(*) FROM notes") == [(local_count,)]
 
 
 @pytest.mark.parametrize("template", ["BEGIN;\n{}\nCOMMIT;\n", "{}\n"],
