@@ -14,7 +14,8 @@ correct clock issues 4 s later.
 
 An undelete is such a reuse if another database has had the name since, and waits in the same way.
 
-**What remains.** An issuer that is over 5 s ahead.
+**What remains.** An issuer that is over 5 s ahead. Its token equals one that a correct clock issues after the
+revocation, so no node can refuse only the first. `test_token_of_fast_clock_ends_with_revocation` is an expected failure.
 
 **Tests.** `test_early_token_survives_delete`, `test_early_token_survives_forced_undelete` and
 `test_early_token_survives_delete_and_undelete` in `tests/regressions/`.

@@ -92,6 +92,10 @@ void AddNetworkOptions(CLI::App& command, NodeOptions& options) {
                   "A JSON Web Key Set whose keys verify tokens")
       ->type_name("URL");
   command
+      .add_option("--jwt-issuer", options.public_keys.issuers,
+                  "The \"iss\" that a token of a public key needs (repeatable)")
+      ->type_name("ISSUER");
+  command
       .add_option("--audit-log", options.audit_log_path,
                   "Append the audit records to this file. Default: the log")
       ->type_name("FILE");

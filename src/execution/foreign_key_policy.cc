@@ -17,6 +17,9 @@ constexpr std::string_view kDisabledActionsRemedy =
     "a Drizzle migration runs with foreign keys off, as in drizzle-kit, so no ON DELETE or ON "
     "UPDATE "
     "action applies; make the migration delete or update those rows itself";
+constexpr std::string_view kCheckedChangeRemedy =
+    "this token cannot leave such rows, even with PRAGMA foreign_keys=OFF; delete or update them "
+    "in the same transaction";
 
 // Returns whether `status` is OK.
 bool RecordCheckResult(const Status& status, const StatementCallbacks& callbacks,
@@ -166,6 +169,7 @@ void ForeignKeyPolicy::ClearEndedTransaction() {
   if (sqlite3_get_autocommit(connection_) == 0) return;
   if (std::exchange(is_suspended_, false)) SetEnforcement(true);
   orphan_checks_.clear();
+  change_check_.reset();
   kept_rows_ = {};
   is_savepoint_transaction_ = false;
   may_have_new_orphans_ = false;
@@ -210,7 +214,10 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
                          callbacks)) {
     return;
   }
-  if (dropped_table && is_autocommit) {
+  if (refuses_new_orphans_ && is_on_by_default_ && IsRowChange(keyword) &&
+      sqlite3_stmt_readonly(statement) == 0 && !IsEnforced()) {
+    RunCheckedChange(statement, callbacks);
+  } else if (dropped_table && is_autocommit) {
     RunDropInAutocommit(statement, *dropped_table, remaining_sql, callbacks);
   } else if (dropped_table) {
     RunDropInTransaction(statement, *dropped_table, was_turned_off_, callbacks);
@@ -261,13 +268,35 @@ Status ForeignKeyPolicy::VerifyNoNewOrphans() {
 
 Status ForeignKeyPolicy::VerifyCommit(std::string_view remaining_sql) {
   RETURN_IF_ERROR(VerifyNoNewOrphans());
+  if (change_check_) RETURN_IF_ERROR(change_check_->VerifyNoNewOrphans());
   return kept_rows_.CheckCommit(connection_, remaining_sql);
 }
 
 bool ForeignKeyPolicy::CheckCommit(const StatementCallbacks& callbacks,
                                    std::string_view remaining_sql) {
+  const std::string_view remedy = are_actions_disabled_ ? kDisabledActionsRemedy : kOrphanRemedy;
   return RecordCheckResult(VerifyCommit(remaining_sql), callbacks,
-                           are_actions_disabled_ ? kDisabledActionsRemedy : kOrphanRemedy);
+                           change_check_ ? kCheckedChangeRemedy : remedy);
+}
+
+// The statement and both searches for orphans must be in one transaction.
+void ForeignKeyPolicy::RunCheckedChange(sqlite3_stmt* statement,
+                                        const StatementCallbacks& callbacks) {
+  const bool is_autocommit = sqlite3_get_autocommit(connection_) != 0;
+  std::string_view transaction_sql = "BEGIN; COMMIT";
+  if (is_autocommit && !RunFirstStatement(transaction_sql, callbacks)) return;
+  if (!change_check_) {
+    OrphanCheck check(connection_, "main");
+    if (RecordCheckResult(check.AddAllParents(), callbacks, "delete those rows first")) {
+      change_check_.emplace(std::move(check));
+    }
+  }
+  const bool has_succeeded = change_check_ && callbacks.step_statement(statement);
+  if (!is_autocommit) return;
+  if (has_succeeded && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
+  if (sqlite3_get_autocommit(connection_) == 0) {
+    sqlite3_exec(connection_, "ROLLBACK", nullptr, nullptr, nullptr);
+  }
 }
 
 Status ForeignKeyPolicy::PrepareUnenforcedChange() {

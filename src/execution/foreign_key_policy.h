@@ -54,6 +54,11 @@ class ForeignKeyPolicy {
   // Runs the rest of the implicit transaction as libSQL's migrate() does: with foreign keys off,
   // whatever its pragmas say. Unlike there, its commit is refused if it leaves new orphans.
   void DisableActions();
+  // While it is true, and foreign keys are on by default, a change of rows with foreign keys off
+  // cannot commit new orphans.
+  void SetRefusesNewOrphans(bool refuses_new_orphans) {
+    refuses_new_orphans_ = refuses_new_orphans;
+  }
 
   // Runs `statement`, or refuses it. A later recorded error replaces an earlier one.
   // `remaining_sql` is the rest of the script, if any, and is followed by a NUL character. Outside
@@ -76,6 +81,8 @@ class ForeignKeyPolicy {
   Status VerifyCommit(std::string_view remaining_sql);
   Status PrepareRowChange();
   Status PrepareUnenforcedChange();
+  // For SetRefusesNewOrphans.
+  void RunCheckedChange(sqlite3_stmt* statement, const StatementCallbacks& callbacks);
   void RunRelease(sqlite3_stmt* statement, std::string_view remaining_sql,
                   const StatementCallbacks& callbacks);
   bool RunDropInTransaction(sqlite3_stmt* statement, const QualifiedTableName& table,
@@ -92,11 +99,13 @@ class ForeignKeyPolicy {
   const bool is_on_by_default_;
   const bool is_transaction_implicit_;
   sqlite3* connection_ = nullptr;
+  bool refuses_new_orphans_ = false;
   bool was_turned_off_ = false;  // By a pragma of this transaction or script.
 
   // The state of the open transaction.
   bool is_suspended_ = false;                         // By rule 1.
   std::map<std::string, OrphanCheck> orphan_checks_;  // For rule 2, by the schema's name.
+  std::optional<OrphanCheck> change_check_;           // For SetRefusesNewOrphans.
   KeptRows kept_rows_;
   bool may_have_new_orphans_ = false;
   bool are_actions_disabled_ = false;

@@ -1,6 +1,8 @@
 #include "net/http_connection.h"
 
 #include <fmt/compile.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <boost/beast/http/basic_parser.hpp>
@@ -9,6 +11,8 @@
 
 namespace coldpage {
 namespace {
+
+constexpr int kMaxUnsentStreamedBytes = 256 * 1024;
 
 // A server must also accept a target with a scheme and a host (RFC 9112, section 3.2.2).
 std::string ConvertToOriginForm(std::string_view target) {
@@ -355,6 +359,9 @@ Status HttpConnection::WriteChunkedResponseHead(const HttpResponse& response) {
   const bool is_chunked = !parser_->state.head.is_http_1_0;
   FormatResponseHead(response, /*is_keep_alive=*/is_chunked);
   SetResetsOnClose(*socket_, true);
+  // Otherwise a slow client could read megabytes after the sender has decided to stop.
+  setsockopt(socket_->GetDescriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentStreamedBytes,
+             sizeof(kMaxUnsentStreamedBytes));
   return SendOutput(is_chunked ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
 }
 

@@ -238,10 +238,8 @@ Node::Node(NodeOptions options, Resources resources)
                        stream_closer_, memory_budget_, metrics_, span_exporter_.get()}),
       admin_endpoint_(*engine_, *membership_, router_, heartbeats_, runner_.GetAdmission(),
                       temporary_directory_),
-      job_worker_({*engine_, router_, heartbeats_, runner_.GetAdmission(), quarantine_,
-                   memory_budget_,
-                   AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()).session,
-                   options_.query.query_timeout}),
+      job_worker_({*engine_, router_, heartbeats_, runner_.GetScopeContext(),
+                   AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()).session}),
       server_(std::move(resources.server)),
       metrics_server_(std::move(resources.metrics_server)) {
   transport_.SetStoreIdentity(store_identity_);
@@ -277,6 +275,7 @@ Status Node::StartServer() {
       .handle_partial_body = std::bind_front(&StreamRenewer::RecordPartialBody, &stream_renewer_),
       .is_writer_request = IsWriterBaton,
       .check_revocation = std::bind_front(&Node::CheckRevocation, this),
+      .check_reply_token = std::bind_front(&Node::CheckReplyToken, this),
       .count_detached_connections = [this] { return websockets_.GetConnectionCount(); },
       .memory_budget = &memory_budget_,
       .request_budget = &request_budget_,
@@ -319,7 +318,10 @@ Status Node::PurgeDeletedDatabases() {
   ASSIGN_OR_RETURN(const std::vector<std::string> names,
                    engine_->PurgeDeletedDatabases(
                        std::bind_front(&SessionPool::CloseIdleSessions, &runner_.GetSessions())));
-  for (const std::string& name : names) runner_.GetReplies().RemoveReplies(name);
+  for (const std::string& name : names) {
+    runner_.GetReplies().RemoveReplies(name);
+    websockets_.ReportPurge(name);
+  }
   return {};
 }
 

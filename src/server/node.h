@@ -67,7 +67,9 @@ class Node {
   // Refuses a peer's request that is meant for another node, or for a node of another store.
   std::optional<HttpResponse> RefuseMisdirectedRequest(const HttpHead& head);
   HttpRouteOrResponse RouteDatabaseRequest(HttpExchange& exchange, Access access, Duration delay);
+  // These implement the functions of HttpService.
   Status CheckRevocation(const HttpHead& head);
+  Status CheckReplyToken(const HttpHead& head);
   // Calls HandleAdminRequest, and logs a request that changes or exports something.
   HttpResponse RunAdminAction(const Access& access, HttpExchange& exchange);
   HttpResponse HandleAdminRequest(HttpExchange& exchange);
@@ -127,8 +129,7 @@ class Node {
                           .is_database_held = std::bind_front(&Node::IsDatabaseHeld, this)},
                          {.cpu_count = options_.thread_count}};
   HranaEndpoint hrana_endpoint_;
-  HistoryEndpoint history_endpoint_{*engine_, runner_.GetAdmission(), memory_budget_,
-                                    options_.max_request_count};
+  HistoryEndpoint history_endpoint_{runner_.GetScopeContext(), options_.max_request_count};
   AdminEndpoint admin_endpoint_;
   ActivityEndpoint activity_endpoint_{*engine_, *membership_, transport_, runner_};
   JobWorker job_worker_;

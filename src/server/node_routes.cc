@@ -12,6 +12,7 @@
 #include "server/admin/job_routes.h"
 #include "server/admin/report_json.h"
 #include "server/audit/audit_log.h"
+#include "server/hrana/database_endpoints.h"
 #include "server/hrana/single_request.h"
 #include "server/hrana/websocket_session.h"
 #include "server/http/origin_policy.h"
@@ -77,6 +78,15 @@ const char* GetAdminTenant(std::string_view path, const Access& access) {
   if (path.starts_with(kJobItemPathPrefix)) return JobWorker::kTenant;
   if (access.is_admin && !path.starts_with(AdminEndpoint::kPathPrefix)) return "(cluster)";
   return path.ends_with("/file") ? TransferDirectory::kTenant : "(administration)";
+}
+
+// Returns the database whose rows the response to `head` has, or an empty string.
+std::string FindReadDatabaseName(const HttpHead& head) {
+  std::string_view path = std::string_view(head.target).substr(0, head.target.find('?'));
+  if (path.starts_with("/db/")) return std::string(HranaEndpoint::GetDatabaseName(path));
+  if (!path.ends_with("/file")) return "";
+  path = path.substr(0, path.rfind('/'));
+  return std::string(path.substr(path.rfind('/') + 1));
 }
 
 // `status_code` is 401 or 403.
@@ -193,13 +203,10 @@ HttpRouteOrResponse Node::RouteByToken(HttpExchange& exchange, bool may_refresh_
     return HttpResponse{.content_type = "text/plain", .body = router_.GetProcessName()};
   }
   const WallTime now = GetSystemRuntime().GetWallTime();
-  if (!access->is_admin) {
-    if (std::chrono::system_clock::to_time_t(now) >= access->grant.expiry_seconds) {
-      return RefuseToken(exchange, *access, 401,
-                         {StatusCode::kPermissionDenied, "the token has expired"});
-    }
-    exchange.SetTokenExpiryTime(access->grant.expiry_seconds);
+  if (const Status status = CheckTokenExpiry(*access, now); !status.ok()) {
+    return RefuseToken(exchange, *access, 401, status);
   }
+  if (!access->is_admin) exchange.SetTokenExpiryTime(access->grant.expiry_seconds);
   // One clock that is behind must not refuse new tokens.
   const Result<Duration> delay = GetDelayUntilValid(
       access->grant, std::max(now, engine_->GetScheduler().GetClock().GetTime()));
@@ -227,11 +234,11 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access ac
   std::string tenant(access.is_admin ? HranaEndpoint::GetDatabaseName(path)
                                      : access.grant.database_name);
   const std::string_view endpoint = HranaEndpoint::GetEndpoint(path);
-  const bool is_dump = endpoint == "/dump";
-  const bool reads_history = HistoryEndpoint::HandlesEndpoint(endpoint);
-  // Every other path gets an error that names the endpoints.
-  if (tenant != HranaEndpoint::GetDatabaseName(path) &&
-      (is_dump || reads_history || endpoint.starts_with("/v"))) {
+  const std::optional<EndpointKind> kind = FindEndpointKind(endpoint);
+  if (!kind) return MakeUnknownEndpointResponse(endpoint);
+  const bool is_dump = kind == EndpointKind::kDump;
+  const bool reads_history = kind == EndpointKind::kHistory;
+  if (tenant != HranaEndpoint::GetDatabaseName(path)) {
     return RefuseToken(exchange, access, 403,
                        {StatusCode::kPermissionDenied, "the token is for another database"});
   }
@@ -242,8 +249,7 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access ac
     }
     if (!status.ok()) return RefuseToken(exchange, access, 403, status);
   }
-  if (exchange.GetHead().method == "POST" &&
-      (endpoint == "/v1/execute" || endpoint == "/v1/batch")) {
+  if (exchange.GetHead().method == "POST" && kind == EndpointKind::kSingleRequest) {
     return HttpRoute{.tenant = std::move(tenant),
                      .has_revocable_token = !access.is_admin,
                      .handle = std::bind_front(HandleVersion1Request, std::cref(service_))};
@@ -276,14 +282,23 @@ Status Node::CheckRevocation(const HttpHead& head) {
   ASSIGN_OR_RETURN(const Access access,
                    authenticator_.Authenticate(head.FindField("Authorization")));
   if (access.is_admin) return {};
-  Status status =
-      CheckTokenIsNotRevoked(*engine_, access.grant.database_name, access.grant.issue_milliseconds,
-                             /*needs_current_manifest=*/true);
+  Status status = CheckTokenValidity(
+      *engine_,
+      {access.grant.database_name, access.grant.issue_milliseconds, ManifestAge::kCurrent});
   if (status.code() == StatusCode::kTokenRevoked) {
     HttpExchange exchange(head, {}, nullptr);
     RecordRefusedToken(exchange, access, MakeErrorResponse(status));
   }
   return status;
+}
+
+Status Node::CheckReplyToken(const HttpHead& head) {
+  const std::string database_name = FindReadDatabaseName(head);
+  return CheckTokenValidity(*engine_, {.database_name = database_name,
+                                       .manifest_age = ManifestAge::kRecent,
+                                       .needs_live_database = true,
+                                       .authenticator = &authenticator_,
+                                       .authorization = head.FindField("Authorization")});
 }
 
 HttpResponse Node::RunAdminAction(const Access& access, HttpExchange& exchange) {
@@ -403,6 +418,7 @@ Status Node::ErasePurgedDatabase(std::string_view target) {
     runner_.GetSessions().CloseIdleSessions(name);
   });
   runner_.GetReplies().RemoveReplies(name);
+  websockets_.ReportPurge(name);
   return status;
 }
 

@@ -38,6 +38,18 @@ bool ResourceBudget::TryAdd(const std::string& tenant, int64_t amount) {
   return is_granted;
 }
 
+void ResourceBudget::ForceAdd(const std::string& tenant, int64_t amount) {
+  const MutexLock lock(mutex_);
+  usage_by_tenant_[tenant] += amount;
+  usage_ += amount;
+}
+
+bool ResourceBudget::IsAboveShare(const std::string& tenant) const {
+  const MutexLock lock(mutex_);
+  const auto entry = usage_by_tenant_.find(tenant);
+  return entry != usage_by_tenant_.end() && entry->second > GetShare(usage_ - entry->second);
+}
+
 int64_t ResourceBudget::GetUsage() const {
   const MutexLock lock(mutex_);
   return usage_;

@@ -22,6 +22,9 @@ class ResourceBudget {
   // Adds `amount` to the usage of `tenant`. Returns false, with no change, past the tenant's share.
   // A negative amount always succeeds.
   bool TryAdd(const std::string& tenant, int64_t amount);
+  // As TryAdd, also past the share.
+  void ForceAdd(const std::string& tenant, int64_t amount);
+  bool IsAboveShare(const std::string& tenant) const;
   // A lower limit takes nothing from a tenant. It only refuses growth.
   void SetLimit(int64_t limit) { limit_ = limit; }
 
@@ -58,6 +61,10 @@ class ResourceReservation {
     if (budget_ != nullptr && !budget_->TryAdd(tenant_, amount - amount_)) return false;
     amount_ = amount;
     return true;
+  }
+  void ForceResize(int64_t amount) {
+    if (budget_ != nullptr) budget_->ForceAdd(tenant_, amount - amount_);
+    amount_ = amount;
   }
   int64_t GetAmount() const { return amount_; }
   const std::string& GetTenant() const { return tenant_; }

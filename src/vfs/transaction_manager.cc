@@ -132,29 +132,14 @@ ReadOptions TransactionManager::MakeReadOptions() {
 
 void TransactionManager::InheritCreation(const TransactionManager& parent) {
   may_create_database_ = parent.may_create_database_;
-  inherited_version_ = parent.inherited_version_;
-  if (const auto& past = parent.past_version_) inherited_version_ = {past->version, past->time};
-}
-
-Result<DatabaseVersion> TransactionManager::ResolvePastVersion() {
-  if (!inherited_version_) return database_->BeginReadAt(options_.version_selector, context_);
-  const auto [number, time] = *inherited_version_;
-  ASSIGN_OR_RETURN(auto version, database_->BeginReadAt(std::to_string(number), context_));
-  // A purged name starts its version numbers again.
-  if (version.version == number && version.time == time) return version;
-  return MakeError(StatusCode::kNotFound,
-                   "version {} of database {}, which the parent process opened, no longer exists; "
-                   "open a new connection",
-                   number, database_->GetName());
+  past_version_.InheritVersion(parent.past_version_);
 }
 
 Result<DatabaseVersion> TransactionManager::ReadCurrentVersion() {
   const StoppableWaitScope wait_scope;
   if (!options_.version_selector.empty()) {
-    if (!past_version_) {
-      ASSIGN_OR_RETURN(past_version_, ResolvePastVersion());
-    }
-    return *past_version_;
+    ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(database_->GetName()));
+    return past_version_.ReadVersion(*database, options_.version_selector, context_);
   }
   Result<DatabaseVersion> version = database_->BeginRead(MakeReadOptions());
   if (may_create_database_ && version.status().code() == StatusCode::kNoSuchDatabase) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "db/engine/engine.h"
+#include "db/history/past_version_reader.h"
 #include "util/cancellation.h"
 #include "vfs/checks/schema_cache.h"
 #include "vfs/connection_options.h"
@@ -102,7 +103,6 @@ class TransactionManager {
 
  private:
   ReadOptions MakeReadOptions();
-  Result<DatabaseVersion> ResolvePastVersion();
   Status CheckToken(const DatabaseVersion& version) const;
   void SetVersion(DatabaseVersion version);
   Status CreateMissingDatabase(Duration lock_timeout);
@@ -143,9 +143,7 @@ class TransactionManager {
   size_t statement_index_ = 0;
   std::optional<BoundStatement> running_statement_;
   std::optional<DatabaseVersion> request_version_;
-  std::optional<DatabaseVersion> past_version_;  // Resolved once, so that a label cannot move.
-  // The number and time of the parent process's `past_version_`, whose snapshot is unusable here.
-  std::optional<std::pair<uint64_t, WallTime>> inherited_version_;
+  PastVersionReader past_version_;
 
   std::optional<DatabaseVersion> version_;
   uint32_t page_size_ = 0;

@@ -3,6 +3,7 @@
 import base64
 import json
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from support.deployment import Deployment
 from support.hrana import Json, expect_error
 from support.http_mock import MockRequest, MockResponse
 from support.processes import wait_until
+from support.sockets import encode_request, start_request
 from support.tokens import ADMIN_TOKEN, sign_token
 
 PRIVATE_KEYS: dict[str, Any] = {"EdDSA": ed25519.Ed25519PrivateKey.generate(),
@@ -193,3 +195,46 @@ def test_websocket_hello_needs_verified_token(deployment: Deployment) -> None:
     server.keys = [make_web_key("EdDSA")]
     assert send_hello() == "hello_error"
     wait_until(lambda: send_hello() == "hello_ok")
+
+
+def test_issuer_of_shared_key_set(deployment: Deployment) -> None:
+    server = KeyServer(deployment, [make_web_key("EdDSA")])
+    own_issuer = server.url.removesuffix(".well-known/jwks.json")
+    issuers = [None, own_issuer, own_issuer[:-2], "https://idp.test/acme", "https://idp.test/b"]
+
+    def list_accepted_issuers(node: Node) -> list[str | None]:
+        return [issuer for issuer in issuers if not get_error_code(
+            node, sign_claims("EdDSA", CLAIMS | ({"iss": issuer} if issuer else {})))]
+
+    node = start_node(deployment, "--jwks-url", server.url)
+    assert list_accepted_issuers(node) == issuers[:2]
+    node = deployment.start_node("--jwks-url", server.url, "--jwt-issuer", "https://idp.test/acme")
+    assert list_accepted_issuers(node) == ["https://idp.test/acme"]
+
+
+def test_key_needs_verify_operation(deployment: Deployment) -> None:
+    server = KeyServer(deployment, [make_web_key("EdDSA") | {"key_ops": ["verify"]},
+                                    make_web_key("RS256") | {"key_ops": ["encrypt"]}])
+    node = start_node(deployment, "--jwks-url", server.url)
+    assert get_error_code(node, sign_claims("EdDSA")) is None
+    assert get_error_code(node, sign_claims("RS256")) == "UNAUTHORIZED"
+
+
+@pytest.mark.parametrize("remaining_algorithms", [[], ["RS256"]])
+def test_removed_key_ends_its_requests(deployment: Deployment,
+                                       remaining_algorithms: list[str]) -> None:
+    def write_key_set(algorithms: list[str]) -> Path:
+        keys = [make_web_key(algorithm) for algorithm in algorithms]
+        return write_key_file(deployment, json.dumps({"keys": keys}).encode())
+
+    node = start_node(deployment, "--jwt-public-key", write_key_set(["EdDSA"]))
+    token = sign_claims("EdDSA")
+    request = encode_request("GET", "/db/acme/changes?since=now&follow=true", token=token)
+    with start_request(node, request) as follower:
+        follower.settimeout(8)
+        assert follower.recv(4096).startswith(b"HTTP/1.1 200")
+        write_key_set(remaining_algorithms)
+        assert get_error_code(node, sign_claims("ES256")) == "UNAUTHORIZED"  # It causes a read.
+        assert get_error_code(node, token) == "UNAUTHORIZED"
+        with suppress(ConnectionResetError):
+            assert follower.recv(4096) in (b"", b"0\r\n\r\n")

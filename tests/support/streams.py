@@ -59,12 +59,14 @@ class Stream:
     database_name: str
     token: str | None = None
     baton: str | None = None
+    query_string: str = ""
 
     def send_sql(self, *requests: str | Json, idempotency_key: str | None = None,
                  protocol_version: int = 3,
                  timeout_seconds: float = REQUEST_TIMEOUT_SECONDS) -> Reply:
         response = send_request(
-            "POST", f"{self.node_url}/db/{self.database_name}/v{protocol_version}/pipeline",
+            "POST", f"{self.node_url}/db/{self.database_name}/v{protocol_version}/pipeline"
+            + self.query_string,
             encode_pipeline(*requests, baton=self.baton), self.token,
             {"Idempotency-Key": idempotency_key} if idempotency_key else None,
             timeout_seconds=timeout_seconds)

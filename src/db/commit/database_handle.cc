@@ -100,12 +100,17 @@ Result<DatabaseVersion> DatabaseHandle::BeginReadAt(const std::string& selector,
   ArchiveReader archive(engine_.scheduler, context, /*caches_nodes=*/true);
   ASSIGN_OR_RETURN(const FoundVersion found, FindVersion(archive, manifest, selector));
   ASSIGN_OR_RETURN(const Content content, ReadVersionContent(archive, manifest, found));
-  DatabaseVersion version{.version = found.retained.version(),
+  DatabaseVersion version = DescribePastVersion(manifest, found.retained);
+  ASSIGN_OR_RETURN(version.snapshot, reader_->GetLoader().LoadSnapshot(content, context));
+  return version;
+}
+
+DatabaseVersion DescribePastVersion(const Manifest& manifest, const RetainedVersion& retained) {
+  DatabaseVersion version{.version = retained.version(),
                           .state_id = manifest.state_id(),
                           .lineage_id = GetUniqueLineageId(manifest),
                           .token_revocation_time = GetTokenRevocationTime(manifest),
-                          .time = ToWallTime(found.retained.time())};
-  ASSIGN_OR_RETURN(version.snapshot, reader_->GetLoader().LoadSnapshot(content, context));
+                          .time = ToWallTime(retained.time())};
   // An origin never reuses a version, so these ids are equal only for equal pages.
   if (version.version != manifest.state_version()) {
     version.state_id = version.lineage_id = ~version.version ^ manifest.origin_id();

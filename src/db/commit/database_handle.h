@@ -7,6 +7,9 @@
 
 namespace coldpage {
 
+// Returns a version without its snapshot.
+DatabaseVersion DescribePastVersion(const Manifest& manifest, const RetainedVersion& retained);
+
 class DatabaseHandle final : public Database, public std::enable_shared_from_this<DatabaseHandle> {
  public:
   DatabaseHandle(EngineContext& engine, std::string database_name);

@@ -76,20 +76,4 @@ Status CheckTokenIssueTime(const std::string& database_name, uint64_t revocation
       database_name, revocation_time / 1000, revocation_time % 1000);
 }
 
-Status CheckTokenIsNotRevoked(Engine& engine, const std::string& database_name,
-                              std::optional<uint64_t> issue_time, bool needs_current_manifest) {
-  if (!issue_time) return {};
-  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  ManifestTracker& tracker = database->GetReader().GetTracker();
-  const auto check_latest_manifest = [&] {
-    const ManifestPointer latest = tracker.GetLatest();
-    return CheckTokenIssueTime(database_name, latest ? GetTokenRevocationTime(latest->manifest) : 0,
-                               issue_time);
-  };
-  // An undelete makes tokens valid again.
-  if (!needs_current_manifest && check_latest_manifest().ok()) return {};
-  if (!database->CanReadUnderLease()) RETURN_IF_ERROR(tracker.Refresh());
-  return check_latest_manifest();
-}
-
 }  // namespace coldpage

@@ -39,9 +39,5 @@ Status CheckSettingsAllowCommit(const Manifest& manifest, PageSource& base, Page
 // Returns kTokenRevoked unless `issue_time` follows `revocation_time`. An admin has no issue time.
 Status CheckTokenIssueTime(const std::string& database_name, uint64_t revocation_time,
                            std::optional<uint64_t> issue_time);
-// The same check, against the newest manifest that this process knows. Reads the manifest before a
-// refusal, and always with `needs_current_manifest`, unless a lease read is possible.
-Status CheckTokenIsNotRevoked(Engine& engine, const std::string& database_name,
-                              std::optional<uint64_t> issue_time, bool needs_current_manifest);
 
 }  // namespace coldpage

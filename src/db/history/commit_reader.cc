@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "db/history/past_version_reader.h"
 #include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/version_history.h"
@@ -39,7 +40,8 @@ class CommitReader {
  public:
   CommitReader(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
                const std::function<Status(const VersionChange&)>& visit)
-      : scheduler_(database.GetEngine().scheduler),
+      : database_(database),
+        scheduler_(database.GetEngine().scheduler),
         loader_(database.GetReader().GetLoader()),
         manifest_(manifest),
         since_version_(since_version),
@@ -90,9 +92,8 @@ class CommitReader {
       // Cleanup deletes the objects of one replay chain together, so a snapshot uses only one.
       if (!is_continued || (is_first && (!leaf || IsBase(*leaf)))) {
         ArchiveReader reader(scheduler_, context_);
-        ASSIGN_OR_RETURN(const Content pages,
-                         ReadVersionContent(reader, manifest_, {version, leaf}));
-        ASSIGN_OR_RETURN(snapshot_, loader_.LoadSnapshot(pages, context_));
+        ASSIGN_OR_RETURN(snapshot_,
+                         LoadFoundVersion(database_, reader, manifest_, {version, leaf}, context_));
       }
       if (!is_continued && version.version() > since_version_) {
         RETURN_IF_ERROR(
@@ -149,6 +150,7 @@ class CommitReader {
     return {};
   }
 
+  DatabaseHandle& database_;
   FetchScheduler& scheduler_;
   SnapshotLoader& loader_;
   const Manifest& manifest_;
@@ -192,8 +194,7 @@ Result<std::shared_ptr<Snapshot>> LoadRetainedVersion(DatabaseHandle& database,
   ArchiveReader reader(database.GetEngine().scheduler, GetHistoryContext(), /*caches_nodes=*/true);
   ASSIGN_OR_RETURN(const FoundVersion found,
                    FindVersion(reader, manifest, std::to_string(version)));
-  ASSIGN_OR_RETURN(const Content content, ReadVersionContent(reader, manifest, found));
-  return database.GetReader().GetLoader().LoadSnapshot(content, GetHistoryContext());
+  return LoadFoundVersion(database, reader, manifest, found, GetHistoryContext());
 }
 
 Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,

@@ -50,10 +50,13 @@ Result<ManifestPointer> ManifestTracker::Refresh(const FetchContext& context) {
 void ManifestTracker::SendRequest(Request request) {
   const ManifestPointer known = GetLatest();
   FetchManifest(scheduler_, database_name_, known, std::move(request.options),
-                [self = shared_from_this(), known,
+                [self = shared_from_this(), known, send_time = scheduler_.GetRuntime().GetTime(),
                  callbacks = std::move(request.callbacks)](const Result<ManifestPointer>& reply) {
                   const Result<ManifestPointer> result = self->InstallReply(known, reply);
                   MutexLock lock(self->mutex_);
+                  if (result.ok() && send_time > self->validation_time_.load()) {
+                    self->validation_time_ = send_time;
+                  }
                   Request next = std::exchange(self->next_request_, {});
                   if (next.callbacks.empty()) --self->in_flight_count_;
                   lock.unlock();

@@ -30,6 +30,9 @@ class ManifestTracker : public std::enable_shared_from_this<ManifestTracker> {
   // Returns whether the last reply showed that the store has lost the latest manifest.
   bool IsLatestLost() const { return is_latest_lost_; }
 
+  // The latest manifest includes every change that was saved before this time.
+  TimePoint GetValidationTime() const { return validation_time_; }
+
   // Starts a validated read. `callback` must not block.
   void StartRead(FetchOptions options, ManifestCallback callback);
   // The blocking form of StartRead.
@@ -46,6 +49,7 @@ class ManifestTracker : public std::enable_shared_from_this<ManifestTracker> {
   FetchScheduler& scheduler_;
   const std::string database_name_;
   std::atomic<bool> is_latest_lost_ = false;
+  std::atomic<TimePoint> validation_time_ = TimePoint::min();
   mutable Mutex mutex_;
   ManifestPointer latest_ GUARDED_BY(mutex_);
   int in_flight_count_ GUARDED_BY(mutex_) = 0;

@@ -30,7 +30,7 @@ bool MemoryBudget::TryResize(ResourceReservation& reservation, int64_t byte_coun
 bool MemoryAccount::TryAdd(int64_t byte_count) {
   // A thread can free memory that another account allocated, such as a shared schema.
   const int64_t new_used_bytes = std::max<int64_t>(used_bytes_ + byte_count, 0);
-  if (new_used_bytes > limit_bytes_ ||
+  if ((byte_count > 0 && new_used_bytes > limit_bytes_) ||
       !budget_.TryResize(reservation_, new_used_bytes / kGranuleBytes * kGranuleBytes)) {
     has_exceeded_own_limit_ = new_used_bytes > limit_bytes_;
     return false;
@@ -41,6 +41,12 @@ bool MemoryAccount::TryAdd(int64_t byte_count) {
 
 Status MemoryAccount::Add(uint64_t byte_count) {
   return TryAdd(static_cast<int64_t>(byte_count)) ? Status() : GetLastError();
+}
+
+void MemoryAccount::ForceAdd(uint64_t byte_count) {
+  if (TryAdd(static_cast<int64_t>(byte_count))) return;
+  used_bytes_ += static_cast<int64_t>(byte_count);
+  reservation_.ForceResize(used_bytes_ / kGranuleBytes * kGranuleBytes);
 }
 
 Status MemoryAccount::GetLastError() const {

@@ -46,6 +46,8 @@ class MemoryAccount {
   // Adds `byte_count`, which may be negative. Returns false, with no change, past a limit.
   bool TryAdd(int64_t byte_count);
   Status Add(uint64_t byte_count);
+  // For memory that cannot be refused. Past the share, it leaves the database none for others.
+  void ForceAdd(uint64_t byte_count);
   void Subtract(uint64_t byte_count) { TryAdd(-static_cast<int64_t>(byte_count)); }
   // The cause of the last failure: kLimitExceeded for this account, or kOverloaded for the budget.
   Status GetLastError() const;

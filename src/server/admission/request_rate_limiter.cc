@@ -28,6 +28,13 @@ RequestRateLimiter::Decision RequestRateLimiter::AcquireToken(const std::string&
   return {.max_rate = bucket.max_rate, .delay = delay};
 }
 
+bool RequestRateLimiter::HasLimit(const std::string& database_name) {
+  Shard& shard = GetShard(database_name);
+  if (shard.is_empty.load(std::memory_order_relaxed)) return false;
+  const MutexLock lock(shard.mutex);
+  return shard.buckets.contains(database_name);
+}
+
 void RequestRateLimiter::SetLimit(const std::string& database_name, uint32_t max_rate) {
   Shard& shard = GetShard(database_name);
   const MutexLock lock(shard.mutex);

@@ -24,6 +24,7 @@ class RequestRateLimiter {
   // Takes a token. If there is none, the request is refused, or else gets a delay. Takes no lock
   // while the shard of the database has no bucket.
   Decision AcquireToken(const std::string& database_name, bool can_be_refused, TimePoint now);
+  bool HasLimit(const std::string& database_name);
   // `max_rate` is in requests per second. Zero removes the bucket, and another rate fills it.
   void SetLimit(const std::string& database_name, uint32_t max_rate);
   void RemoveIdleBuckets(TimePoint idle_since);

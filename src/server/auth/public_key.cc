@@ -109,6 +109,11 @@ Result<std::vector<PublicKey>> ParseWebKeys(const nlohmann::json& web_keys) {
          NormalizeAlgorithm(GetStringMember(web_key, "alg")) != key->algorithm)) {
       continue;
     }
+    if (const auto operations = web_key.find("key_ops");
+        operations != web_key.end() &&
+        std::find(operations->begin(), operations->end(), "verify") == operations->end()) {
+      continue;
+    }
     if (keys.size() == kMaxKeyCount) {
       return MakeError(StatusCode::kInvalidArgument, "it has over {} keys", kMaxKeyCount);
     }
@@ -192,7 +197,7 @@ Result<std::vector<PublicKey>> ParseKeySet(std::string_view text) {
   return ParseWebKeys(key_set["keys"]);
 }
 
-Result<std::vector<PublicKey>> ParseKeyFile(std::string_view text) {
+Result<std::vector<PublicKey>> ParseKeyFile(std::string_view text, bool allows_empty_set) {
   const ErrorQueueCleaner cleaner;
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   const auto json = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
@@ -202,7 +207,7 @@ Result<std::vector<PublicKey>> ParseKeyFile(std::string_view text) {
                                                                    : ParsePemKeys(text));
   const std::string bytes = DecodeBase64Url(boost::trim_copy(std::string(text))).value_or("");
   if (auto key = AdoptKey(CreateEd25519Key(bytes))) keys.push_back(*std::move(key));
-  if (!keys.empty()) return keys;
+  if (!keys.empty() || (allows_empty_set && json.contains("keys"))) return keys;
   return MakeError(StatusCode::kInvalidArgument,
                    "it has no public key for Ed25519, P-256, or RSA from {} bits; the formats are "
                    "PEM and JSON Web Key, in UTF-8",

@@ -25,6 +25,7 @@ bool IsPublicKeyAlgorithm(std::string_view algorithm);
 Result<std::vector<PublicKey>> ParseKeySet(std::string_view text);
 // Also accepts one JSON Web Key, PEM public keys and certificates, and the 32 bytes of an Ed25519
 // key in base64url. The result is not empty. No error repeats `text`.
-Result<std::vector<PublicKey>> ParseKeyFile(std::string_view text);
+// With `allows_empty_set`, a well-formed JSON Web Key Set needs no usable key.
+Result<std::vector<PublicKey>> ParseKeyFile(std::string_view text, bool allows_empty_set = false);
 
 }  // namespace coldpage

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "net/http_client.h"
@@ -14,6 +15,7 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxKeySourceBytes = kMiB;
+constexpr size_t kMaxQuotedIssuerBytes = 256;
 constexpr std::chrono::seconds kKeySetTimeout(5);
 constexpr Duration kRefreshInterval = std::chrono::minutes(1);
 // Limits the requests that invalid tokens cause, and follows a failed load.
@@ -58,6 +60,7 @@ Result<std::unique_ptr<PublicKeyStore>> PublicKeyStore::Open(const PublicKeySour
     const MutexLock lock(store->mutex_);
     store->sources_ = std::make_shared<const std::vector<Source>>(list);
   }
+  store->issuers_ = sources.issuers;
   store->next_refresh_time_ = GetSystemRuntime().GetTime() + kRefreshInterval;
   for (size_t index = 0; index < list.size(); ++index) {
     const Status status = store->LoadSource(index);
@@ -81,7 +84,10 @@ Status PublicKeyStore::LoadSource(size_t index) {
     ASSIGN_OR_RETURN(std::string text,
                      source.is_url ? FetchKeySet(source.location) : ReadKeyFile(source.location));
     if (text == source.text) return {};
-    ASSIGN_OR_RETURN(source.keys, source.is_url ? ParseKeySet(text) : ParseKeyFile(text));
+    ASSIGN_OR_RETURN(source.keys,
+                     source.is_url
+                         ? ParseKeySet(text)
+                         : ParseKeyFile(text, /*allows_empty_set=*/source.text.has_value()));
     source.text = std::move(text);
     const MutexLock update_lock(mutex_);
     sources_ = std::make_shared<const std::vector<Source>>(sources);
@@ -113,15 +119,35 @@ void PublicKeyStore::RefreshIfDue() {
   is_refresh_requested_ = false;
 }
 
+// A provider can sign the tokens of all its customers with one key set (RFC 8725, section 3.8).
+Status PublicKeyStore::CheckIssuer(const SignedToken& token, const Source& source) const {
+  const nlohmann::json claims = ReadClaims(token);
+  const std::string issuer = GetStringMember(claims, "iss");
+  if (issuers_.empty()) {
+    const bool owns_key_set =
+        !issuer.empty() && source.location.starts_with(issuer + (issuer.ends_with('/') ? "" : "/"));
+    if (!source.is_url || !claims.contains("iss") || owns_key_set) return {};
+  } else if (std::ranges::count(issuers_, issuer) != 0) {
+    return {};
+  }
+  return MakeError(StatusCode::kPermissionDenied,
+                   R"(the token's "iss" is {:?}; a node accepts an issuer with --jwt-issuer)",
+                   issuer.substr(0, kMaxQuotedIssuerBytes));
+}
+
 Status PublicKeyStore::VerifySignature(const SignedToken& token) const {
   MutexLock lock(mutex_);
   const std::shared_ptr<const std::vector<Source>> sources = sources_;
   lock.unlock();
+  Status issuer_status;
   for (const Source& source : *sources) {
     for (const PublicKey& key : source.keys) {
-      if (key.VerifySignature(token)) return {};
+      if (!key.VerifySignature(token)) continue;
+      issuer_status = CheckIssuer(token, source);
+      if (issuer_status.ok()) return {};
     }
   }
+  RETURN_IF_ERROR(issuer_status);
   if (sources->empty()) {
     return MakeError(StatusCode::kPermissionDenied,
                      "a token of the algorithm {} needs a node with --jwt-public-key or --jwks-url",

@@ -13,6 +13,7 @@ struct PublicKeySources {
 
   std::vector<std::string> file_paths;
   std::string key_set_url;
+  std::vector<std::string> issuers;  // The accepted values of the claim "iss".
 };
 
 // The public keys that verify tokens. It reads its sources again periodically, and keeps the last
@@ -23,7 +24,8 @@ class PublicKeyStore {
   static Result<std::unique_ptr<PublicKeyStore>> Open(const PublicKeySources& sources);
   ~PublicKeyStore() { is_closing_ = true; }
 
-  // The error is kPermissionDenied, or kUnavailable while the key set has never been loaded.
+  // Also checks the token's issuer. The error is kPermissionDenied, or kUnavailable while the key
+  // set has never been loaded.
   Status VerifySignature(const SignedToken& token) const;
   // Changes whenever the keys do, and after they have.
   uint64_t GetGeneration() const { return generation_; }
@@ -45,7 +47,9 @@ class PublicKeyStore {
   PublicKeyStore() = default;
   Status LoadSource(size_t index);
   void RefreshIfDue();
+  Status CheckIssuer(const SignedToken& token, const Source& source) const;
 
+  std::vector<std::string> issuers_;
   mutable Mutex mutex_;
   // Only one thread loads at a time. It replaces the list.
   std::shared_ptr<const std::vector<Source>> sources_ GUARDED_BY(mutex_);

@@ -71,7 +71,10 @@ Status StreamRowFeed(HistoryRequest& request, std::optional<TableNames> table_na
   fields.Add("Cache-Control", "no-store");
   const auto write_body = [&](const BodyConsumer& write) -> Status {
     const auto write_changes = [&] {
-      return request.RunAdmitted([&] { return feed.WriteChanges(request.GetManifest(), write); });
+      RETURN_IF_ERROR(
+          request.RunAdmitted([&] { return feed.WriteChanges(request.GetManifest(), write); }));
+      exchange.ReleaseMemory(/*kept_bytes=*/feed.ShrinkCaches());
+      return Status();
     };
     RETURN_IF_ERROR(write_changes());
     return follows ? FollowRowFeed(request, write_changes, write) : Status();
@@ -80,11 +83,6 @@ Status StreamRowFeed(HistoryRequest& request, std::optional<TableNames> table_na
 }
 
 }  // namespace
-
-bool HistoryEndpoint::HandlesEndpoint(std::string_view endpoint) {
-  return endpoint == "/changes" || endpoint == "/pull-updates" || endpoint == "/info" ||
-         endpoint.starts_with("/export/") || endpoint.starts_with("/sync/");
-}
 
 HttpResponse HistoryEndpoint::HandleRequest(HttpExchange& exchange, const Access& access,
                                             const std::string& database_name,
@@ -111,7 +109,7 @@ HttpResponse HistoryEndpoint::HandleRequest(HttpExchange& exchange, const Access
                            ? "; nodes accept no pages, so remove the client's option offline"
                            : "");
     }
-    ASSIGN_OR_RETURN(auto database, node_.engine.OpenHandle(database_name));
+    ASSIGN_OR_RETURN(auto database, node_.scopes.engine.OpenHandle(database_name));
     HistoryRequest request(node_, exchange, access, std::move(database));
     if (!is_row_feed && method == "GET") {
       return HandleLibsqlReplication(request, endpoint, frame_positions_, record_export);

@@ -9,13 +9,11 @@ namespace coldpage {
 class HistoryEndpoint {
  public:
   // Each follower has a thread, so followers get only a part of `max_request_count`.
-  HistoryEndpoint(Engine& engine, AdmissionController& admission, MemoryBudget& budget,
-                  size_t max_request_count)
+  HistoryEndpoint(ScopeContext& scopes, size_t max_request_count)
       : followers_(static_cast<int64_t>(max_request_count / 4 + 1), /*tenant_fraction=*/0.5),
-        node_{engine, admission, budget, followers_} {}
+        follower_buffers_(scopes.budget.GetLimit() / 2, /*tenant_fraction=*/0.5),
+        node_{scopes, followers_, follower_buffers_} {}
 
-  // `endpoint` is the path after the database's name.
-  static bool HandlesEndpoint(std::string_view endpoint);
   // The caller has checked that `access` is for `database_name`. Writes the audit record of a
   // request that gets rows.
   HttpResponse HandleRequest(HttpExchange& exchange, const Access& access,
@@ -23,6 +21,7 @@ class HistoryEndpoint {
 
  private:
   ResourceBudget followers_;
+  ResourceBudget follower_buffers_;
   const HistoryRequest::Dependencies node_;
   FramePositionCache frame_positions_;
 };

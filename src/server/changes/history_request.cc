@@ -1,24 +1,26 @@
 #include "server/changes/history_request.h"
 
+#include "db/commit/replay_memory.h"
 #include "db/commit/time_barrier.h"
 #include "db/engine/settings.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/version_selector.h"
+#include "util/checksum.h"
 #include "util/process_limits.h"
 
 namespace coldpage {
 namespace {
 
-constexpr Duration kProgressCheckInterval = std::chrono::milliseconds(2);
+// A refusal would cut off a response that has begun, so that waits for memory instead.
+constexpr Duration kFollowerMemoryTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
 Status HistoryRequest::RefreshManifest(uint64_t settled_time) {
   ASSIGN_OR_RETURN(stored_, ReadCurrentManifest(*database_));
   const auto check_token = [this] {
-    if (access_.is_admin) return Status();
     return CheckTokenIssueTime(database_->GetName(), GetTokenRevocationTime(GetManifest()),
-                               access_.grant.issue_milliseconds);
+                               GetTokenIssueTime());
   };
   RETURN_IF_ERROR(check_token());
   if (GetClosedTimestamp(GetManifest()) >= settled_time) return {};
@@ -39,8 +41,11 @@ bool HistoryRequest::WaitForChange(TimePoint deadline) {
   while (GetManifest().state_version() == version && runtime_.GetTime() < deadline) {
     runtime_.SleepFor(std::min(GetManifestPollInterval(*database_), deadline - runtime_.GetTime()));
     // A drain ends only the wait. A request that is reading the history finishes, as a query does.
-    if (node_.engine.GetContext().is_draining) return false;
-    if (!CheckRequestCanContinue().ok() || !RefreshManifest().ok()) return false;
+    if (node_.scopes.engine.GetContext().is_draining) return false;
+    if (exchange_.IsClientDisconnected() || !RefreshManifest().ok() ||
+        !exchange_.CheckTokenIfDue().ok()) {
+      return false;
+    }
   }
   return true;
 }
@@ -48,52 +53,60 @@ bool HistoryRequest::WaitForChange(TimePoint deadline) {
 Status HistoryRequest::StreamResponse(const std::string& content_type,
                                       const std::function<Status(const BodyConsumer&)>& produce,
                                       const HttpFields& fields) {
-  return exchange_.StreamResponse(content_type, produce, fields, [](const auto& send) {
-    AdmissionController::Ticket* const ticket = AdmissionController::Ticket::FindCurrent();
-    if (ticket != nullptr) ticket->Suspend();
-    Status status = send();
-    if (ticket != nullptr) ticket->AcquireSlot();
-    return status;
-  });
+  return exchange_.StreamResponse(content_type, produce, fields, &RequestScope::RunSend);
 }
 
 Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history) {
-  const Duration start_cpu_time = GetThreadCpuTime();
-  AdmissionController::Ticket ticket(
-      node_.admission,
-      {.tenant_name = database_->GetName(),
-       .can_be_refused = !exchange_.IsResponseStreamed(),
-       .measure_cost = [start_cpu_time] { return GetThreadCpuTime() - start_cpu_time; }});
-  RETURN_IF_ERROR(ticket.Admit());
-  account_.emplace(node_.budget, database_->GetName());
-  Status status = ReserveMemory(0);
-  if (status.ok()) status = read_history();
-  account_.reset();
-  return status;
-}
-
-Status HistoryRequest::CheckProgress() {
-  if (runtime_.GetTime() < next_check_time_) return {};
-  RETURN_IF_ERROR(CheckRequestCanContinue());
-  AdmissionController::Ticket::FindCurrent()->AcquireSlot();
-  next_check_time_ = runtime_.GetTime() + kProgressCheckInterval;
-  return {};
+  const std::string& name = database_->GetName();
+  const bool can_be_refused = !exchange_.IsResponseStreamed();
+  const auto check_cancellation = [this]() -> Status {
+    if (!exchange_.IsClientDisconnected()) return {};
+    return {StatusCode::kCancelled, "the client disconnected"};
+  };
+  scope_.emplace(node_.scopes,
+                 RequestScope::Request{.database_name = name,
+                                       .account = exchange_.OpenAccount(node_.scopes.budget, name),
+                                       .start_time = runtime_.GetTime(),
+                                       .token_issue_time = GetTokenIssueTime(),
+                                       .check_cancellation = check_cancellation});
+  const std::shared_ptr<void> scope_owner(this, [](HistoryRequest* self) { self->scope_.reset(); });
+  // A commit wakes all followers. Together, they would leave each other and queries no memory.
+  ResourceReservation buffers(&node_.follower_buffers, name);
+  if (!can_be_refused) {
+    const int64_t byte_count =
+        std::min(static_cast<int64_t>(GetBufferBytes()), node_.follower_buffers.GetShare());
+    RETURN_IF_ERROR(
+        scope_->WaitUntil([&] { return buffers.TryResize(byte_count); }, kFollowerMemoryTimeout));
+  }
+  RETURN_IF_ERROR(scope_->Admit({.tenant_name = name,
+                                 .can_be_refused = can_be_refused,
+                                 .measure_cost = [start_cpu_time = GetThreadCpuTime()] {
+                                   return GetThreadCpuTime() - start_cpu_time;
+                                 }}));
+  RETURN_IF_ERROR(scope_->StartExecution(ComputeChecksum(exchange_.GetHead().target)));
+  RETURN_IF_ERROR(ReserveMemory(0));
+  const Status status = read_history();
+  scope_->FinishExecution();
+  return scope_->ExplainError(status);
 }
 
 Status HistoryRequest::ReserveMemory(uint64_t byte_count) {
-  byte_count += std::min(kPageBatchBytes, uint64_t{GetManifest().content().page_count()} *
-                                              GetManifest().content().page_size());
-  const auto used_bytes = static_cast<uint64_t>(account_->GetUsedBytes());
-  return byte_count > used_bytes ? account_->Add(byte_count - used_bytes) : Status();
+  return scope_->ReserveMemory(byte_count + GetBufferBytes(), exchange_.IsResponseStreamed()
+                                                                  ? kFollowerMemoryTimeout
+                                                                  : Duration::zero());
 }
 
-Status HistoryRequest::CheckRequestCanContinue() const {
-  if (!access_.is_admin && std::chrono::system_clock::to_time_t(runtime_.GetWallTime()) >=
-                               access_.grant.expiry_seconds) {
-    return {StatusCode::kTokenRevoked, "the token has expired"};
-  }
-  if (exchange_.IsClientDisconnected()) return {StatusCode::kCancelled, "the client disconnected"};
-  return {};
+Status HistoryRequest::ReserveSnapshot(const Snapshot& snapshot, uint64_t other_bytes) {
+  return ReserveMemory(kReplayCopyCount * snapshot.GetView().GetLogSize().byte_count + other_bytes);
+}
+
+std::optional<uint64_t> HistoryRequest::GetTokenIssueTime() const {
+  return access_.is_admin ? std::nullopt : std::optional(access_.grant.issue_milliseconds);
+}
+
+uint64_t HistoryRequest::GetBufferBytes() const {
+  const Content& content = GetManifest().content();
+  return std::min(kPageBatchBytes, uint64_t{content.page_count()} * content.page_size());
 }
 
 }  // namespace coldpage

@@ -1,22 +1,19 @@
 #pragma once
 
-#include "db/engine/engine.h"
 #include "db/history/commit_reader.h"
-#include "server/admission/admission_controller.h"
-#include "server/auth/authenticator.h"
 #include "server/http/http_exchange.h"
+#include "server/query/request_scope.h"
 
 namespace coldpage {
 
-// One request that streams the history of a database from this node, whichever owns it. It checks
-// the token against each manifest, and accounts for CPU time and memory. Not thread-safe.
+// One request that streams the history of a database from this node, whichever owns it. A
+// follower has a RequestScope only while it reads, and not while it waits. Not thread-safe.
 class HistoryRequest {
  public:
   struct Dependencies {
-    Engine& engine;
-    AdmissionController& admission;
-    MemoryBudget& budget;
-    ResourceBudget& followers;  // Counts the requests that wait for changes.
+    ScopeContext& scopes;
+    ResourceBudget& followers;         // Counts the requests that wait for changes.
+    ResourceBudget& follower_buffers;  // Counts the bytes of those that read a change.
   };
 
   HistoryRequest(const Dependencies& node, HttpExchange& exchange, const Access& access,
@@ -29,7 +26,7 @@ class HistoryRequest {
 
   HttpExchange& GetExchange() const { return exchange_; }
   const std::shared_ptr<DatabaseHandle>& GetDatabase() const { return database_; }
-  Engine& GetEngine() const { return node_.engine; }
+  Engine& GetEngine() const { return node_.scopes.engine; }
   bool AllowsWrites() const { return access_.is_admin || access_.grant.allows_writes; }
   // Requires a success of RefreshManifest. Valid until that or WaitForChange is called again.
   const Manifest& GetManifest() const { return stored_->manifest; }
@@ -45,14 +42,18 @@ class HistoryRequest {
   Status StreamResponse(const std::string& content_type,
                         const std::function<Status(const BodyConsumer&)>& produce,
                         const HttpFields& fields = {});
-  // Calls `read_history` with a CPU slot and a memory account, which the next two functions need.
+  // Calls `read_history` in a RequestScope, which the next two functions need. Its memory stays
+  // reserved until the response is sent, or until HttpExchange::ReleaseMemory.
   Status RunAdmitted(const std::function<Status()>& read_history);
-  Status CheckProgress();
+  Status CheckProgress() { return scope_->CheckProgress(); }
   // Raises the account to at least `byte_count`, beside the buffers of any request.
   Status ReserveMemory(uint64_t byte_count);
+  // As that, for the log of a snapshot, beside `other_bytes`.
+  Status ReserveSnapshot(const Snapshot& snapshot, uint64_t other_bytes = 0);
 
  private:
-  Status CheckRequestCanContinue() const;
+  std::optional<uint64_t> GetTokenIssueTime() const;
+  uint64_t GetBufferBytes() const;
 
   const Dependencies& node_;
   HttpExchange& exchange_;
@@ -61,8 +62,7 @@ class HistoryRequest {
   Runtime& runtime_ = GetSystemRuntime();
   ResourceReservation follower_;
   ManifestPointer stored_;
-  std::optional<MemoryAccount> account_;
-  TimePoint next_check_time_ = TimePoint::min();
+  std::optional<RequestScope> scope_;
 };
 
 }  // namespace coldpage

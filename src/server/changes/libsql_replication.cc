@@ -161,6 +161,7 @@ class FrameReader {
 
   Status AddCommit(const VersionChange& change) {
     if (GetGeneration(manifest_, change.time) > key_.generation) return FinishReading();
+    RETURN_IF_ERROR(request_.ReserveSnapshot(*change.pages, frames_.size()));
     const std::vector<PageNumber> page_numbers = ListReplicatedPages(change);
     const uint64_t commit_end_index = position_.frame_count + page_numbers.size();
     if (next_index_ < commit_end_index) {

@@ -102,6 +102,7 @@ Status ReadReplicaPages(HistoryRequest& request, ReplicaClient client,
                         const std::shared_ptr<Snapshot>& snapshot,
                         std::span<const PageNumber> page_numbers,
                         const PageConsumer& consume_page) {
+  RETURN_IF_ERROR(request.ReserveSnapshot(*snapshot));
   const std::unique_ptr<PageSource> pages = CreatePageSource(snapshot, GetHistoryContext());
   RETURN_IF_ERROR(CheckReplicaPageSize(snapshot->GetDatabaseName(), *pages));
   if (!page_numbers.empty() && page_numbers.front() == 1) {

@@ -11,9 +11,6 @@
 namespace coldpage {
 namespace {
 
-// Both versions of a record, and their JSON in a string that grows.
-constexpr uint64_t kMemoryBytesPerRecordByte = 6;
-
 // The pages of one version, with a progress check for each read.
 class CheckedPageSource final : public PageSource {
  public:
@@ -89,11 +86,7 @@ RowFeed::RowFeed(std::shared_ptr<DatabaseHandle> database, RowFeedOptions option
   ResetDiffer();
 }
 
-void RowFeed::ResetDiffer() {
-  differ_.emplace(options_.table_names, [this](uint64_t record_bytes) {
-    return options_.reserve_memory(kMemoryBytesPerRecordByte * record_bytes);
-  });
-}
+void RowFeed::ResetDiffer() { differ_.emplace(options_.table_names, options_.reserve_memory); }
 
 Status RowFeed::WriteChanges(const Manifest& manifest, const BodyConsumer& write) {
   // The store has lost the manifest since the last call, so its versions are those of another one.

@@ -32,6 +32,8 @@ class RowFeed {
   // Writes the versions of `manifest` that it has not written yet. From a damaged one, it skips to
   // the current one with a reset. An error ends the feed.
   Status WriteChanges(const Manifest& manifest, const BodyConsumer& write);
+  // Call it before a wait. Returns the bytes of memory that the feed keeps.
+  uint64_t ShrinkCaches() { return differ_->ShrinkCaches(); }
 
  private:
   void ResetDiffer();

@@ -65,6 +65,7 @@ Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& 
         for (const PageNumber page : ListReplicatedPages(change)) {
           if (page <= std::max(page_count, 1U)) is_updated[page] = true;
         }
+        RETURN_IF_ERROR(request.ReserveSnapshot(*change.pages));
         return request.CheckProgress();
       });
   if (status.code() == StatusCode::kSnapshotExpired || status.code() == StatusCode::kCorrupt) {

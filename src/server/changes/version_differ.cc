@@ -9,6 +9,18 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kPrefetchedTableCount = 16;
+// Both versions of a record, and their JSON in a string that grows.
+constexpr uint64_t kMemoryBytesPerRecordByte = 6;
+// For the schema of the last version, and for the layouts of its tables.
+constexpr uint64_t kMaxIdleCacheBytes = 256 * kKiB;
+
+uint64_t EstimateSchemaBytes(std::span<const SchemaEntry> schema) {
+  uint64_t byte_count = 0;
+  for (const SchemaEntry& entry : schema) {
+    byte_count += sizeof(entry) + entry.name.size() + entry.table_name.size() + entry.sql.size();
+  }
+  return byte_count;
+}
 
 void PrefetchStart(PageSource& pages, std::span<const PageNumber> page_numbers) {
   const size_t max_count = kPageBatchBytes / kPrefetchedTableCount / kDefaultPageSize;
@@ -42,6 +54,10 @@ Status VersionDiffer::WriteChange(const Change& change, const BodyConsumer& writ
   }
   const ComparedVersion base{base_pages, *header_, std::move(schema_)};
   ASSIGN_OR_RETURN(ComparedVersion next, ReadComparedVersion(change.pages));
+  const uint64_t schema_bytes = EstimateSchemaBytes(base.schema) + EstimateSchemaBytes(next.schema);
+  // The visible entries are copies of one schema, or of both after a change.
+  RETURN_IF_ERROR(
+      reserve_memory_(base.schema == next.schema ? schema_bytes / 2 * 3 : schema_bytes * 2));
   TreeDiff diff(base, next, change.changed_pages, recent_pages_);
   RETURN_IF_ERROR(diff.MarkAllOverflowOwners(change.list_recently_changed_pages));
 
@@ -67,6 +83,23 @@ Status VersionDiffer::WriteChange(const Change& change, const BodyConsumer& writ
   header_ = next.header;
   schema_ = std::move(next.schema);
   return writer.FinishVersion();
+}
+
+uint64_t VersionDiffer::ShrinkCaches() {
+  uint64_t schema_bytes = 2 * EstimateSchemaBytes(schema_);
+  if (schema_bytes > kMaxIdleCacheBytes) {
+    schema_bytes = 0;
+    header_.reset();
+    std::vector<SchemaEntry>().swap(schema_);
+    visible_schema_.clear();
+  }
+  uint64_t layout_bytes = 0;
+  for (const auto& [sql, layout] : layouts_by_sql_) {
+    layout_bytes += 2 * sql.size() + layout.columns.size() * sizeof(TableLayout::Column);
+  }
+  if (layout_bytes <= kMaxIdleCacheBytes) return schema_bytes + layout_bytes;
+  layouts_by_sql_.clear();
+  return schema_bytes;
 }
 
 VersionDiffer::VisibleSchema VersionDiffer::SelectVisibleEntries(
@@ -178,8 +211,11 @@ Status VersionDiffer::WriteTableChanges(TreeDiff& diff, std::vector<TableChange>
     const auto write_row = [&](const TableRow* before, const TableRow* after) {
       return writer.WriteRowChange(tables[index].entry->name, *layout, before, after);
     };
+    const auto reserve_record = [this](uint64_t record_bytes) {
+      return reserve_memory_(kMemoryBytesPerRecordByte * record_bytes);
+    };
     RETURN_IF_ERROR(VisitRowChanges(diff, {*layout, base_root_page, entry->root_page, pages},
-                                    {write_row, reserve_memory_}));
+                                    {write_row, reserve_record}));
   }
   return {};
 }

@@ -21,13 +21,16 @@ class VersionDiffer {
     bool is_reset = false;
   };
 
-  // Without `table_names`, it describes all tables. See RowChangeVisitor for `reserve_memory`.
+  // Without `table_names`, it describes all tables. `reserve_memory` gets the size of each large
+  // allocation.
   VersionDiffer(std::optional<TableNames> table_names,
                 std::function<Status(uint64_t byte_count)> reserve_memory)
       : table_names_(std::move(table_names)), reserve_memory_(std::move(reserve_memory)) {}
 
   // A base must have the pages of the previous call, if any. An error invalidates this object.
   Status WriteChange(const Change& change, const BodyConsumer& write);
+  // Call it before a wait. Discards large caches, and returns the size of the others.
+  uint64_t ShrinkCaches();
 
  private:
   // The entries that a reader sees, by type and name.

@@ -9,6 +9,7 @@
 #include "format/keys.h"
 #include "server/admission/limits.h"
 #include "server/api/pipeline_parser.h"
+#include "server/hrana/database_endpoints.h"
 #include "server/hrana/expired_baton.h"
 #include "server/hrana/go_driver.h"
 #include "server/hrana/implicit_close.h"
@@ -45,18 +46,6 @@ std::optional<uint64_t> GetTokenIssueTime(const HttpHead& head, const Access& ac
 
 bool IsCommitAllowedBySender(const HttpHead& head) {
   return !head.FindField(kCanCommitField).empty() || !head.FindField("Expect").empty();
-}
-
-HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
-  // A client resolves "v2/pipeline" against its base URL, which drops a last segment.
-  if (endpoint == "/pipeline" || endpoint == "/cursor" || endpoint.empty()) {
-    return MakeErrorResponse(404, {"NOT_FOUND",
-                                   "the path names no database; a database URL needs "
-                                   "its trailing slash, as in /db/NAME/"});
-  }
-  return MakeErrorResponse(404, {"NOT_FOUND",
-                                 "the endpoints below /db/NAME/ are POST v2/pipeline, v3/pipeline, "
-                                 "v3/cursor, v1/execute and v1/batch, and GET dump and changes"});
 }
 
 std::shared_ptr<const SqlLimits> GetSqlLimits(const HttpHead& head, const Access& access) {
@@ -98,21 +87,13 @@ bool IsNativeLibsqlClient(const HttpHead& head) {
 }
 
 HttpResponse StreamDump(QueryRunner& runner, HttpExchange& exchange, const Access& access) {
+  const auto make_query = [&] { return MakeQuery(exchange, access); };
+  const auto write_dump = [&](const BodyConsumer& write) -> Status {
+    RETURN_IF_ERROR(ValidateDatabaseName(make_query().database_name));
+    return DumpDatabase(runner, make_query, write);
+  };
   const Status status =
-      exchange.StreamResponse("text/plain; charset=utf-8", [&](const BodyConsumer& write) {
-        RETURN_IF_ERROR(ValidateDatabaseName(MakeQuery(exchange, access).database_name));
-        TimePoint deadline = kNoDeadline;
-        const auto make_query = [&] {
-          deadline = GetSystemRuntime().GetTime() + runner.GetQueryTimeout();
-          return MakeQuery(exchange, access);
-        };
-        // A query checks its timeout only between rows.
-        return DumpDatabase(runner, make_query, [&](std::string_view bytes) {
-          return GetSystemRuntime().GetTime() < deadline
-                     ? write(bytes)
-                     : MakeQueryTimeoutError(runner.GetQueryTimeout());
-        });
-      });
+      exchange.StreamResponse("text/plain; charset=utf-8", write_dump, {}, &RequestScope::RunSend);
   return status.ok() ? HttpResponse() : MakeQueryErrorResponse(status);
 }
 
@@ -390,6 +371,9 @@ class RoutedQuery {
       if (node_.rebalancer.AcceptsOffloadedReads()) return RunLocally();
       return HttpResponse{.status_code = kNotServingStatusCode};
     }
+    RETURN_IF_ERROR(CheckCanForwardWrite([this] {
+      return !node_.membership.IsPlacedLocally(query_.database_name) || query_.is_owned_remotely();
+    }));
     for (;;) {
       if (request_.can_commit) AttachIdentity();
       ASSIGN_OR_RETURN(HttpResponse response, RouteToOwner());
@@ -419,6 +403,7 @@ class RoutedQuery {
       RETURN_IF_ERROR(RequireFencedStore(node_.engine, "another node's stream on a past version"));
     }
     request_.can_commit = query_.context.permissions.allows_writes;
+    RETURN_IF_ERROR(CheckCanForwardWrite([is_local] { return !is_local; }));
     Result<HttpResponse> response = Status(StatusCode::kNotFound, "its node is unreachable");
     if (is_local || !is_forwarded_) {
       do {
@@ -522,10 +507,32 @@ class RoutedQuery {
       if (body_bytes == 0 && exchange_.IsClientDisconnected()) {
         return {StatusCode::kCancelled, "the client disconnected"};
       }
-      // The reply to a write is accepted regardless, or else its outcome would become unknown.
-      const Status charged = query_.account->Add(body_bytes);
-      return request_.can_commit ? Status() : charged;
+      return ChargeForwardedReply(body_bytes);
     };
+  }
+
+  // Without its reply, the outcome of a write is unknown. So one such reply can exceed the
+  // database's share, and CheckCanForwardWrite then refuses further writes.
+  Status ChargeForwardedReply(uint64_t body_bytes) {
+    Status status = query_.account->Add(body_bytes);
+    if (status.ok() || !request_.can_commit) return status;
+    if (node_.budget.IsAboveShare(query_.database_name)) {
+      return MakeError(StatusCode::kCommitUnknown,
+                       "the request has run, but its reply of {} bytes was discarded: {}",
+                       body_bytes, status.message());
+    }
+    query_.account->ForceAdd(body_bytes);
+    return {};
+  }
+
+  // Call it before the first copy is sent.
+  Status CheckCanForwardWrite(const std::function<bool()>& is_remote) const {
+    if (!request_.can_commit || is_forwarded_ || was_last_copy_sent_ ||
+        !node_.budget.IsAboveShare(query_.database_name) || !is_remote()) {
+      return {};
+    }
+    return {StatusCode::kOverloaded,
+            "the database has exceeded its share of this node's request memory"};
   }
 
   const HranaEndpoint::Dependencies& node_;
@@ -569,7 +576,7 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   const bool is_forwarded = history.is_forwarded;  // Its sender can resend it with the same baton.
   std::optional<TimePoint> request_time;           // Once the body has arrived.
   HttpResponse response = [&] {
-    if (!is_query && !is_dump) return MakeUnknownPathResponse(endpoint);
+    if (!is_query && !is_dump) return MakeUnknownEndpointResponse(endpoint);
     // A dump does not use its body, so that takes no memory.
     const auto discard_bytes = [](std::string_view) { return Status(); };
     Status status = is_dump ? exchange.ReadBody(kMaxRequestBodyBytes, discard_bytes) : Status();

@@ -103,6 +103,14 @@ class WebSocketSession final : public WebSocketHandler {
     }
   }
 
+  void HandlePurge(const std::string& database_name) override {
+    if (database_name != database_name_) return;
+    for (const auto& [cursor_id, cursor] : cursors_) {
+      cursor->remaining_lines = {};
+      cursor->request.reset();
+    }
+  }
+
   void CloseIfUnusable() override {
     if (credentials_ && FindRefusal(*credentials_)) {
       socket_.Close(CloseCode::kPolicyViolation, "the token is no longer valid");
@@ -418,7 +426,9 @@ class WebSocketSession final : public WebSocketHandler {
       SendEmptyResponse(request.request_id, "close_stream");
     } else if (request.action == Action::kFetchCursor) {
       if (stream->is_held) service_.handle_partial_body(stream->baton);
-      SendCursorEntries(request);
+      const Status status = StartFetch(stream);
+      if (status.ok()) return true;
+      SendError(request.request_id, ToApiError(status));
     } else if (stream->is_expired || is_disconnected_) {
       SendError(request.request_id,
                 {"STREAM_EXPIRED", "an earlier error closed the stream; this request did not run"});
@@ -487,10 +497,36 @@ class WebSocketSession final : public WebSocketHandler {
     std::string().swap(response.body);  // Its charge now covers the message.
   }
 
+  // The cursor's rows were read earlier, so each fetch checks its token.
+  Status StartFetch(const StreamPointer& stream) {
+    const auto status = std::make_shared<Status>();
+    const auto check_token = [this, status, credentials = stream->requests.front().credentials] {
+      const CancellationCheck is_cancelled = [this] { return socket_.IsDisconnected(); };
+      const CancellationScope cancellation_scope(&is_cancelled);
+      *status = CatchExceptions([&] {
+        return service_.check_reply_token(
+            MakePipelineHead(database_name_, "v3/cursor", *credentials));
+      });
+      return std::optional<InputWait>();
+    };
+    const auto send_reply = [this, status, stream] {
+      const QueuedRequest& request = stream->requests.front();
+      if (status->ok()) {
+        SendCursorEntries(request);
+      } else {
+        SendError(request.request_id, ToApiError(*status));
+      }
+      RemoveFirstRequest(*stream);
+      RunQueuedRequests(stream);
+    };
+    return socket_.StartTask(check_token, send_reply, IsWriterBaton(stream->baton));
+  }
+
   void SendCursorEntries(const QueuedRequest& request) {
     Cursor& cursor = *request.cursor;
     if (!cursor.request) {
-      return SendError(request.request_id, {"INVALID_ARGUMENT", "open_cursor has failed"});
+      return SendError(request.request_id,
+                       {"INVALID_ARGUMENT", "open_cursor has failed, or the database was purged"});
     }
     std::string json = R"({"type":"fetch_cursor","entries":[)";
     std::string_view& lines = cursor.remaining_lines;

@@ -197,6 +197,7 @@ std::optional<InputWait> ClientConnection::RunRouteHandler() {
   if (route_.buffers_body) {
     exchange_->AllowSuspension();
   } else {
+    exchange_->SetTokenCheck(service_.check_reply_token);
     HandOffEventLoop();
     GetSocket().SetBlocking(true);
     GetSocket().SetReceiveTimeout(kTransferProgressTimeout);
@@ -217,7 +218,13 @@ void ClientConnection::SetResponse(HttpResponse response) {
   response_ = std::move(response);
   exchange_->AddCommonFields(response_);
   if (response_.status_code >= 400) service_.record_error_response(response_.status_code);
-  exchange_->ReleaseMemory(/*kept_bytes=*/response_.body.size());
+  const uint64_t body_bytes = response_.body.size();
+  exchange_->ReleaseMemory(/*kept_bytes=*/body_bytes);
+  // No response waits for its client outside the budget, whichever handler has made it.
+  if (body_bytes >= MemoryAccount::kGranuleBytes && service_.memory_budget != nullptr) {
+    MemoryAccount& account = exchange_->OpenAccount(*service_.memory_budget, route_.tenant);
+    account.ForceAdd(body_bytes - account.GetUsedBytes());
+  }
   skips_body_ = exchange_->CanSkipBody(kMaxSkippedBodyBytes);
   state_ = State::kSkippedBody;
 }

@@ -45,6 +45,9 @@ struct HttpService {
   std::function<bool(std::string_view)> is_writer_request = [](std::string_view) { return false; };
   // Returns kTokenRevoked if the request's database has revoked its token. May block.
   std::function<Status(const HttpHead&)> check_revocation;
+  // Call it before sending rows that were read earlier. Returns an error if the request's token is
+  // no longer valid, or its database is deleted. May block.
+  std::function<Status(const HttpHead&)> check_reply_token;
   // Counts the open connections that HttpExchange::DetachSocket has taken. Must not block.
   std::function<size_t()> count_detached_connections = [] { return 0; };
   MemoryBudget* memory_budget = nullptr;

@@ -7,6 +7,7 @@
 #include "net/percent_escapes.h"
 #include "server/admission/limits.h"
 #include "server/api/pipeline_parser.h"
+#include "server/auth/token_validity.h"
 
 namespace coldpage {
 namespace {
@@ -175,6 +176,19 @@ void HttpExchange::AddCommonFields(HttpResponse& response) const {
   for (const auto& [name, value] : common_fields_) response.fields.Add(name, value);
 }
 
+void HttpExchange::SetTokenCheck(std::function<Status(const HttpHead&)> check_token) {
+  check_token_ = std::move(check_token);
+  if (check_token_) next_token_check_time_ = GetSystemRuntime().GetTime() + kTokenCheckInterval;
+}
+
+Status HttpExchange::CheckTokenIfDue() {
+  const TimePoint now = GetSystemRuntime().GetTime();
+  if (now < next_token_check_time_) return {};
+  RETURN_IF_ERROR(check_token_(head_));
+  next_token_check_time_ = now + kTokenCheckInterval;
+  return {};
+}
+
 Status HttpExchange::StreamResponse(const std::string& content_type,
                                     const std::function<Status(const BodyConsumer&)>& produce,
                                     const HttpFields& fields, const SendRunner& run_send) {
@@ -184,6 +198,7 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
   };
   std::string chunk;
   const auto flush_chunk = [&]() -> Status {
+    RETURN_IF_ERROR(CheckTokenIfDue());
     if (!std::exchange(is_streamed_, true)) {
       HttpResponse response{.content_type = content_type, .fields = fields};
       AddCommonFields(response);
@@ -191,9 +206,17 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
     }
     return chunk.empty() ? Status() : send_chunk(std::exchange(chunk, {}));
   };
-  Status status = produce([&](std::string_view bytes) {
+  Status status = produce([&](std::string_view bytes) -> Status {
+    if (bytes.empty()) return flush_chunk();
+    // A slow client must not delay the checks for the whole of a large value.
+    while (chunk.size() + bytes.size() >= kChunkBytes) {
+      const size_t piece_bytes = kChunkBytes - chunk.size();
+      chunk.append(bytes.substr(0, piece_bytes));
+      bytes.remove_prefix(piece_bytes);
+      RETURN_IF_ERROR(flush_chunk());
+    }
     chunk.append(bytes);
-    return chunk.size() < kChunkBytes && !bytes.empty() ? Status() : flush_chunk();
+    return {};
   });
   if (status.ok()) status = flush_chunk();
   if (status.ok()) status = send_chunk({});

@@ -35,6 +35,10 @@ class HttpExchange {
 
   // Makes ReadBody refuse the bytes that arrive from then on. The time is in seconds since 1970.
   void SetTokenExpiryTime(int64_t expiry_seconds) { token_expiry_seconds_ = expiry_seconds; }
+  // StreamResponse then calls CheckTokenIfDue before each chunk. `check_token` can be empty.
+  void SetTokenCheck(std::function<Status(const HttpHead&)> check_token);
+  // Calls that function at most once in kTokenCheckInterval. An error is final. May block.
+  Status CheckTokenIfDue();
   // Makes ReadBody return kUnavailable after each piece for which `should_pause` is true.
   void SetPauseCondition(std::function<bool()> should_pause) {
     should_pause_ = std::move(should_pause);
@@ -111,6 +115,8 @@ class HttpExchange {
   const HttpHead& head_;
   const std::function<bool()> is_client_disconnected_;  // If there is no connection.
   std::function<bool()> should_pause_;
+  std::function<Status(const HttpHead&)> check_token_;
+  TimePoint next_token_check_time_ = kNoDeadline;
   HttpHeaders common_fields_;
   std::optional<MemoryAccount> account_;
   std::string body_;

@@ -38,7 +38,7 @@ void InternalRequest::Run(const HttpService& service) {
 
 HttpResponse InternalRequest::TakeResponse(MemoryAccount& account) {
   exchange_.ReleaseMemory(/*kept_bytes=*/0);
-  account.TryAdd(static_cast<int64_t>(response_.body.size()));
+  account.ForceAdd(response_.body.size());
   return std::move(response_);
 }
 

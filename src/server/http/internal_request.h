@@ -26,7 +26,7 @@ class InternalRequest {
   // continues.
   std::optional<InputWait> RunUntilWait(const HttpService& service);
   HttpResponse& GetResponse() { return response_; }
-  // Moves the response, and its charge if that still fits, to the request of `account`.
+  // Moves the response, and its charge, to the request of `account`.
   HttpResponse TakeResponse(MemoryAccount& account);
 
  private:

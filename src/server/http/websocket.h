@@ -54,6 +54,8 @@ class WebSocketHandler {
   virtual void HandleMessageSent() = 0;
   // The handler is destroyed after this call and the completion of its last task.
   virtual void HandleDisconnect() = 0;
+  // Discards the rows of `database_name` that wait for a fetch.
+  virtual void HandlePurge(const std::string& database_name) = 0;
   // Called periodically. Closes the socket if its requests can only fail.
   virtual void CloseIfUnusable() = 0;
   // While this is false the socket is not read, so TCP's flow control stops the client.

@@ -48,6 +48,7 @@ class WebSocketClients {
 
   void AddConnection(std::shared_ptr<Socket> socket, const HttpHead& head,
                      const std::string& subprotocol, const WebSocketHandlerFactory& create_handler);
+  void ReportPurge(const std::string& database_name);
 
  private:
   class Client;
@@ -105,6 +106,12 @@ class WebSocketClients::Client final : public WebSocket,
   // Thread-safe.
   void PostDisconnect() {
     strand_->PostFunction([self = shared_from_this()] { self->Disconnect(); });
+  }
+
+  // Thread-safe.
+  void PostPurge(const std::string& database_name) {
+    strand_->PostFunction(
+        [self = shared_from_this(), database_name] { self->handler_->HandlePurge(database_name); });
   }
 
   void StartHandshake(const HttpHead& head, const std::string& subprotocol) {
@@ -401,6 +408,10 @@ std::vector<std::shared_ptr<WebSocketClients::Client>> WebSocketClients::ListCli
   return clients;
 }
 
+void WebSocketClients::ReportPurge(const std::string& database_name) {
+  for (const std::shared_ptr<Client>& client : ListClients()) client->PostPurge(database_name);
+}
+
 void WebSocketClients::CheckTimers() {
   for (const auto& client : ListClients()) {
     client->GetStrand().DispatchFunction([client] { client->CheckTimers(); });
@@ -455,6 +466,11 @@ WebSocketServer::WebSocketServer(const HttpService& service, EventLoopPool& loop
 
 WebSocketServer::~WebSocketServer() {
   LogExceptions([this] { Stop(); });
+}
+
+void WebSocketServer::ReportPurge(const std::string& database_name) {
+  const MutexLock lock(mutex_);
+  if (clients_) clients_->ReportPurge(database_name);
 }
 
 void WebSocketServer::Stop() {

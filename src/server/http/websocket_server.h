@@ -32,6 +32,8 @@ class WebSocketServer {
   // From now on, refuses new sockets, and closes each one once it has neither pending requests nor
   // state.
   void StartDraining() { drain_start_time_ = GetSystemRuntime().GetTime(); }
+  // Starts WebSocketHandler::HandlePurge on each socket.
+  void ReportPurge(const std::string& database_name);
   // Disconnects every client, and waits for the tasks. AcceptConnection must not follow.
   void Stop();
 

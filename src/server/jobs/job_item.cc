@@ -47,15 +47,18 @@ std::string EncodedRows::EncodeRow(sqlite3_stmt* statement, std::string_view dat
   return bytes;
 }
 
-HttpResponse EncodeItemReply(const Result<ItemOutcome>& outcome,
-                             const std::vector<std::string>& rows) {
-  HttpResponse response{.content_type = "application/cbor"};
-  nlohmann::json::to_cbor({{"code", GetStatusCodeName(outcome.status().code())},
-                           {"message", outcome.status().message()},
-                           {"is_skipped", outcome.ok() && *outcome == ItemOutcome::kSkipped},
-                           {"rows", rows}},
-                          response.body);
-  return response;
+void EncodedRows::AddRow(std::string_view row) { nlohmann::json::to_cbor(row, body_); }
+
+HttpResponse EncodedRows::EncodeReply(const Result<ItemOutcome>& outcome) && {
+  body_ += '\xff';  // Ends the array.
+  const auto add_member = [this](const char* name, const nlohmann::json& value) {
+    nlohmann::json::to_cbor(name, body_);
+    nlohmann::json::to_cbor(value, body_);
+  };
+  add_member("code", GetStatusCodeName(outcome.status().code()));
+  add_member("message", outcome.status().message());
+  add_member("is_skipped", outcome.ok() && *outcome == ItemOutcome::kSkipped);
+  return {.content_type = "application/cbor", .body = std::move(body_)};
 }
 
 Result<ItemOutcome> DecodeItemReply(const HttpResponse& response, RowSink& rows) try {

@@ -20,14 +20,19 @@ class EncodedRows final : public RowSink {
   std::string FormatRow(sqlite3_stmt* statement, std::string_view database_name) const override {
     return EncodeRow(statement, database_name);
   }
-  void AddRow(std::string_view row) override { rows.emplace_back(row); }
+  void AddRow(std::string_view row) override;
   Status FlushRows() override { return {}; }
+  // Returns the reply with these rows, without another copy of them.
+  HttpResponse EncodeReply(const Result<ItemOutcome>& outcome) &&;
 
-  std::vector<std::string> rows;
+ private:
+  // The start of a CBOR map of four members, the first of which is an array of indefinite length.
+  std::string body_ = "\xa4\x64rows\x9f";
 };
 
-HttpResponse EncodeItemReply(const Result<ItemOutcome>& outcome,
-                             const std::vector<std::string>& rows = {});
+inline HttpResponse EncodeItemReply(const Result<ItemOutcome>& outcome) {
+  return EncodedRows().EncodeReply(outcome);
+}
 // Passes the rows to `rows`. An HTTP error is kUnavailable, or kPermissionDenied for a token.
 Result<ItemOutcome> DecodeItemReply(const HttpResponse& response, RowSink& rows);
 

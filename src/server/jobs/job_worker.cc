@@ -22,7 +22,9 @@ namespace {
 constexpr size_t kMaxLoadedOperationCount = 16;
 constexpr Duration kItemAdmissionTimeout = std::chrono::milliseconds(500);
 constexpr Duration kItemAdmissionPollInterval = std::chrono::milliseconds(20);
-constexpr Duration kItemYieldInterval = std::chrono::milliseconds(2);
+constexpr Duration kItemMemoryTimeout = std::chrono::seconds(10);
+// The rows of an attempt, and the reply while its string grows.
+constexpr uint64_t kItemRowCopyCount = 3;
 
 size_t GetMaxRunningItemCount(LoadState state) {
   if (state == LoadState::kIdle) return kMaxJobConcurrency;
@@ -36,12 +38,13 @@ HttpResponse JobWorker::HandleRequest(HttpExchange& exchange) {
   const size_t slash_offset = target.find('/');
   const CancellationCheck is_disconnected = [&] { return exchange.IsClientDisconnected(); };
   Item item{std::string(target.substr(0, slash_offset)),
-            std::string(target.substr(slash_offset + 1)), "", is_disconnected};
+            std::string(target.substr(slash_offset + 1)), "", is_disconnected,
+            exchange.OpenAccount(node_.scopes.budget, kTenant)};
   const auto run_item = [&]() -> Result<HttpResponse> {
     RETURN_IF_ERROR(ValidateDatabaseName(item.database_name));
     RETURN_IF_ERROR(exchange.ReadBody(kMaxRequestBodyBytes, [&](std::string_view bytes) {
       item.body.append(bytes);
-      return Status();
+      return item.account.Add(bytes.size());
     }));
     const HeartbeatSender::Registration heartbeat(node_.heartbeats, exchange.GetConnection(),
                                                   /*acknowledges_at_once=*/false);
@@ -53,9 +56,11 @@ HttpResponse JobWorker::HandleRequest(HttpExchange& exchange) {
 
 Result<ItemOutcome> JobWorker::DispatchItem(uint64_t job_id, const std::string& database_name,
                                             const CancellationCheck& is_cancelled) {
+  MemoryAccount account(node_.scopes.budget, kTenant);
   ASSIGN_OR_RETURN(const HttpResponse response, RouteItem({.job_name = FormatRunId(job_id),
                                                            .database_name = database_name,
-                                                           .is_cancelled = is_cancelled},
+                                                           .is_cancelled = is_cancelled,
+                                                           .account = account},
                                                           {}));
   DiscardingRowSink rows;
   return DecodeItemReply(response, rows);
@@ -66,8 +71,10 @@ Result<HttpResponse> JobWorker::RouteItem(const Item& item, RoutingHistory histo
       fmt::format("{}{}/{}", kJobItemPathPrefix, item.job_name, item.database_name);
   const auto prepare_copy = [&item](PeerRequest& copy) {
     copy.body = item.body;
-    copy.check_progress = [&item](uint64_t) {
-      return item.is_cancelled() ? Status(StatusCode::kCancelled, "the job has stopped") : Status();
+    copy.check_progress = [&item](uint64_t body_bytes) -> Status {
+      if (item.is_cancelled()) return {StatusCode::kCancelled, "the job has stopped"};
+      // Only the reply to a query is large, and a query can run again.
+      return item.job_name == kQueryJobName ? item.account.Add(body_bytes) : Status();
     };
   };
   RoutedRequest request{.database_name = item.database_name,
@@ -82,7 +89,7 @@ Result<HttpResponse> JobWorker::RouteItem(const Item& item, RoutingHistory histo
                                             ? RunItem(item, encoded_rows)
                                             : RunItem(item, discarded_rows);
     if (outcome.status().code() == StatusCode::kFenced) return outcome.status();
-    return EncodeItemReply(outcome, encoded_rows.rows);
+    return std::move(encoded_rows).EncodeReply(outcome);
   });
 }
 
@@ -140,37 +147,42 @@ Result<ItemOutcome> JobWorker::RunItem(const Item& item, RowSink& rows) {
   const CancellationScope cancellation_scope(&is_cancelled);
   ASSIGN_OR_RETURN(const auto operation, FindOperation(item));
   ASSIGN_OR_RETURN(const auto permit, AdmitItem());
-  RETURN_IF_ERROR(node_.quarantine.GetDatabaseQuarantine().CheckDatabase(name));
-  const uint64_t fingerprint = ComputeChecksum(item.body + item.job_name + '/' + name);
-  ASSIGN_OR_RETURN(const CrashRecord crash_record, node_.quarantine.CheckRequest(fingerprint));
-  const RequestQuarantine::Execution execution(node_.quarantine, crash_record, name);
-  AdmissionController::Ticket ticket(node_.admission,
-                                     {.tenant_name = kTenant,
-                                      .can_be_refused = false,
-                                      .measure_cost = [start_time = ReadThreadCpuClock()] {
-                                        return ReadThreadCpuClock() - start_time;
-                                      }});
-  RETURN_IF_ERROR(ticket.Admit());
+  const bool runs_sql = operation->GetSpec().kind == JobKind::kSql;
+  const bool is_stored_job = item.job_name != kQueryJobName;
+  const auto check_cancellation = [&]() -> Status {
+    if (!is_cancelled()) return {};
+    return {StatusCode::kCancelled, "the job or its node has stopped"};
+  };
+  RequestScope scope(node_.scopes, {.database_name = name,
+                                    .account = item.account,
+                                    .start_time = GetSystemRuntime().GetTime(),
+                                    .has_deadline = runs_sql,
+                                    .check_cancellation = check_cancellation});
+  RETURN_IF_ERROR(scope.Admit({.tenant_name = kTenant,
+                               .can_be_refused = false,
+                               .measure_cost = [start_time = ReadThreadCpuClock()] {
+                                 return ReadThreadCpuClock() - start_time;
+                               }}));
+  // A restore is itself a change that preempts. SQL that only waits for the lock is repeated too.
+  RETURN_IF_ERROR(
+      scope.StartExecution(ComputeChecksum(item.body + item.job_name + '/' + name),
+                           [can_write = runs_sql && is_stored_job] { return can_write; }));
   const HydrationSuppression hydration_suppression;
 
-  Runtime& runtime = GetSystemRuntime();
-  const TimePoint deadline = runtime.GetTime() + node_.sql_timeout;
-  const auto check_is_current = [&]() -> Status {
-    if (is_cancelled()) return {StatusCode::kCancelled, "the job or its node has stopped"};
-    if (runtime.GetTime() < deadline) return {};
-    return MakeError(StatusCode::kLimitExceeded, "the SQL ran for more than {} ms",
-                     ToMilliseconds(node_.sql_timeout));
+  const uint64_t body_bytes = item.account.GetUsedBytes();
+  FifoSemaphore::Permit wait_permit;
+  const auto reserve_memory = [&](uint64_t byte_count) {
+    const uint64_t total_bytes = body_bytes + kItemRowCopyCount * byte_count;
+    Status status = scope.ReserveMemory(total_bytes);
+    if (status.code() == StatusCode::kOverloaded) {
+      if (!wait_permit) wait_permit = memory_waiter_.Acquire(Duration::zero());
+      if (wait_permit) status = scope.ReserveMemory(total_bytes, kItemMemoryTimeout);
+    }
+    if (!status.ok()) item.account.Subtract(item.account.GetUsedBytes() - body_bytes);
+    return status;
   };
   // SQLite ignores some failed allocations, so no commit may follow one.
   Status memory_error;
-  TimePoint yield_time;
-  const auto check_progress = [&]() -> Status {
-    if (runtime.GetTime() < yield_time) return {};
-    ticket.AcquireSlot();
-    yield_time = runtime.GetTime() + kItemYieldInterval;
-    return check_is_current();
-  };
-  const bool is_stored_job = item.job_name != kQueryJobName;
   const MigrationContext context{
       .engine = engine,
       .leased_engine = nullptr,
@@ -180,26 +192,27 @@ Result<ItemOutcome> JobWorker::RunItem(const Item& item, RowSink& rows) {
       .connection = node_.session.connection,
       .allows_writes = is_stored_job,
       .omits_values_from_errors = is_stored_job,
-      .check_progress = check_progress,
+      .check_progress = [&scope] { return scope.CheckProgress(); },
       .check_commit =
           [&] {
             return memory_error.ok() ? CheckRequestIsCurrent(engine.GetContext()) : memory_error;
-          }};
+          },
+      .reserve_memory = reserve_memory};
   const auto run_operation = [&]() -> Result<ItemOutcome> {
-    if (operation->GetSpec().kind != JobKind::kSql) return operation->RunOnDatabase(context, name);
-    MemoryAccount account(node_.budget, kTenant,
+    if (!runs_sql) return operation->RunOnDatabase(context, name);
+    MemoryAccount account(node_.scopes.budget, kTenant,
                           static_cast<int64_t>(node_.session.max_memory_bytes));
     const ScopedSqliteAccount account_scope(account,
                                             [&] { memory_error = account.GetLastError(); });
-    const StatementWatch watch([&] { return !check_is_current().ok(); });
+    const StatementWatch watch([&] { return !scope.FindStopReason().ok(); });
     Result<ItemOutcome> result = operation->RunOnDatabase(context, name);
     if (result.ok() || CanHaveSavedWrites(result.status())) return result;
     RETURN_IF_ERROR(memory_error);
-    RETURN_IF_ERROR(check_is_current());
+    RETURN_IF_ERROR(scope.FindStopReason());
     return result;
   };
   Result<ItemOutcome> outcome = run_operation();
-  node_.quarantine.ReportCompletedRequest(fingerprint);
+  scope.FinishExecution();
   return SkipDeletedDatabase(engine, name, std::move(outcome));
 }
 

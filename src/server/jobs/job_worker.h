@@ -2,14 +2,14 @@
 
 #include <list>
 
-#include "cluster/request_quarantine.h"
 #include "cluster/router.h"
-#include "server/admission/admission_controller.h"
 #include "server/http/heartbeat_sender.h"
 #include "server/http/http_exchange.h"
 #include "server/jobs/job_operation.h"
+#include "server/query/request_scope.h"
 #include "server/sessions/sql_session.h"
 #include "util/cancellation.h"
+#include "util/fifo_semaphore.h"
 
 namespace coldpage {
 
@@ -24,11 +24,8 @@ class JobWorker {
     Engine& engine;
     Router& router;
     HeartbeatSender& heartbeats;
-    AdmissionController& admission;
-    RequestQuarantine& quarantine;
-    MemoryBudget& budget;
+    ScopeContext& scopes;
     SessionOptions session;
-    Duration sql_timeout;
   };
 
   explicit JobWorker(Dependencies dependencies) : node_(std::move(dependencies)) {}
@@ -46,6 +43,7 @@ class JobWorker {
     std::string database_name;
     std::string body = "{}";  // A paused peer never receives it, and so cannot run the item later.
     const CancellationCheck& is_cancelled;
+    MemoryAccount& account;  // For its rows, until its reply is sent.
   };
 
   Result<HttpResponse> RouteItem(const Item& item, RoutingHistory history);
@@ -55,6 +53,8 @@ class JobWorker {
   Result<std::shared_ptr<void>> AdmitItem();
 
   const Dependencies node_;
+  // Its holder waits for memory, while other items fail and release theirs. So one always ends.
+  FifoSemaphore memory_waiter_{GetSystemRuntime(), 1};
   Mutex mutex_;
   size_t running_count_ GUARDED_BY(mutex_) = 0;
   // The most recently loaded ones, by job id.

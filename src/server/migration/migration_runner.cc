@@ -101,6 +101,9 @@ class MigrationAttempt {
       ASSIGN_OR_RETURN(transaction.records,
                        ReadMigrationRecords(*connection_, context_.record_filter));
       record_count_ = transaction.records.size();
+      record_bytes_ = 0;
+      for (const auto& [id, hash] : transaction.records) record_bytes_ += id.size() + hash.size();
+      RETURN_IF_ERROR(ReserveMemory());
       if (!initial_record_count_) initial_record_count_ = record_count_;
       ASSIGN_OR_RETURN(outcome, step_(transaction));
       if (result_bytes_ > kMaxHeldRowBytes) {
@@ -118,11 +121,20 @@ class MigrationAttempt {
   }
 
   void AddRow(sqlite3_stmt* statement) {
-    if (result_bytes_ > kMaxHeldRowBytes) return;
+    if (result_bytes_ > kMaxHeldRowBytes || context_.rows.DiscardsRows() || !interruption_.ok()) {
+      return;
+    }
     rows_.push_back({context_.rows.FormatRow(statement, database_name_),
                      connection_->GetSavedCommitCount() + connection_->GetUnsavedCommitCount(),
                      record_count_});
     result_bytes_ += sizeof(ResultRow) + rows_.back().text.size();
+    interruption_ = ReserveMemory();
+    if (!interruption_.ok()) std::vector<ResultRow>().swap(rows_);
+  }
+
+  Status ReserveMemory() const {
+    return context_.reserve_memory ? context_.reserve_memory(result_bytes_ + record_bytes_)
+                                   : Status();
   }
 
   const std::string& database_name_;
@@ -135,6 +147,7 @@ class MigrationAttempt {
   std::unique_ptr<Connection> connection_;
   std::vector<ResultRow> rows_;
   uint64_t result_bytes_ = 0;
+  uint64_t record_bytes_ = 0;
   size_t record_count_ = 0;
   std::optional<size_t> initial_record_count_;
   size_t unprinted_record_count_ = SIZE_MAX;

@@ -26,6 +26,9 @@ struct MigrationContext {
   // is called often while SQL runs, and the second before each commit.
   std::function<Status()> check_progress;
   std::function<Status()> check_commit;
+  // Optional. Receives the total size of the rows and records that an attempt holds. After an
+  // error, the attempt fails, and holds no rows.
+  std::function<Status(uint64_t byte_count)> reserve_memory;
   MigrationRecordFilter record_filter;  // Selects MigrationTransaction::records.
 };
 

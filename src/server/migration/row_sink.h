@@ -12,6 +12,7 @@ class RowSink {
  public:
   virtual ~RowSink() = default;
 
+  virtual bool DiscardsRows() const { return false; }
   // Encodes the current row of `statement`. A `database_name` becomes its first column.
   virtual std::string FormatRow(sqlite3_stmt* statement, std::string_view database_name) const = 0;
   // Takes a result of FormatRow, once the commits that it derives from are saved.
@@ -22,6 +23,7 @@ class RowSink {
 
 class DiscardingRowSink final : public RowSink {
  public:
+  bool DiscardsRows() const override { return true; }
   std::string FormatRow(sqlite3_stmt*, std::string_view) const override { return {}; }
   void AddRow(std::string_view) override {}
   Status FlushRows() override { return {}; }

@@ -37,8 +37,8 @@ struct PipelineRequest {
   Duration start_cpu_time{0};
   RequestRateLimiter::Decision rate_decision;  // See RequestThrottle.
   Duration throttled_duration{0};              // See StreamManager::WaitForRateLimit.
-  std::shared_ptr<QueryTrace> trace;  // Set by RunQuery, unless it refuses the query at once.
-  std::string first_error_code;       // Set by RunQuery if a statement has failed.
+  std::shared_ptr<QueryTrace> trace;           // Set by RunQuery, unless it has a cached reply.
+  std::string first_error_code;                // Set by RunQuery if a statement has failed.
   MemoryAccount* account = nullptr;
   std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
   std::function<bool()> is_owner_draining;  // Optional. See Router::IsOwnerDraining.

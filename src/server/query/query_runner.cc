@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "db/engine/settings.h"
 #include "fleet/statement_fingerprint.h"
 #include "server/monitoring/structured_log.h"
 #include "server/query/pipeline_encoder.h"
@@ -46,6 +45,28 @@ void RecordStepCounts(const Pipeline& pipeline, const PipelineOutcome& outcome,
 bool MayNeedWriterLock(const PipelineRequest& query) {
   return query.context.permissions.allows_writes &&
          ClassifyPipeline(query.pipeline) != PipelineEffect::kReads;
+}
+
+// A statement checks the token against the version that it reads. That is not enough for a past
+// version, an open transaction, or a request that holds its stream without a statement.
+ManifestAge ChooseManifestAge(const PipelineRequest& query) {
+  const bool holds_stream_without_statement =
+      query.pipeline.statements.empty() && !ClosesStream(query.pipeline) &&
+      (query.pipeline.baton || query.is_detached_stream ||
+       query.stream_state.has_empty_transaction || !query.stored_sql.texts.empty());
+  if (holds_stream_without_statement || !query.version_selector.empty()) {
+    return ManifestAge::kCurrent;
+  }
+  const bool reads_in_transaction = query.pipeline.baton && !query.pipeline.statements.empty() &&
+                                    IsTransactionBaton(*query.pipeline.baton);
+  return reads_in_transaction ? ManifestAge::kRecent : ManifestAge::kAny;
+}
+
+// `copy` can be null.
+Status CheckQueryCancellation(const PipelineRequest& query, RequestAttempt* copy) {
+  if (copy != nullptr) return copy->IsCancelled() ? copy->MakeCancellationError() : Status();
+  if (!query.context.is_client_disconnected()) return {};
+  return {StatusCode::kCancelled, "the client disconnected"};
 }
 
 bool HasError(const PipelineOutcome& outcome, StatusCode code) {
@@ -96,10 +117,10 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
                          MemoryBudget& budget, Metrics& metrics, RequestQuarantine& quarantine)
     : engine_(engine),
       options_(options),
-      budget_(budget),
       metrics_(metrics),
       quarantine_(quarantine),
       admission_(GetSystemRuntime(), engine.GetScheduler().GetLoadMonitor(), options.admission),
+      scopes_{engine, admission_, quarantine, budget, options.query_timeout},
       stream_manager_(engine, node_id, options, budget),
       usage_meter_(engine.GetScheduler(), node_id) {}
 
@@ -132,24 +153,17 @@ Result<HttpResponse> QueryRunner::WaitForCachedReply(const PipelineRequest& quer
 Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMeter& meter,
                                               RequestAttempt* copy) {
   const bool is_new_stream = !query.pipeline.baton && !query.is_detached_stream;
-  if (is_new_stream && has_memory_pressure_ && budget_.IsMajorConsumer(query.database_name)) {
-    return Status(
-        StatusCode::kOverloaded,
-        "the node is near its memory limit, and the database holds much of its request memory");
-  }
-  RETURN_IF_ERROR(quarantine_.GetDatabaseQuarantine().CheckDatabase(query.database_name));
-  // A statement checks the token against the version that it reads, unless that is a past one.
-  const bool holds_stream_without_statement =
-      query.pipeline.statements.empty() && !ClosesStream(query.pipeline) &&
-      (query.pipeline.baton || query.is_detached_stream ||
-       query.stream_state.has_empty_transaction || !query.stored_sql.texts.empty());
-  RETURN_IF_ERROR(CheckTokenIsNotRevoked(
-      engine_, query.database_name, query.context.permissions.token_issue_time,
-      holds_stream_without_statement || !query.version_selector.empty()));
   const auto& trace = query.trace = std::make_shared<QueryTrace>(query.start_time);
   const bool is_cold = is_new_stream && !GetSessions().HasIdleSession(query.database_name);
-  AdmissionController::Ticket ticket(
-      admission_,
+  RequestScope scope(scopes_, {.database_name = query.database_name,
+                               .account = *query.account,
+                               .start_time = query.start_time,
+                               .token_issue_time = query.context.permissions.token_issue_time,
+                               .manifest_age = ChooseManifestAge(query),
+                               .check_cancellation =
+                                   [&query, copy] { return CheckQueryCancellation(query, copy); },
+                               .cancels_all_waits = false});
+  RETURN_IF_ERROR(scope.Admit(
       {.tenant_name = query.database_name,
        .can_be_refused = is_new_stream,  // A stream that is under way may hold a writer lock.
        .wake = is_cold ? std::optional(DescribeWake(query.pipeline, engine_.GetFleetState()))
@@ -157,11 +171,11 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
        .measure_cost = [&query, &trace] {
          return GetThreadCpuTime() - query.start_cpu_time +
                 EstimateFetchCpuTime(trace->GetFetchedSize());
-       }});
-  RETURN_IF_ERROR(ticket.Admit());
+       }}));
   ASSIGN_OR_RETURN(Stream stream, stream_manager_.OpenStream(query));
   // The stream is taken, so it cannot reach its idle timeout meanwhile.
   stream_manager_.WaitForRateLimit(query, stream);
+  scope.ExtendDeadline(query.throttled_duration);
   const bool is_read_with_key = copy != nullptr && query.identity->key &&
                                 ClassifyPipeline(query.pipeline) == PipelineEffect::kReads &&
                                 !MayCommitChanges(query.pipeline, *stream.session);
@@ -174,8 +188,8 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
     stream.lease_loss_count = engine_.GetContext().lease->GetLossCount();
   }
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
-  ASSIGN_OR_RETURN(const CrashRecord crash_record, quarantine_.CheckRequest(query.fingerprint));
-  const RequestQuarantine::Execution execution(quarantine_, crash_record, query.database_name);
+  RETURN_IF_ERROR(scope.StartExecution(
+      query.fingerprint, [&session = *stream.session] { return session.HoldsWriterLock(); }));
   ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(query.database_name));
   const Ownership& ownership = database->GetOwnership();
 
@@ -185,7 +199,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
   const ManifestTracker& tracker = database->GetReader().GetTracker();
   throttle_.UpdateLimit(query, tracker);
   Result<PipelineOutcome> result =
-      RunStatements(query, *stream.session, *database, ticket, meter, copy);
+      RunStatements(query, *stream.session, *database, scope, meter, copy);
   if (!trace->IsEmpty()) throttle_.UpdateLimit(query, tracker);  // It can have read the manifest.
   // An error closes the stream, and a query with a baton cannot be routed again.
   if (query.pipeline.baton && result.status().code() == StatusCode::kFenced) {
@@ -219,18 +233,16 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
   HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
   const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
   RecordTiming(query, *trace, cpu_time, response);
-  quarantine_.ReportCompletedRequest(query.fingerprint);
+  scope.FinishExecution();
   return response;
 }
 
 Result<PipelineOutcome> QueryRunner::RunStatements(PipelineRequest& query, SqlSession& session,
-                                                   DatabaseHandle& database,
-                                                   AdmissionController::Ticket& ticket,
+                                                   DatabaseHandle& database, RequestScope& scope,
                                                    RequestMeter& meter, RequestAttempt* copy) {
   RunningQueries::Entry entry(running_queries_, query.database_name, query.pipeline,
                               query.start_time);
-  QueryWatch watch({query, session, database.GetOwnership(), database.GetReader().GetTracker(),
-                    ticket, entry, meter, copy, options_.query_timeout, min_start_time_});
+  QueryWatch watch({query, scope, database.GetReader().GetTracker(), entry, meter});
   // The client may have given up while the request waited.
   RETURN_IF_ERROR(watch.CheckProgress(ProgressMonitor::Phase::kWaiting));
   return ExecutePipeline(query.pipeline, session, query.context,
@@ -263,7 +275,7 @@ bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {
 }
 
 void QueryRunner::SetMemoryPressure(bool has_pressure) {
-  has_memory_pressure_ = has_pressure;
+  scopes_.has_memory_pressure = has_pressure;
   if (has_pressure) engine_.GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
 }
 

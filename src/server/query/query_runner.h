@@ -29,10 +29,10 @@ class QueryRunner {
   // While true, optional work is dropped, and databases that hold much memory get no new stream.
   void SetMemoryPressure(bool has_pressure);
   // For a shutdown. Stops the queries that started before `time`.
-  void StopQueriesBefore(TimePoint time) { min_start_time_ = time; }
+  void StopQueriesBefore(TimePoint time) { scopes_.min_start_time = time; }
   // Returns whether the database has a running request, or a stream that cannot move.
   bool IsDatabaseInUse(const std::string& database_name) const;
-  Duration GetQueryTimeout() const { return options_.query_timeout; }
+  ScopeContext& GetScopeContext() { return scopes_; }
   bool EnforcesForeignKeys() const { return options_.session.enforces_foreign_keys; }
   SessionPool& GetSessions() { return stream_manager_.GetSessions(); }
   StreamRegistry& GetStreams() { return stream_manager_.GetStreams(); }
@@ -51,9 +51,8 @@ class QueryRunner {
   Result<HttpResponse> RunPipeline(PipelineRequest& query, RequestMeter& meter,
                                    RequestAttempt* copy);
   Result<PipelineOutcome> RunStatements(PipelineRequest& query, SqlSession& session,
-                                        DatabaseHandle& database,
-                                        AdmissionController::Ticket& ticket, RequestMeter& meter,
-                                        RequestAttempt* copy);
+                                        DatabaseHandle& database, RequestScope& scope,
+                                        RequestMeter& meter, RequestAttempt* copy);
   // Counts the rows of `outcome`, unless the client will get the reply of another execution.
   void RecordUsage(const PipelineRequest& query, const PipelineOutcome& outcome,
                    const RequestAttempt* copy);
@@ -63,10 +62,10 @@ class QueryRunner {
 
   Engine& engine_;
   const QueryOptions options_;
-  MemoryBudget& budget_;
   Metrics& metrics_;
   RequestQuarantine& quarantine_;
   AdmissionController admission_;
+  ScopeContext scopes_;
   StreamManager stream_manager_;
   MovedStreamTracker moved_streams_{engine_, options_.transaction_idle_timeout};
   ReplyCache replies_{GetSystemRuntime()};
@@ -74,8 +73,6 @@ class QueryRunner {
   UsageMeter usage_meter_;
   LoadProfile load_profile_{GetSystemRuntime().GetTime()};
   RequestThrottle throttle_{engine_, load_profile_};
-  std::atomic<bool> has_memory_pressure_ = false;
-  std::atomic<TimePoint> min_start_time_ = TimePoint::min();
 };
 
 }  // namespace coldpage

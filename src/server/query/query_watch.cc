@@ -5,46 +5,29 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
 // An offloaded read waits for the store or a CPU for at most this long at a time.
 constexpr Duration kMaxOffloadedReadStall = std::chrono::seconds(1);
 
 }  // namespace
 
-Status MakeQueryTimeoutError(Duration timeout) {
-  return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
-                   ToMilliseconds(timeout));
-}
-
 QueryWatch::QueryWatch(const Dependencies& dependencies)
     : run_(dependencies),
       limit_start_cpu_time_(run_.query.start_cpu_time),
-      next_check_time_(run_.query.start_time + kYieldInterval),
       statement_watch_([this] {
-        return HasTimedOut() || run_.entry.IsCancelled() || IsCancelled() || IsPreempted() ||
-               HasOutlastedDrain() || IsStalled() || HasExceededCpuLimit();
+        return !run_.scope.FindStopReason().ok() || run_.entry.IsCancelled() || IsStalled() ||
+               HasExceededCpuLimit();
       }) {
   run_.query.context.SetProgressMonitor(this);
 }
 
 Status QueryWatch::CheckProgress(Phase phase) {
   is_checking_indexes_.store(phase == Phase::kCheckingIndexes, std::memory_order_relaxed);
+  // An index repair continues without its client, or else every retry would start it again.
+  run_.scope.SetServesClient(phase != Phase::kCheckingIndexes);
   if (run_.entry.IsCancelled()) return {StatusCode::kCancelled, "an operator cancelled the query"};
   if (IsStalled()) return {StatusCode::kUnavailable, "the offloaded read has stalled"};
-  if (runtime_.GetTime() < next_check_time_.load()) return {};
-  if (IsPreempted()) {
-    return {StatusCode::kCancelled,
-            "an operator's change of the database has ended this transaction"};
-  }
-  if (HasOutlastedDrain()) {
-    return {StatusCode::kUnavailable,
-            "the node is shutting down, and its --drain-timeout has ended"};
-  }
-  if (IsCancelled()) {
-    return run_.copy != nullptr ? run_.copy->MakeCancellationError()
-                                : Status(StatusCode::kCancelled, "the client disconnected");
-  }
-  if (HasTimedOut()) return MakeQueryTimeoutError(run_.timeout);
+  if (runtime_.GetTime() < run_.scope.GetNextCheckTime()) return {};
+  RETURN_IF_ERROR(run_.scope.FindStopReason());
   // An index check is the node's work, and a request that waits for its commit has done its own.
   if (phase == Phase::kCheckingIndexes) limit_start_cpu_time_ = GetThreadCpuTime();
   if (exceeded_limit_milliseconds_ != 0 || (phase == Phase::kStepping && HasExceededCpuLimit())) {
@@ -55,22 +38,7 @@ Status QueryWatch::CheckProgress(Phase phase) {
                      exceeded_limit_milliseconds_.load());
   }
   run_.meter.RecordProgress(runtime_.GetTime());
-  if (phase == Phase::kWaiting) return {};
-  run_.ticket.AcquireSlot();
-  next_check_time_ = runtime_.GetTime() + kYieldInterval;
-  return {};
-}
-
-bool QueryWatch::IsCancelled() const {
-  // An index repair continues without its client, or else every retry would start it again.
-  if (is_checking_indexes_) return false;
-  return run_.copy != nullptr ? run_.copy->IsCancelled()
-                              : run_.query.context.is_client_disconnected();
-}
-
-bool QueryWatch::IsPreempted() {
-  if (run_.ownership.IsPreempted() && run_.session.HoldsWriterLock()) was_preempted_ = true;
-  return was_preempted_;
+  return phase == Phase::kWaiting ? Status() : run_.scope.YieldSlot();
 }
 
 bool QueryWatch::HasExceededCpuLimit() {
@@ -89,7 +57,7 @@ bool QueryWatch::HasExceededCpuLimit() {
 
 bool QueryWatch::IsStalled() {
   if (run_.query.is_offloaded &&
-      runtime_.GetTime() > next_check_time_.load() + kMaxOffloadedReadStall) {
+      runtime_.GetTime() > run_.scope.GetNextCheckTime() + kMaxOffloadedReadStall) {
     was_stalled_ = true;
   }
   return was_stalled_;

@@ -1,7 +1,7 @@
 #include "server/query/request_attempt.h"
 
 #include "db/engine/request_tracking.h"
-#include "db/engine/settings.h"
+#include "server/auth/token_validity.h"
 #include "server/query/pipeline_request.h"
 #include "server/query/request_identity.h"
 #include "util/checksum.h"
@@ -120,9 +120,9 @@ Result<HttpResponse> RequestAttempt::WaitForCachedReply() {
 
 Status RequestAttempt::CheckToken() const {
   if (request_.identity.is_resent) return {};
-  return CheckTokenIsNotRevoked(engine_, query_.database_name,
-                                query_.context.permissions.token_issue_time,
-                                /*needs_current_manifest=*/true);
+  return CheckTokenValidity(
+      engine_,
+      {query_.database_name, query_.context.permissions.token_issue_time, ManifestAge::kCurrent});
 }
 
 std::optional<HttpResponse> RequestAttempt::FindCachedReply() const {

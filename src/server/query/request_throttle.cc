@@ -1,5 +1,6 @@
 #include "server/query/request_throttle.h"
 
+#include "server/auth/token_validity.h"
 #include "util/exceptions.h"
 #include "util/process_limits.h"
 
@@ -32,6 +33,12 @@ HttpResponse MakeRateLimitResponse(uint32_t max_rate) {
 std::optional<HttpResponse> RequestThrottle::CheckRequest(PipelineRequest& query) {
   if (!IsSubjectToRateLimit(query) || query.rate_decision.max_rate != 0) return std::nullopt;
   const std::string& name = query.database_name;
+  if (!limiter_.HasLimit(name)) return std::nullopt;
+  // The query's scope reports the error.
+  if (CheckTokenValidity(engine_, {name, query.context.permissions.token_issue_time}).code() ==
+      StatusCode::kTokenRevoked) {
+    return std::nullopt;
+  }
   const bool can_be_refused = !query.pipeline.baton && !query.is_detached_stream &&
                               !query.stream_state.has_empty_transaction &&
                               !(query.identity && query.identity->is_resent);

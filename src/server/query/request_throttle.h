@@ -7,6 +7,7 @@
 //     statements has run. Other requests are delayed.
 //  2. A resent request is not refused, since an earlier copy can have committed.
 //  3. A refusal follows the current manifest, so a raised limit applies at once.
+//  4. A token that the node knows as revoked uses none of the rate.
 
 #include "db/engine/engine.h"
 #include "server/admission/request_rate_limiter.h"

@@ -31,6 +31,8 @@ constexpr size_t kMaxErrorMessageBytes = 64 * kKiB;
 constexpr size_t kMaxCachedColumnBytes = 256;
 // Of a stream's memory. A statement can have several page caches and sorters of this size.
 constexpr int64_t kMaxCacheSizeDivisor = 16;
+// The log of a past version's snapshot, and its index.
+constexpr uint64_t kPastLogCopyCount = 2;
 // Of SqlSession::transaction_start_sql_, which no account covers.
 constexpr size_t kMaxTransactionStartBytes = 4 * kKiB;
 
@@ -128,6 +130,7 @@ Status SqlSession::BeginRequest(const RequestOptions& options, const RequestCont
     return status;
   };
   RETURN_IF_ERROR(begin_request());
+  RETURN_IF_ERROR(ChargePastVersion());
   DetectOutdatedStatistics();
   if ((connection_->IsDatabaseReplaced() || may_have_outdated_statistics_) && IsStreamPortable()) {
     const PortableStreamState state = GetPortableState();
@@ -153,6 +156,17 @@ Status SqlSession::BeginRequest(const RequestOptions& options, const RequestCont
   });
   was_last_statement_begin_ |= has_empty_transaction;
   return has_empty_transaction ? RunInternalSql("BEGIN") : Status();
+}
+
+Status SqlSession::ChargePastVersion() {
+  const auto& version = vfs_session_->GetRequestVersion();
+  if (GetVersionSelector().empty() || !version) return {};
+  const uint64_t byte_count =
+      kPastLogCopyCount * version->snapshot->GetView().GetLogSize().byte_count;
+  if (byte_count <= past_version_bytes_) return {};
+  RETURN_IF_ERROR(account_.Add(byte_count - past_version_bytes_));
+  past_version_bytes_ = byte_count;
+  return {};
 }
 
 void SqlSession::DetectOutdatedStatistics() {
@@ -705,6 +719,7 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
       [&](std::string message) {
         result.error = ApiError{"SQLITE_CONSTRAINT", std::move(message)};
       }};
+  foreign_keys_.SetRefusesNewOrphans(GetSqlLimits() != nullptr);
   foreign_keys_.RunStatement(prepared.handle.get(), prepared.actions, remaining_sql, callbacks);
   result.includes_next_statement = remaining_sql.size() != remaining_size;
   return result;

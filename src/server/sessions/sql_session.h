@@ -147,6 +147,8 @@ class SqlSession {
   ForeignKeySetting GetForeignKeySetting() const;
   // Replaces `connection_`, which stays as it is after an error.
   Status OpenConnection();
+  // The snapshot of a past version is not shared, and so counts against the stream.
+  Status ChargePastVersion();
   // Sets `may_have_outdated_statistics_` if another process may have run ANALYZE since the last
   // call. SQLite reads statistics only with the schema, which ANALYZE need not change.
   void DetectOutdatedStatistics();
@@ -201,6 +203,7 @@ class SqlSession {
   std::optional<ReaderSnapshots::Reader> reader_;
   std::atomic<bool> holds_writer_lock_ = false;
   MemoryAccount account_;
+  uint64_t past_version_bytes_ = 0;  // In `account_`.
   Sandbox sandbox_;
   ForeignKeyPolicy foreign_keys_;
   ForeignKeySetting last_foreign_keys_setting_ = ForeignKeySetting::kDefault;

@@ -49,7 +49,8 @@ class SchemaAccount {
   static constexpr int64_t kAllowanceBytes = kMiB;
 
   Status AcquirePermit() {
-    static auto* const semaphore = new FifoSemaphore(GetSystemRuntime(), 1);
+    // The holder can need a CPU slot of this request's tenant.
+    static auto* const semaphore = new FifoSemaphore(GetSlotReleasingRuntime(), 1);
     ASSIGN_OR_RETURN(permit_, semaphore->AcquireUnlessCancelled("memory to parse a large schema"));
     return {};
   }

@@ -113,6 +113,20 @@ def test_rollback_hides_no_lost_settings(node: Node, refusal: str, has_setting: 
     assert outcomes[3:] == [code, "ok", "STREAM_EXPIRED" if has_setting else [1], [1]]
 
 
+@needs_npm_packages
+def test_serverless_driver_keeps_state_without_reply(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("tenant")
+    output = deployment.run_javascript("""
+        import { connect } from "@tursodatabase/serverless";
+        const database = connect({ url: process.argv[2] });
+        await database.exec("PRAGMA foreign_keys = OFF");
+        await database.exec(process.argv[3], { queryTimeout: 200 }).catch(() => {});
+        const row = await database.get("PRAGMA foreign_keys").catch(() => ({ foreign_keys: 0 }));
+        console.log(row.foreign_keys);""", f"{node.url}/db/tenant/", ENDLESS_QUERY)
+    assert output == "0"
+
+
 @pytest.mark.parametrize("sql", [ENDLESS_QUERY, f"SELECT {SLOW_LIKE}"], ids=["loop", "function"])
 @pytest.mark.parametrize("foreign_keys", [0, 1])
 def test_stopped_statement_keeps_portable_state(node: Node, sql: str, foreign_keys: int) -> None:

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "db/commit/database_handle.h"
+#include "db/manifest/version_history.h"
+
+namespace coldpage {
+
+// Builds the snapshot of `found`. A replay of archived logs first waits for the engine's history
+// memory, so the caller must hold none. The caller accounts for the log of the result. Blocks.
+Result<std::shared_ptr<Snapshot>> LoadFoundVersion(DatabaseHandle& database, ArchiveReader& archive,
+                                                   const Manifest& manifest,
+                                                   const FoundVersion& found,
+                                                   const FetchContext& context);
+
+// The past version of one connection. Its selector is resolved once, so that a label cannot move.
+// Each transaction finds that version in a recent manifest again: the database can be deleted, and
+// cleanup keeps only the objects through which the manifest retains the version. Not thread-safe.
+class PastVersionReader {
+ public:
+  // For a child process, which cannot use the parent's snapshot.
+  void InheritVersion(const PastVersionReader& parent) { identity_ = parent.identity_; }
+  // Each call has the same `selector`. Blocks.
+  Result<DatabaseVersion> ReadVersion(DatabaseHandle& database, const std::string& selector,
+                                      const FetchContext& context);
+
+ private:
+  std::optional<std::pair<uint64_t, uint64_t>> identity_;  // The version's number and time.
+  std::optional<DatabaseVersion> version_;
+  uint64_t manifest_commit_id_ = 0;  // Of the last manifest that retained it.
+  std::string leaf_bytes_;           // The archive's entry from which it was built, if any.
+};
+
+}  // namespace coldpage

@@ -1,0 +1,125 @@
+"""Open transactions, cursors and past versions end with their token or their database."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.expensive_sql import COUNTER
+from support.hrana import Json
+from support.rig import BACKUP_URL
+from support.sockets import WebSocketStream
+from support.streams import Stream
+from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
+
+SCHEMA = "CREATE TABLE notes AS SELECT 'private' AS body"
+QUERY = "SELECT body FROM notes"
+
+
+@pytest.fixture
+def node(deployment: Deployment) -> Node:
+    deployment.environment |= TOKEN_ENVIRONMENT
+    deployment.import_database("acme", SCHEMA)
+    return deployment.start_node()
+
+
+def open_past_stream(node: Node) -> Stream:
+    version = node.send_request("GET", "/db/acme/changes?since=now").headers["Coldpage-Version"]
+    return Stream(node.url, "acme", node.token, query_string=f"?version={version}")
+
+
+@pytest.mark.slow
+def test_revocation_ends_read_transaction(deployment: Deployment, node: Node) -> None:
+    stream = node.open_stream("acme", sign_database_token("acme", "ro"))
+    stream.run_sql("BEGIN", QUERY)
+    with ThreadPoolExecutor(1) as executor:
+        revocation = executor.submit(deployment.run_command, "revoke", "acme")
+        while not revocation.done():
+            stream.send_sql(QUERY)
+            time.sleep(0.5)
+    assert stream.send_sql(QUERY).error_code == "UNAUTHORIZED"
+
+
+@pytest.mark.slow
+def test_revoked_token_uses_no_request_rate(node: Node) -> None:
+    old_token = sign_database_token("acme")
+    node.call_admin("POST", "acme/settings?max_request_rate=2")
+    node.call_admin("POST", "acme/revoke")
+    node.run_sql("acme", QUERY)
+    codes = {node.send_sql("acme", QUERY, token=old_token).error_code for _ in range(20)}
+    assert codes == {"UNAUTHORIZED"}
+    assert node.send_sql("acme", QUERY, token=sign_database_token("acme")).error_code is None
+
+
+@pytest.mark.parametrize("event", [pytest.param("revocation", marks=pytest.mark.slow), "expiry",
+                                   "deletion", pytest.param("reuse", marks=pytest.mark.slow)])
+def test_cursor_checks_each_fetch(node: Node, event: str) -> None:
+    expiry_time = int(time.time()) + (3 if event == "expiry" else 3600)
+    token = sign_database_token("acme", exp=expiry_time)
+    with closing(WebSocketStream(node, "acme", node.token if event in ("deletion", "reuse")
+                                 else token)) as stream:
+        def fetch_entries(count: int) -> Json:
+            return stream.run_request({"type": "fetch_cursor", "cursor_id": 1, "max_count": count})
+
+        stream.run_request({"type": "open_cursor", "cursor_id": 1,
+                            "batch": {"steps": [{"stmt": {"sql": QUERY}}]}})
+        assert fetch_entries(1)["type"] == "response_ok"
+        if event == "revocation":
+            node.call_admin("POST", "acme/revoke")
+        elif event == "expiry":
+            time.sleep(expiry_time - time.time() + 0.1)
+        else:
+            node.call_admin("DELETE", "acme?purge=true" if event == "reuse" else "acme")
+        if event == "reuse":
+            node.create_database("acme")
+        assert fetch_entries(100)["type"] == "response_error"
+
+
+def test_past_version_ends_with_its_database(node: Node) -> None:
+    stream = open_past_stream(node)
+    assert stream.run_sql(QUERY) == [("private",)]
+    node.call_admin("DELETE", "acme")
+    time.sleep(1.1)
+    assert stream.send_sql(QUERY).error_code == "NO_SUCH_DATABASE"
+
+
+@pytest.mark.slow
+def test_past_version_outlasts_cleanup(deployment: Deployment) -> None:
+    node = deployment.start_node("--reader-grace-period", "2s")
+    node.create_database("acme", f"CREATE TABLE notes AS {COUNTER} SELECT n AS id, "
+                                 "0 AS view_count, hex(randomblob(450)) FROM counter LIMIT 20000")
+    streams = []
+    for _ in range(4):  # Some versions are in a base of the archive, and keep their objects.
+        node.call_admin("POST", "acme/compact")
+        for remainder in range(5):
+            node.run_sql("acme", "UPDATE notes SET view_count = view_count + 1 "
+                                 f"WHERE id % 20 = {remainder}")
+        streams.append(open_past_stream(node))
+        streams[-1].run_sql("SELECT 1 FROM notes LIMIT 1")
+    time.sleep(5)
+    node.call_admin("POST", "acme/gc")
+    node.send_request("POST", "/admin/caches/drop")
+    for index, stream in enumerate(streams):
+        reply = stream.send_sql("SELECT sum(view_count) FROM notes")
+        assert reply.error is None and reply.get_rows() == [(5000 * (index + 1),)]
+
+
+@pytest.mark.slow
+def test_token_of_fast_clock_ends_with_revocation(node: Node) -> None:
+    token = sign_database_token("acme", iat=time.time() + 9)
+    node.call_admin("POST", "acme/revoke")
+    assert node.send_sql("acme", QUERY, token=token).error_code == "UNAUTHORIZED"
+
+
+@pytest.mark.slow
+def test_recovery_keeps_token_revoked(deployment: Deployment, node: Node) -> None:
+    token = sign_database_token("acme")
+    deployment.run_command("backup", BACKUP_URL)
+    node.call_admin("POST", "acme/revoke")
+    node.kill()
+    deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
+    reply = deployment.start_node().send_sql("acme", QUERY, token=token)
+    assert reply.error_code == "UNAUTHORIZED"
