@@ -13,7 +13,7 @@ at the commit, when the row has been returned and no error reaches the applicati
 
 | Case | How it is known | Safe programs that it refuses | Their way forward, which the error names |
 |---|---|---|---|
-| A writable blob | It always commits in its close | C, Go and Rust programs that check `sqlite3_blob_close`; a blob opened for writing and only read; one opened before `BEGIN` | Open it inside `BEGIN` |
+| A writable blob in Python | The file name of the caller of `sqlite3_blob_open` | A blob opened for writing and only read; one opened before `BEGIN` | Open it inside `BEGIN` |
 | `RETURNING` in better-sqlite3's `get()` | The exported symbol of the caller of `sqlite3_step` | A statement that changes no row; a program that verifies the write afterwards | `all()`, or `BEGIN` |
 | `RETURNING` after the connection has committed one in a reset or finalize | The call stack of that commit | Callers that check the reset, such as C programs and `QueryRow` of mattn/go-sqlite3; better-sqlite3's `run()` in a build that hides its symbols; that connection's statements that would read all rows | Read all rows, or `BEGIN` |
 
@@ -24,6 +24,7 @@ better-sqlite3 12.11.1 were run.
 | Other option | Verdict |
 |---|---|
 | Refuse every `RETURNING` outside `BEGIN`, unless a URI parameter allows it | Complete, and would delete reservations. It fails Django's `save()` and every driver that reads its rows, which gain nothing. Not built. |
+| Refuse a writable blob for every caller | Built, and undone. It refused C programs that check `sqlite3_blob_close`, such as `differential_test`. |
 | Fail each commit that runs in a reset | The driver ignores that error too, so the loss would become certain. Not built. |
 | Commit before the first row | SQLite makes no VFS call there, and has not written page 1. |
 
@@ -31,7 +32,7 @@ better-sqlite3 12.11.1 were run.
 
 **Not fixed.** A connection's first statement whose rows stay unread, in a driver other than better-sqlite3's `get()`: until its reset,
 its calls equal those of a program that reads all rows. [Reservations](../commit-reservation.md) stay, because they prevent a takeover in
-that statement. The shell's `.import` ignores the result of an ordinary `COMMIT`.
+that statement. Another driver that discards the result of `sqlite3_blob_close` looks like a C program that checks it. The shell's `.import` ignores the result of an ordinary `COMMIT`.
 
 **Tests.** `test_discarded_commit_results.py`, `test_returning_reports_tenant_limit`. `test_first_unread_returning_hides_failed_commit`
 and `test_shell_import_hides_takeover[autocommit]` are expected to fail.

@@ -42,11 +42,12 @@ bool IsCalledFromOtherObject(const void* function) {
          dladdr(function, &callee) != 0 && caller.dli_fbase != callee.dli_fbase;
 }
 
-std::string_view FindCallerSymbol(const void* function) {
+Caller FindCaller(const void* function) {
   Dl_info caller{};
   const void* const return_address = FindReturnAddress(function);
   if (return_address == nullptr || dladdr(return_address, &caller) == 0) return {};
-  return caller.dli_sname == nullptr ? "" : caller.dli_sname;
+  const std::string_view path = caller.dli_fname == nullptr ? "" : caller.dli_fname;
+  return {path.substr(path.rfind('/') + 1), caller.dli_sname == nullptr ? "" : caller.dli_sname};
 }
 
 }  // namespace coldpage

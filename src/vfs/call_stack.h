@@ -10,7 +10,14 @@ namespace coldpage {
 bool IsCalledFrom(const void* function);
 // Returns whether the innermost call of `function` comes from outside its shared object.
 bool IsCalledFromOtherObject(const void* function);
-// Returns the exported, mangled name of the innermost caller of `function`, or an empty string.
-std::string_view FindCallerSymbol(const void* function);
+
+// An unknown name is empty.
+struct Caller {
+  std::string_view file_name;  // Of its executable or shared object, without the directory.
+  std::string_view symbol;     // Mangled, and known only if it is exported.
+};
+
+// Returns the innermost caller of `function`.
+Caller FindCaller(const void* function);
 
 }  // namespace coldpage

@@ -28,6 +28,14 @@ bool IsWritableBlob(sqlite3_stmt* statement) {
   return sqlite3_stmt_readonly(statement) == 0 && sqlite3_sql(statement) == nullptr;
 }
 
+// The module sqlite3 is a shared object, or a part of the interpreter.
+bool IsPythonOpeningBlob() {
+  const std::string_view file_name =
+      FindCaller(reinterpret_cast<const void*>(sqlite3_blob_open)).file_name;
+  return file_name.starts_with("_sqlite3.") || file_name.starts_with("python") ||
+         file_name.starts_with("libpython");
+}
+
 bool IsWriteWithResult(sqlite3_stmt* statement) {
   const char* sql = sqlite3_sql(statement);
   return sqlite3_stmt_readonly(statement) == 0 && sqlite3_column_count(statement) > 0 &&
@@ -79,13 +87,13 @@ bool MayHaveLeaseHolder(Engine& engine) {
 }  // namespace
 
 Status CommitPrecheck::CheckWrite() const {
-  if (HasAutocommitStatement(host_, IsWritableBlob)) {
+  if (HasAutocommitStatement(host_, IsWritableBlob) && IsPythonOpeningBlob()) {
     return {StatusCode::kUnsupported,
-            "outside a transaction, a writable blob commits in sqlite3_blob_close, whose error "
-            "drivers can ignore; open and close the blob between BEGIN and COMMIT"};
+            "outside a transaction, a writable blob commits in its close(), whose error Python "
+            "ignores; open and close the blob between BEGIN and COMMIT"};
   }
   if (!HasAutocommitStatement(host_, IsWriteWithResult)) return {};
-  const std::string_view caller = FindCallerSymbol(reinterpret_cast<const void*>(sqlite3_step));
+  const std::string_view caller = FindCaller(reinterpret_cast<const void*>(sqlite3_step)).symbol;
   if (caller.starts_with(kBetterSqlite3GetSymbol)) {
     return {StatusCode::kUnsupported,
             "outside a transaction, get() of better-sqlite3 returns the row of RETURNING even if "
@@ -103,7 +111,7 @@ void CommitPrecheck::RecordCommit() {
   const auto* const reset = reinterpret_cast<const void*>(sqlite3_reset);
   has_committed_in_reset_ |=
       IsCalledFrom(reinterpret_cast<const void*>(sqlite3_finalize)) ||
-      (IsCalledFrom(reset) && !FindCallerSymbol(reset).starts_with(kBetterSqlite3RunSymbol));
+      (IsCalledFrom(reset) && !FindCaller(reset).symbol.starts_with(kBetterSqlite3RunSymbol));
 }
 
 void CommitPrecheck::BeginWrite() {
