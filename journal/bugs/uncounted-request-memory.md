@@ -20,7 +20,8 @@ its database exceeded its share is discarded, and the client gets `COMMIT_OUTCOM
 three times its size, so the 50 MB of the script get `LIMIT_EXCEEDED` at 256 MiB, as a client's query does.
 
 **Failed attempt.** At first every job item that was refused memory failed and was repeated. Eight large ones then refused
-each other for 94 s. Now one of them waits, while the others release their memory.
+each other for 94 s. Now one of them waits, while the others release their memory. A result above the share then waited in
+vain for over 160 s, because the budget refused it before its own limit did. So a result has a limit below the share.
 
 **Not counted.** The archive leaves that a feed reads ahead, a schema during its first read, and replies inside a
 multiplexed connection before their request accepts them. The number of running requests bounds each.

@@ -14,7 +14,6 @@ message of a trigger on that table. The other uses of `std::regex` take file nam
 
 **Rejected:** a limit on the count of all records. A script that runs each minute with a new id would reach it, and deleting ids is refused.
 
-**Cost:** two more scans of the table for each migration. `--status` fails for a database with more than about 50,000 records. A node does
-not charge the 8 MiB to its memory limit.
+**Cost:** two more scans of the table for each migration. `--status` fails for a database with more than about 50,000 records.
 
 **Tests:** `tests/regressions/migrations/test_untrusted_records.py`.

@@ -173,7 +173,14 @@ Result<ItemOutcome> JobWorker::RunItem(const Item& item, RowSink& rows) {
   FifoSemaphore::Permit wait_permit;
   const auto reserve_memory = [&](uint64_t byte_count) {
     const uint64_t total_bytes = body_bytes + kItemRowCopyCount * byte_count;
-    Status status = scope.ReserveMemory(total_bytes);
+    // The share also has SQLite's memory, so a result near it would wait and be repeated in vain.
+    const uint64_t max_bytes = node_.session.max_memory_bytes / kItemRowCopyCount;
+    Status status = byte_count <= max_bytes
+                        ? scope.ReserveMemory(total_bytes)
+                        : MakeError(StatusCode::kLimitExceeded,
+                                    "the result exceeds {} bytes; raise the node's --memory-limit, "
+                                    "or omit --on-nodes",
+                                    max_bytes);
     if (status.code() == StatusCode::kOverloaded) {
       if (!wait_permit) wait_permit = memory_waiter_.Acquire(Duration::zero());
       if (wait_permit) status = scope.ReserveMemory(total_bytes, kItemMemoryTimeout);

@@ -118,10 +118,10 @@ def test_fleet_query_rows_are_counted(deployment: Deployment, node: Node) -> Non
     path = deployment.work_directory / "rows.db"
     sql = "{} SELECT printf('%1000d', n) AS body FROM series"
     deployment.run_command("sql", "--all", "--on-nodes", "--into", path,
-                           sql.format(make_series(10_000)))
+                           sql.format(make_series(8000)))
     result = deployment.try_command("sql", "--all", "--match", "tenant[0-3]", "--on-nodes",
                                     sql.format(make_series(50_000)), "--into", f"{path}2")
-    assert "LIMIT_EXCEEDED" in result.stderr
+    assert result.stderr.count("LIMIT_EXCEEDED: the result exceeds") >= 4
     assert monitor.peak_mib <= MAX_PEAK_MIB
 
 
