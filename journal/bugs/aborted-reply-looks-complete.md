@@ -14,8 +14,15 @@ whatever the header says.
 never has that header, and its connection is then really kept, so that a pool does not reuse a closing socket. Until the
 last chunk the socket has `SO_LINGER` 0, so the kernel resets it even after a SIGKILL. HTTP/1.0 replies already did that.
 
-`Content-Length` would cover only exports. A proxy that adds the header itself brings the first defect back, which no
-server can see; the reference says so.
+`Content-Length` would cover only exports.
+
+A model that tested the fix found `aborted_reply_looks_complete_behind_proxy`. Python's `ssl` reports a reset as the end of
+the input, so each chunk's line end now goes out with the next chunk, and no abort falls between two. A follower's flush
+sends it at once, because `urllib3` returns no chunk before it. That is between two versions, where a reply may end.
+
+**Open.** HAProxy writes its own chunks and closes in order, and echoes a request's `Connection: close`. Both client
+defects then return, and a node has no influence on those bytes. `option nolinger` was not tried, because it resets
+complete replies too. `test_dump_with_query_timeout_is_aborted[haproxy-readline]` is an expected failure.
 
 **Cost.** A reset can discard bytes that the client has not read, which it would have to request again in any case. A
 streamed reply saves the next request a new connection.

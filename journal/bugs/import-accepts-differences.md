@@ -21,6 +21,14 @@ own SQLite gives the same answers.
 The first attempt refused two ordinary files: one with a 40 MB unindexed value on a node of 256 MiB, and a compressed FTS4
 table. The check for long real numbers now reads only the real values of the content table.
 
+A model that tested the fix found three gaps, all now closed:
+
+| Report | Cause |
+|---|---|
+| `import_accepts_replaced_primary_key_collation` | The key of a `WITHOUT ROWID` table has no index entry in the schema. |
+| `import_misjudges_json_subqueries` | `nullif`, `max`, `CAST` and compound queries also keep the subtype, and `->>` ends it. It also refuted the claim that `json_extract` has no remedy. |
+| `refused_recovery_hides_lost_database` | `import --force` wrote a lost name's tombstone before these checks, so `gc` erased the remaining objects after a refusal. 0.4.0 had that for its own refusals. A recovery now runs the checks twice. |
+
 **Cost.** Each update, and the C API, scan the tables whose indexes have an expression or a collation. This was not timed.
 
 **Open.** Each case has an expected failure in `test_index_differences_of_sqlite.py` or `test_refused_differences.py`.
@@ -31,8 +39,7 @@ They were passing tests that asserted the wrong result.
   send the same request. [export-for-older-sqlite.md](export-for-older-sqlite.md) has the failed attempt.
 - SQLite tells a VFS of no function's registration. Listing the functions at each commit was
   [tried and undone](application-index-check.md#indexes-that-depend-only-on-a-text-function-open).
-- `json_extract` returns JSON or a scalar, depending on the row, and for a scalar the remedy `json(...)` fails. A view's
-  column kept its subtype only under some plans. Neither can be recognized in the schema's text.
+- A node cannot tell for which version an application's own query with nested JSON was written.
 - A contentless full-text index has nothing to compare.
 
 **Tests.** `test_refused_differences.py`, `version_differences_test.cc`, `test_full_text_check_refuses_import`.

@@ -367,12 +367,18 @@ Status HttpConnection::WriteChunkedResponseHead(const HttpResponse& response) {
 
 Status HttpConnection::WriteChunk(std::string_view bytes) {
   if (!parser_->state.head.is_http_1_0) {
-    RETURN_IF_ERROR(socket_->Send(fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes)));
+    const bool follows_chunk = std::exchange(has_unfinished_chunk_, !bytes.empty());
+    RETURN_IF_ERROR(socket_->Send(fmt::format("{}{:x}\r\n{}", follows_chunk ? "\r\n" : "",
+                                              bytes.size(), bytes.empty() ? "\r\n" : bytes)));
   } else if (!bytes.empty()) {
     RETURN_IF_ERROR(socket_->Send(bytes));
   }
   if (bytes.empty()) SetResetsOnClose(*socket_, false);
   return {};
+}
+
+Status HttpConnection::FinishChunk() {
+  return std::exchange(has_unfinished_chunk_, false) ? socket_->Send("\r\n") : Status();
 }
 
 }  // namespace coldpage

@@ -103,12 +103,15 @@ class HttpConnection {
   // Writes the head of `response`. WriteChunk sends the body, and an empty chunk ends it.
   // For an HTTP/1.0 request, the close ends the body. No client must take an aborted body for a
   // whole one, which imposes two rules:
-  //  1. Until the empty chunk, a close is a reset, also if the process dies. Otherwise Python's
-  //     `readline` reports the end of the body.
+  //  1. Python's `readline` takes a close between two chunks for the end of the body. So until the
+  //     empty chunk, a close is a reset, also if the process dies. Under TLS it ignores that too,
+  //     so a chunk's line end is sent with the next chunk.
   //  2. An HTTP/1.1 reply never has "Connection: close", with which Node.js's `fetch` takes any
   //     disconnect for the end of the body. So the caller should keep the connection afterwards.
   Status WriteChunkedResponseHead(const HttpResponse& response);
   Status WriteChunk(std::string_view bytes);
+  // Sends that line end now. Some clients return no byte of a chunk before it.
+  Status FinishChunk();
 
  private:
   class Parser;
@@ -134,6 +137,7 @@ class HttpConnection {
   std::string_view unsent_body_;
   bool is_reading_head_ = false;
   bool has_input_ended_ = false;
+  bool has_unfinished_chunk_ = false;
   bool is_malformed_ = false;
 };
 

@@ -117,6 +117,28 @@ class IndexChecker {
     return mismatch;
   }
 
+  // The tree of a WITHOUT ROWID table is the index of its primary key. Any other table passes.
+  Result<IndexMismatch> CheckPrimaryKeyOrder(size_t entry_index) {
+    enum { kIsDescending = 3, kCollation = 4, kIsKey = 5 };
+    const SchemaEntry& table = schema_[entry_index];
+    IndexMismatch mismatch{{table.name, table.root_page, entry_index, entry_index}};
+    const StatementHandle columns =
+        Prepare(FormatSql("PRAGMA index_xinfo(%Q)", table.name.c_str()));
+    std::vector<KeyOrder> orders;
+    while (columns && sqlite3_step(columns.get()) == SQLITE_ROW &&
+           sqlite3_column_int(columns.get(), kIsKey) != 0) {
+      orders.push_back({ParseCollation(GetResultValue(columns.get(), kCollation).bytes),
+                        sqlite3_column_int(columns.get(), kIsDescending) != 0});
+    }
+    if (!columns || sqlite3_reset(columns.get()) != SQLITE_OK) {
+      const Status status = MakeCheckError(mismatch);
+      if (status.code() != StatusCode::kInvalidArgument) return status;
+    } else if (!orders.empty()) {
+      mismatch.has_other_keys = !SumStoredKeyHashes(table.root_page, {.orders = orders}).ok();
+    }
+    return mismatch;
+  }
+
   // See ListKeyDifferences. `source` is this checker's page source.
   Result<KeyDifference> ComputeKeyDifference(PartialTreeSource& source, const IndexPages& part) {
     source.SelectPages(schema_[part.index.table_entry_index].root_page, part.table_pages);
@@ -436,16 +458,20 @@ Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pag
   for (size_t entry_index = 0; entry_index < schema.size(); ++entry_index) {
     const SchemaEntry& entry = schema[entry_index];
     if (entry.type == "table") table_entries[ConvertToLowerCase(entry.name)] = entry_index;
-    if (entry.type != "index" || computed_entries.contains(entry_index)) continue;
+    if (entry.root_page == 0 || computed_entries.contains(entry_index)) continue;
+    const bool is_index = entry.type == "index";
     const auto table = table_entries.find(ConvertToLowerCase(entry.table_name));
     if (table == table_entries.end() ||
-        MayUseReplaceableFunction(schema[table->second].sql, entry.sql) !=
+        MayUseReplaceableFunction(schema[table->second].sql,
+                                  is_index ? entry.sql : std::string()) !=
             (kind == OrdinaryIndexKind::kReplaceable)) {
       continue;
     }
     Result<IndexMismatch> index =
-        checker.CheckOrdinaryIndex({entry.name, entry.root_page, entry_index, table->second,
-                                    !ParseIndexExpressions(entry.sql).condition.empty()});
+        is_index
+            ? checker.CheckOrdinaryIndex({entry.name, entry.root_page, entry_index, table->second,
+                                          !ParseIndexExpressions(entry.sql).condition.empty()})
+            : checker.CheckPrimaryKeyOrder(entry_index);
     RETURN_IF_ERROR(source.GetReadStatus());
     RETURN_IF_ERROR(index);
     if (index->has_other_keys) return std::optional(*std::move(index));

@@ -17,6 +17,12 @@ constexpr size_t kMaxDifferenceNameBytes = 256;
 // Where the value of an expression goes.
 enum class JsonTarget : uint8_t { kOther, kContainer, kContainerThroughSubquery };
 
+struct OpenParenthesis {
+  JsonTarget target = JsonTarget::kOther;  // Of the result columns, or of the only expression.
+  bool is_behind_results = false;          // In the FROM or WHERE clause of a subquery.
+  bool has_arrow = false;                  // The last JSON operator is ->, and not ->>.
+};
+
 // Returns whether the function `name` nests its JSON arguments.
 bool IsJsonContainer(const SqlToken& name) {
   return name.MatchesAny({"json_array", "json_object", "json_group_array", "json_group_object",
@@ -25,17 +31,21 @@ bool IsJsonContainer(const SqlToken& name) {
                           "jsonb_replace", "jsonb_set"});
 }
 
-// JSONB is a blob, which needs no subtype.
+// JSONB is a blob, which needs no subtype. The result of json_extract depends on the row.
 bool ReturnsJsonText(const SqlToken& name) {
   return name.MatchesAny({"json", "json_array", "json_object", "json_group_array",
                           "json_group_object", "json_insert", "json_replace", "json_set",
-                          "json_quote", "json_patch", "json_remove"});
+                          "json_quote", "json_patch", "json_remove", "json_extract"});
 }
 
 // Returns whether a parenthesis after `previous` passes a value on with its subtype.
 bool KeepsSubtype(const SqlToken& previous) {
   return previous.kind == SqlTokenKind::kOperator ||
-         previous.MatchesAny({"coalesce", "ifnull", "iif", "THEN", "ELSE", "SELECT", "VALUES"});
+         previous.MatchesAny({"coalesce",    "ifnull",     "nullif",    "if",       "iif",
+                              "min",         "max",        "likely",    "unlikely", "likelihood",
+                              "first_value", "last_value", "nth_value", "lag",      "lead",
+                              "CAST",        "THEN",       "ELSE",      "SELECT",   "DISTINCT",
+                              "ALL",         "VALUES"});
 }
 
 void AddVirtualChildKeys(const SchemaEntry& table, std::vector<std::string>& messages) {
@@ -70,9 +80,10 @@ Result<std::vector<std::string>> DescribeDifferingObjects(PageSource& pages) {
     if (messages.size() >= kMaxDifferenceCount) break;
     if (entry.type == "table" && !IsVirtualTable(entry)) AddVirtualChildKeys(entry, messages);
     if ((entry.type == "view" || entry.type == "trigger") && NestsJsonOfSubquery(entry.sql)) {
-      messages.push_back(fmt::format(
-          "on nodes, {} {:?} nests the JSON of a subquery as a string; write json((SELECT ...))",
-          entry.type, entry.name.substr(0, kMaxDifferenceNameBytes)));
+      messages.push_back(
+          fmt::format("on nodes, {} {:?} nests the JSON of a subquery as a string; write "
+                      "json((SELECT ...)), with json_quote(...) around a json_extract",
+                      entry.type, entry.name.substr(0, kMaxDifferenceNameBytes)));
     }
   }
   return messages;
@@ -81,23 +92,26 @@ Result<std::vector<std::string>> DescribeDifferingObjects(PageSource& pages) {
 }  // namespace
 
 bool NestsJsonOfSubquery(std::string_view sql) {
-  std::vector<JsonTarget> targets = {JsonTarget::kOther};  // One for each open parenthesis.
+  std::vector<OpenParenthesis> stack(1);
   SqlTokenizer tokenizer(sql);
   for (SqlToken previous, token = tokenizer.ReadToken(); token;
        previous = std::exchange(token, tokenizer.ReadToken())) {
-    const JsonTarget target = targets.back();
-    const bool starts_json =
-        token.Matches("->") || (token.Matches("(") && ReturnsJsonText(previous));
-    if (starts_json && target == JsonTarget::kContainerThroughSubquery) return true;
+    OpenParenthesis& top = stack.back();
+    const JsonTarget target = top.is_behind_results ? JsonTarget::kOther : top.target;
+    if (target == JsonTarget::kContainerThroughSubquery) {
+      if (token.Matches("(") && ReturnsJsonText(previous)) return true;
+      if (top.has_arrow && token.MatchesAny({")", ",", "FROM", "WHEN", "ELSE", "END"})) return true;
+      if (token.MatchesAny({"->", "->>"})) top.has_arrow = token.Matches("->");
+    }
     if (token.Matches("(")) {
       const JsonTarget outer_target = KeepsSubtype(previous) ? target : JsonTarget::kOther;
-      targets.push_back(IsJsonContainer(previous) ? JsonTarget::kContainer : outer_target);
-    } else if (token.Matches(")") && targets.size() > 1) {
-      targets.pop_back();
-    } else if (token.MatchesAny({"SELECT", "VALUES"}) && target != JsonTarget::kOther) {
-      targets.back() = JsonTarget::kContainerThroughSubquery;
+      stack.push_back({IsJsonContainer(previous) ? JsonTarget::kContainer : outer_target});
+    } else if (token.Matches(")") && stack.size() > 1) {
+      stack.pop_back();
+    } else if (token.MatchesAny({"SELECT", "VALUES"}) && top.target != JsonTarget::kOther) {
+      top = {JsonTarget::kContainerThroughSubquery};
     } else if (token.MatchesAny({"FROM", "WHERE"}) && !previous.Matches("DISTINCT")) {
-      targets.back() = JsonTarget::kOther;
+      top.is_behind_results = true;
     }
   }
   return false;

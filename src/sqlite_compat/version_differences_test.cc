@@ -14,6 +14,10 @@ TEST(VersionDifferencesTest, FindsJsonOfSubquery) {
            "json_group_array(CASE WHEN y THEN (SELECT body -> '$.a' FROM t) END)",
            "json_set(body, '$.a', (VALUES (json('[]'))))",
            "json_array((WITH c AS (SELECT 1 FROM t) SELECT json_array() FROM c))",
+           "json_array(nullif((SELECT json_group_array(x) FROM t), '[]'))",
+           "json_array(CAST((SELECT DISTINCT (max(json_array(x))) FROM t) AS TEXT))",
+           "json_array((SELECT x FROM t WHERE 0 UNION ALL SELECT json_array(1)))",
+           "json_array((SELECT json_extract(body, '$.a') FROM t))",
            "json((SELECT json_array((SELECT json_array()))))",
        }) {
     EXPECT_TRUE(NestsJsonOfSubquery(sql)) << sql;
@@ -28,6 +32,8 @@ TEST(VersionDifferencesTest, AcceptsExpressionsWithEqualResults) {
            "json_array((SELECT x FROM t WHERE x = json('1')))",
            "json_array((SELECT length(json_array())))",
            "json_array((SELECT body ->> '$.a' FROM t))",
+           "json_array((SELECT body -> 'a' ->> 'b' FROM t))",
+           "json_array(json((SELECT json_quote(json_extract(body, '$.a')) FROM t)))",
            "json_array((SELECT jsonb_array()))",
            "SELECT (SELECT json_group_array(x) FROM t), 'json_array((SELECT json(1)))'",
            ")) json_array(",

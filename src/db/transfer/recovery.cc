@@ -106,8 +106,10 @@ Status PrepareRecovery(Engine& engine, const std::string& file_path,
   ASSIGN_OR_RETURN(const ManifestPointer lost,
                    FindLostManifest(engine.GetScheduler(), database_name));
   if (!lost) return {};
-  RETURN_IF_ERROR(
-      ImportFile::Open(engine.GetContext(), file_path, options, /*can_block_writers=*/true));
+  // A file that the import will refuse must leave the name lost, with its remaining objects.
+  ASSIGN_OR_RETURN(ImportFile file, ImportFile::Open(engine.GetContext(), file_path, options,
+                                                     /*can_block_writers=*/true));
+  RETURN_IF_ERROR(file.PrepareIndexes(engine.GetContext()));
   RETURN_IF_ERROR(PublishRecoveryTombstone(engine, lost));
   if (options.report_warning) {
     options.report_warning(

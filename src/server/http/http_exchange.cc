@@ -207,7 +207,11 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
     return chunk.empty() ? Status() : send_chunk(std::exchange(chunk, {}));
   };
   Status status = produce([&](std::string_view bytes) -> Status {
-    if (bytes.empty()) return flush_chunk();
+    if (bytes.empty()) {
+      RETURN_IF_ERROR(flush_chunk());
+      const auto finish = [&] { return connection_->FinishChunk(); };
+      return run_send ? run_send(finish) : finish();
+    }
     // A slow client must not delay the checks for the whole of a large value.
     while (chunk.size() + bytes.size() >= kChunkBytes) {
       const size_t piece_bytes = kChunkBytes - chunk.size();

@@ -77,7 +77,7 @@ class JobRun {
     if (is_predecessor_lost) {
       unresolved_names_.insert(progress.pending_names.begin(), progress.pending_names.end());
     }
-    std::erase_if(progress.failures, [&](const JobFailure& failure) {
+    std::erase_if(progress.failures, [&](const JobFailure& failure) REQUIRES(mutex_) {
       if (!retries_failures && failure.error != kInterruptedItemError) return false;
       if (IsUnresolvedFailure(failure)) unresolved_names_.insert(failure.database_name);
       progress.pending_names.push_back(failure.database_name);
@@ -117,7 +117,7 @@ class JobRun {
   // write.
   void ReportUnresolvedItems(JobRecord& record) {
     const MutexLock lock(mutex_);
-    std::erase_if(record.progress.pending_names, [&](const std::string& name) {
+    std::erase_if(record.progress.pending_names, [&](const std::string& name) REQUIRES(mutex_) {
       if (!unresolved_names_.contains(name)) return false;
       record.progress.failures.push_back({name, std::string(kInterruptedItemError)});
       return true;

@@ -4,12 +4,13 @@ import http.client
 import json
 import signal
 import subprocess
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import pytest
 
-from support.cluster import Node
+from support.certificates import create_certificate
 from support.deployment import Deployment
+from support.haproxy import run_haproxy
 from support.sockets import open_socket
 
 LARGE_REPLY_PATHS = ["/db/acme/dump", "/db/acme/changes?since=0", "/db/acme/pull-updates",
@@ -48,10 +49,9 @@ def get_method(path: str) -> str:
     return "POST" if path.endswith("/pull-updates") else "GET"
 
 
-def start_client(deployment: Deployment, node: Node, client_name: str,
-                 path: str) -> subprocess.Popen[str]:
-    client = deployment.start_process([*CLIENT_COMMANDS[client_name], node.url + path,
-                                       get_method(path)], stderr=None)
+def start_client(deployment: Deployment, client_name: str, url: str) -> subprocess.Popen[str]:
+    client = deployment.start_process([*CLIENT_COMMANDS[client_name], url, get_method(url)],
+                                      stderr=None)
     assert client.stdout and client.stdout.readline() == "ready\n"
     return client
 
@@ -73,7 +73,7 @@ def large_database(deployment: Deployment) -> None:
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=["kill", "drain"])
 def test_reply_of_ended_node_is_aborted(deployment: Deployment, signal_number: int) -> None:
     node = deployment.start_node("--drain-timeout", "1s")
-    clients = {(name, path): start_client(deployment, node, name, path)
+    clients = {(name, path): start_client(deployment, name, node.url + path)
                for name in CLIENT_COMMANDS for path in LARGE_REPLY_PATHS}
     node.process.send_signal(signal_number)
     node.process.wait(60)
@@ -85,19 +85,29 @@ def test_reply_of_ended_node_is_aborted(deployment: Deployment, signal_number: i
 def test_kill_between_two_lines_aborts_follower(deployment: Deployment, client_name: str) -> None:
     node = deployment.start_node()
     node.create_items_database("acme")
-    client = start_client(deployment, node, client_name, "/db/acme/changes?since=0&follow=true")
+    client = start_client(deployment, client_name,
+                          node.url + "/db/acme/changes?since=0&follow=true")
     node.kill()
     assert read_outcome(client) == "aborted"
 
 
 @pytest.mark.usefixtures("large_database")
 @pytest.mark.parametrize("client_name", CLIENT_COMMANDS)
-def test_dump_with_query_timeout_is_aborted(deployment: Deployment, client_name: str) -> None:
-    node = deployment.start_node("--query-timeout", "2s")
-    client = start_client(deployment, node, client_name, "/db/acme/dump")
-    with pytest.raises(subprocess.TimeoutExpired):
-        client.wait(2.5)
-    assert read_outcome(client) == "aborted"
+@pytest.mark.parametrize("route", ["direct", "tls", "haproxy"])
+def test_dump_with_query_timeout_is_aborted(deployment: Deployment, client_name: str,
+                                            route: str) -> None:
+    options = create_certificate(deployment.work_directory, "127.0.0.1") if route == "tls" else []
+    node = deployment.start_node("--query-timeout", "2s", *options, waits_for_health=not options)
+    if options:
+        deployment.environment |= dict.fromkeys(["SSL_CERT_FILE", "NODE_EXTRA_CA_CERTS"],
+                                                str(options[-1]))
+    with ExitStack() as stack:
+        url = (stack.enter_context(run_haproxy([node], deployment.work_directory))
+               if route == "haproxy" else node.url)
+        client = start_client(deployment, client_name, url + "/db/acme/dump")
+        with pytest.raises(subprocess.TimeoutExpired):
+            client.wait(2.5)
+        assert read_outcome(client) == "aborted"
 
 
 @pytest.mark.usefixtures("large_database")
@@ -105,7 +115,7 @@ def test_dump_with_query_timeout_is_aborted(deployment: Deployment, client_name:
 def test_delayed_client_receives_whole_reply(deployment: Deployment, client_name: str) -> None:
     node = deployment.start_node()
     for path in LARGE_REPLY_PATHS:
-        assert read_outcome(start_client(deployment, node, client_name, path)) == "complete"
+        assert read_outcome(start_client(deployment, client_name, node.url + path)) == "complete"
 
 
 @pytest.mark.parametrize("request_fields", [{}, {"Connection": "close"}], ids=["reused", "closed"])

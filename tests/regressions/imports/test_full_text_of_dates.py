@@ -77,7 +77,7 @@ def test_import_checks_full_text_of_any_function(deployment: Deployment) -> None
 
 
 def test_import_detects_full_text_of_json(deployment: Deployment) -> None:
-    expression = "json_type(json_array((SELECT json_extract('[[]]', '$[0]') FROM t)), '$[0]')"
+    expression = "json_array(0.1 + 0.2, due)"
     import_dates(deployment, "v", expression, "2023-04-30", "rebuild")
 
 

@@ -17,6 +17,8 @@ SCRIPT_BY_OBJECT = {
     'index "names"': LOWER_SCHEMA + "INSERT INTO t VALUES ('É')",
     'index "sqlite_autoindex_t_1"': """CREATE TABLE t(name TEXT COLLATE NOCASE UNIQUE);
         INSERT INTO t VALUES ('É'), ('à')""",
+    'index "t"': """CREATE TABLE t(name TEXT COLLATE NOCASE PRIMARY KEY) WITHOUT ROWID;
+        INSERT INTO t VALUES ('É'), ('à')""",
     'index "keys"': """CREATE TABLE t(name TEXT, key AS (lower(name)));
         CREATE INDEX keys ON t(key); INSERT INTO t VALUES ('É')""",
     'view "lists"': f"CREATE TABLE t(name); CREATE VIEW lists AS {JSON_SQL.format('', '')}",
@@ -78,6 +80,14 @@ def test_upload_and_c_api_refuse_difference(deployment: Deployment, tmp_path: Pa
         """).stdout.strip() == "[False, True]"
 
 
+def test_refused_recovery_leaves_database_lost(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE notes(body)")
+    deployment.rig.delete_objects("-acme/manifest")
+    path = deployment.create_file("copy.db", SCRIPT_BY_OBJECT['view "lists"'])
+    deployment.run_command("import", path, "acme", "--force", exit_code=1)
+    assert deployment.rig.list_objects("-acme/manifest") == {}
+
+
 def test_corrected_view_has_result_of_application(deployment: Deployment) -> None:
     path = deployment.import_database("acme", f"""CREATE TABLE t AS SELECT 'urgent' AS name;
         CREATE VIEW lists AS {JSON_SQL.format('json(', ')')}""")
@@ -92,8 +102,8 @@ def test_file_of_nodes_has_no_version_difference(deployment: Deployment, tmp_pat
     assert deployment.run_command("import", tmp_path / "acme.db", "copy").returncode == 0
 
 
-def test_extracted_json_of_subquery_keeps_its_type(deployment: Deployment) -> None:
-    path = deployment.create_file("acme.db", """CREATE TABLE t AS SELECT '{"a": [1]}' AS body;
-        CREATE VIEW lists AS SELECT json_array((SELECT json_extract(body, '$.a') FROM t)) body""")
-    if deployment.try_command("import", path, "acme").returncode == 0:
-        assert deployment.run_sql("acme", "SELECT body FROM lists") == "[[1]]"
+def test_query_of_application_nests_json(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", "CREATE TABLE t AS SELECT 'urgent' AS name")
+    with closing(sqlite3.connect(path)) as connection:
+        expected_body, = connection.execute(JSON_SQL.format("", "")).fetchone()
+    assert deployment.run_sql("acme", JSON_SQL.format("", "")) == expected_body
