@@ -66,7 +66,9 @@ bool FuzzJobSpec(std::string_view input) {
 }
 
 Inputs CreateItemReplies() {
-  return {EncodeItemReply(ItemOutcome::kDone, {"row"}).body,
+  EncodedRows rows;
+  rows.AddRow("row");
+  return {std::move(rows).EncodeReply(ItemOutcome::kDone).body,
           EncodeItemReply(ItemOutcome::kSkipped).body};
 }
 
