@@ -198,7 +198,8 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
   };
   std::string chunk;
   const auto flush_chunk = [&]() -> Status {
-    RETURN_IF_ERROR(CheckTokenIfDue());
+    // A follower whose token has ended between two versions gets a complete response.
+    if (!chunk.empty()) RETURN_IF_ERROR(CheckTokenIfDue());
     if (!std::exchange(is_streamed_, true)) {
       HttpResponse response{.content_type = content_type, .fields = fields};
       AddCommonFields(response);
