@@ -93,6 +93,15 @@ def test_replay_with_history_and_baselines_over_tls(bench: Bench) -> None:
     assert report["figures"]["PUTs per wake"] >= 1
 
 
+def test_wake_limit_keeps_the_history_of_other_tenants(bench: Bench) -> None:
+    write_trace(bench.workload / "history.jsonl", [("read", [READ])])
+    result = bench.run_command("replay", "--nodes", "1", "--wakes", "2",
+                               *FAST_STORE, *SHORT_WARM_UP)
+    assert result.returncode == 0, result.stderr
+    assert f"history: {TENANT_COUNT} clients" in result.stderr
+    assert count_correct_samples(json.loads(bench.report_path.read_text()), "first requests") == 2
+
+
 def test_replay_of_aged_tenants_with_another_build(bench: Bench) -> None:
     report = bench.get_report("replay", "--nodes", "1", "--age-commits", "30", "--floats",
                               "--bin-dir", bench.executable.parent, *FAST_STORE, *SHORT_WARM_UP)

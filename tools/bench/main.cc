@@ -71,7 +71,7 @@ void AddBenchmarkOptions(CLI::App& command, BenchmarkOptions& options) {
 }
 
 void AddReplayOptions(CLI::App& command, ReplayOptions& options) {
-  command.add_option("--wakes", options.max_wake_count, "Only the first N tenants")
+  command.add_option("--wakes", options.max_wake_count, "Only the first N tenants of the trace")
       ->default_str("all");
   command.add_option("--speed", options.speed, "Divides the trace times")
       ->check(CLI::PositiveNumber);

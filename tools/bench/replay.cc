@@ -33,11 +33,8 @@ Replay::Replay(Benchmark& benchmark, ReplayOptions options)
     trace_.push_back(query);
     if (query->request->is_first) first_queries_.push_back(query);
   }
-  for (const Query* query : benchmark_.SelectQueries(benchmark_.GetWorkload().history)) {
-    if (options_.max_wake_count == SIZE_MAX || tenants.contains(query->request->tenant)) {
-      history_.push_back(query);
-    }
-  }
+  // Nodes learn statements from every tenant's history, so `max_wake_count` does not shorten it.
+  history_ = benchmark_.SelectQueries(benchmark_.GetWorkload().history);
 }
 
 Status Replay::CreateTenants() {
