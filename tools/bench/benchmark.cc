@@ -176,7 +176,11 @@ Sample& Benchmark::AddSample(const std::string& series, const Session& session,
              .round_count = GetServerTiming(outcome.server_timing, "rounds"),
              .store_request_count = GetServerTiming(outcome.server_timing, "requests"),
              .store_bytes = GetServerTiming(outcome.server_timing, "bytes"),
-             .database_name = session.database_name});
+             .database_name = session.database_name,
+             .entry_node = outcome.entry_node,
+             .send_lag_ms = outcome.send_lag_ms,
+             .server_total_ms = GetServerTiming(outcome.server_timing, "total"),
+             .problem = outcome.problem});
 }
 
 void Benchmark::AddUsageFigures(std::string_view unit, double unit_count, const Usage& usage) {

@@ -100,6 +100,7 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
     node_index_ = run_.health_checker ? run_.health_checker->SelectNode(random_number)
                                       : random_number % run_.nodes.size();
     node_index_ = call_->node_index.value_or(node_index_);
+    outcome_.entry_node = run_.nodes[node_index_].authority;
     timer_.expires_after(run_.options.timeout);
     timer_.async_wait(
         [self = shared_from_this(), call_index = session_.outcomes.size()](ErrorCode error) {

@@ -17,7 +17,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sample, series, template_name, t
                                                 query_class, label, verdict, start_ms, latency_ms,
                                                 server_cpu_ms, round_count, store_request_count,
                                                 store_bytes, database_name, placement_node_id,
-                                                reference_page_count, reference_warm_ms)
+                                                reference_page_count, reference_warm_ms, entry_node,
+                                                send_lag_ms, server_total_ms, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, series, grouping, group, request_count, p50_ms, p95_ms,
                                    p99_ms, max_ms, miss_percent, wrong_count, error_count,
                                    refusal_count, unchecked_count, mean_round_count,

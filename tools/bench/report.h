@@ -31,6 +31,10 @@ struct Sample {
   // The request's ReferenceCost. Both are zero if it was not measured.
   uint64_t reference_page_count = 0;
   double reference_warm_ms = 0;
+  std::string entry_node;  // HOST:PORT.
+  double send_lag_ms = 0;
+  double server_total_ms = 0;  // On the node that ran the request.
+  std::string problem;         // Of an error, a refusal or a wrong answer.
 };
 
 struct Report {

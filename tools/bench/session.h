@@ -36,6 +36,7 @@ struct Outcome {
   int http_status = 0;     // Zero without a reply.
   std::string body;        // Or the transport error.
   std::string server_timing;
+  std::string entry_node;  // The HOST:PORT to which the request was sent.
 
   // Set by CheckAnswers, which also releases `body`.
   Verdict verdict = Verdict::kUnchecked;

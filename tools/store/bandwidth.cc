@@ -50,9 +50,16 @@ double BandwidthAllocator::GetWeightedTransferCount(const Profile& profile) {
   return weighted_count;
 }
 
-void BandwidthAllocator::SetRemoteTransferCount(double transfer_count) {
+void BandwidthAllocator::SetRemoteTransferCount(double transfer_count,
+                                                std::optional<TimePoint> request_time) {
   const std::lock_guard lock(mutex_);
   remote_transfer_count_ = transfer_count;
+  remote_transfer_count_time_ = request_time;
+}
+
+Duration BandwidthAllocator::GetRemoteTransferCountAge(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return now - remote_transfer_count_time_.value_or(now);
 }
 
 double BandwidthAllocator::ComputeSharedRate(double node_limit, double shared_limit) const {

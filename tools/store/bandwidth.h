@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "tools/store/profile.h"
@@ -32,7 +33,10 @@ class BandwidthAllocator {
   // to their rate.
   double GetWeightedTransferCount(const Profile& profile);
   // Sets the weighted count of the other gateways' transfers, which use the same shared bandwidth.
-  void SetRemoteTransferCount(double transfer_count);
+  // `request_time` is when the coordinator was asked for it.
+  void SetRemoteTransferCount(double transfer_count, std::optional<TimePoint> request_time = {});
+  // Returns zero without a coordinator.
+  Duration GetRemoteTransferCountAge(TimePoint now);
 
  private:
   // Returns the rate of a transfer that only the shared limit restricts. Requires `mutex_`.
@@ -42,6 +46,7 @@ class BandwidthAllocator {
   std::map<std::string, size_t> transfer_counts_;  // By User-Agent.
   size_t total_transfer_count_ = 0;
   double remote_transfer_count_ = 0;
+  std::optional<TimePoint> remote_transfer_count_time_;
 };
 
 }  // namespace coldpage::rig

@@ -27,8 +27,9 @@ void ShareBandwidth(const std::stop_token& stop_token, const std::string& coordi
   const uint64_t gateway_id = GetSystemRuntime().GenerateRandom();
   HttpClient client;
   bool was_reachable = true;
+  allocator.SetRemoteTransferCount(0, std::chrono::steady_clock::now());
   while (!stop_token.stop_requested()) {
-    const auto next_report_time = std::chrono::steady_clock::now() + kTransferReportInterval;
+    const TimePoint request_time = std::chrono::steady_clock::now();
     const Result<ClientResponse> reply = client.SendRequest(
         {.method = "POST",
          .url = fmt::format("{}/_rig/transfers?gateway={}&count={:.2f}", coordinator_url,
@@ -38,13 +39,13 @@ void ShareBandwidth(const std::stop_token& stop_token, const std::string& coordi
         reply.ok() ? ParseNumber<double>(reply->body.substr(0, reply->body.find('\n')))
                    : std::nullopt;
     if (remote_count) {
-      allocator.SetRemoteTransferCount(*remote_count);
+      allocator.SetRemoteTransferCount(*remote_count, request_time);
     } else if (was_reachable) {
       fmt::print(stderr, "coldpage-store: no transfer count from the bandwidth coordinator {}\n",
                  coordinator_url);
     }
     was_reachable = remote_count.has_value();
-    std::this_thread::sleep_until(next_report_time);
+    std::this_thread::sleep_until(request_time + kTransferReportInterval);
   }
 }
 

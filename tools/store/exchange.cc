@@ -35,6 +35,12 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
         connection_(std::move(connection)),
         received_(std::move(received)) {}
 
+  ~Exchange() {
+    if (!state_.request_log || IsControlRequest(request_)) return;
+    state_.request_log->AddRequest(request_, timing_.first_byte_time ? response_.status : 0,
+                                   sent_bytes_, timing_);
+  }
+
   void Start() {
     if (IsControlRequest(request_)) {
       return RunOnWorker(&Exchange::ExecuteControl, &Exchange::SendReply);
@@ -55,17 +61,27 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void RunAt(TimePoint time, Step step) {
     if (time <= GetSteadyTime()) return (this->*step)();
     timer_.expires_at(time);
-    timer_.async_wait([self = shared_from_this(), step](const auto&) { (*self.*step)(); });
+    timer_.async_wait([self = shared_from_this(), step, time](const auto&) {
+      self->timing_.event_loop_wait += GetSteadyTime() - time;
+      (*self.*step)();
+    });
   }
 
   static void PostStep(std::shared_ptr<Exchange> self, Step step) {
     const auto executor = self->timer_.get_executor();
-    asio::post(executor, [self = std::move(self), step] { (*self.*step)(); });
+    asio::post(executor, [self = std::move(self), step, post_time = GetSteadyTime()] {
+      self->timing_.event_loop_wait += GetSteadyTime() - post_time;
+      (*self.*step)();
+    });
   }
 
   void RunOnWorker(Step blocking_step, Step next_step) {
-    asio::post(workers_, [self = shared_from_this(), blocking_step, next_step]() mutable {
+    asio::post(workers_, [self = shared_from_this(), blocking_step, next_step,
+                          post_time = GetSteadyTime()]() mutable {
+      const TimePoint start_time = GetSteadyTime();
+      self->timing_.worker_wait += start_time - post_time;
       (*self.*blocking_step)();
+      self->timing_.storage_wait += GetSteadyTime() - start_time;
       PostStep(std::move(self), next_step);
     });
   }
@@ -85,6 +101,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (!transfer_) transfer_.emplace(state_.bandwidth, request_.GetHeader("user-agent"));
     const TimePoint start_time = std::max(schedule_time_, GetSteadyTime() - kMaxPacingLag);
     skipped_time_ += start_time - schedule_time_;
+    if (state_.request_log) {
+      timing_.max_transfer_count_age =
+          std::max(timing_.max_transfer_count_age,
+                   state_.bandwidth.GetRemoteTransferCountAge(GetSteadyTime()));
+    }
     schedule_time_ =
         start_time +
         std::max(FromMilliseconds(byte_count / transfer_->GetRate(profile_) / 1000), min_time);
@@ -111,6 +132,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const double effect_window_ms = ToMilliseconds(delay) / (state_.shards ? 2 : 1);
     effect_time_ = schedule_time_ + FromMilliseconds(effect_window_ms * SampleUniform());
     schedule_time_ += delay;
+    timing_.delay_end_time = schedule_time_;
     if (!request_.body.empty() || IsObjectUpload(request_)) {
       return RunOnWorker(&Exchange::PrepareRequest, &Exchange::ScheduleEffect);
     }
@@ -159,8 +181,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void StreamObject() {
-    asio::post(workers_, [self = shared_from_this()]() mutable {
+    asio::post(workers_, [self = shared_from_this(), post_time = GetSteadyTime()]() mutable {
+      const TimePoint start_time = GetSteadyTime();
+      self->timing_.worker_wait += start_time - post_time;
       self->state_.shards->StreamObject(self->request_, [&](Response response) {
+        self->timing_.storage_wait += GetSteadyTime() - start_time;
         self->response_ = std::move(response);
         PostStep(self, &Exchange::ScheduleReply);
       });
@@ -212,9 +237,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (!connection_->IsOpen()) return;
     const uint64_t offset = response_.blob_offset + sent_bytes_;
     if (response_.stream &&
-        response_.stream->WaitForBytes(offset + slice_bytes_, [self = shared_from_this()] {
-          PostStep(self, &Exchange::WriteSlice);
-        })) {
+        response_.stream->WaitForBytes(
+            offset + slice_bytes_, [self = shared_from_this(), wait_start_time = GetSteadyTime()] {
+              self->timing_.storage_wait += GetSteadyTime() - wait_start_time;
+              PostStep(self, &Exchange::WriteSlice);
+            })) {
       return;
     }
     buffer_.resize(buffer_.size() + slice_bytes_);
@@ -231,14 +258,21 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     remaining_bytes_ -= slice_bytes_;
     // Counted first, so that a client that has its reply sees it in the counters.
     received_.account.AddSentBytes(slice_bytes_);
-    if (remaining_bytes_ == 0) FinishTransfer();
-    connection_->WriteBytes(buffer_, [self = shared_from_this()] { self->FinishSlice(); });
+    const TimePoint write_time = GetSteadyTime();
+    if (!timing_.first_byte_time) timing_.first_byte_time = write_time;
+    if (remaining_bytes_ == 0) FinishTransfer(write_time);
+    connection_->WriteBytes(buffer_, [self = shared_from_this(), write_time] {
+      self->timing_.write_wait += GetSteadyTime() - write_time;
+      self->FinishSlice();
+    });
   }
 
-  void FinishTransfer() {
+  void FinishTransfer(TimePoint end_time) {
     transfer_.reset();
+    timing_.end_time = end_time;
     if (!profile_.IsRateLimited()) return;
-    state_.counters.CountReplyLag(GetSteadyTime() - schedule_time_ + skipped_time_);
+    timing_.lag = end_time - schedule_time_ + skipped_time_;
+    state_.counters.CountReplyLag(timing_.lag);
   }
 
   void FinishSlice() {
@@ -259,6 +293,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   TimePoint schedule_time_;  // When the current step ends if no timer is late.
   Duration skipped_time_{};  // The lag that the transfer could not catch up.
   TimePoint effect_time_;
+  RequestTiming timing_{.is_first_on_connection = connection_->GetWrittenBytes() == 0,
+                        .accept_time = received_.accept_time,
+                        .arrival_time = received_.arrival_time};
   std::optional<BandwidthAllocator::Transfer> transfer_;
 
   std::shared_ptr<Blob> uploaded_blob_;

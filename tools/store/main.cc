@@ -38,6 +38,8 @@ void AddOptions(CLI::App& app, RigOptions& options, nlohmann::json& profile) {
         profile.update({{"min_delay_ms", range.first}, {"max_delay_ms", range.second}});
       },
       "MIN MAX: replaces the delay range of the profile");
+  app.add_option("--request-log", options.request_log_path,
+                 "Append the times of each S3 request to this file");
   app.add_option("--threads", options.thread_count, "Network threads")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();

@@ -18,10 +18,12 @@ constexpr size_t kGatewayWorkerCount = 96;
 
 class AsioRigServer final : public RigServer {
  public:
-  AsioRigServer(const RigOptions& options, std::unique_ptr<ObjectStorage> storage)
+  AsioRigServer(const RigOptions& options, std::unique_ptr<ObjectStorage> storage,
+                std::unique_ptr<RequestLog> request_log)
       : workers_(storage ? options.thread_count : kGatewayWorkerCount) {
     if (!storage) state_.shards = std::make_unique<ShardRouter>(options.shard_urls);
     state_.storage = std::move(storage);
+    state_.request_log = std::move(request_log);
     state_.credentials = options.credentials;
     state_.SetProfile(options.profile);
     for (size_t index = 0; index < options.thread_count; ++index) loops_.emplace_back(1);
@@ -109,8 +111,13 @@ Result<std::unique_ptr<RigServer>> RigServer::Start(const RigOptions& options) {
   if (options.shard_urls.empty()) {
     ASSIGN_OR_RETURN(storage, ObjectStorage::Open(options.data_directory));
   }
+  std::unique_ptr<RequestLog> request_log;
+  if (!options.request_log_path.empty()) {
+    ASSIGN_OR_RETURN(request_log, RequestLog::Open(options.request_log_path));
+  }
   try {
-    auto server = std::make_unique<AsioRigServer>(options, std::move(storage));
+    auto server =
+        std::make_unique<AsioRigServer>(options, std::move(storage), std::move(request_log));
     server->Listen(options, address.substr(0, colon_index), port);
     return server;
   } catch (const std::exception& error) {

@@ -12,6 +12,7 @@ struct RigOptions {
   std::string listen_address = "127.0.0.1:0";  // Port 0 selects a free port.
   std::string data_directory;
   std::vector<std::string> shard_urls;    // In place of `data_directory`, for a gateway.
+  std::string request_log_path;           // Empty for no log.
   std::string bandwidth_coordinator_url;  // Optional; see bandwidth_sharing.h.
   Profile profile;
   Credentials credentials;

@@ -3,6 +3,7 @@
 #include "tools/store/bandwidth_sharing.h"
 #include "tools/store/counters.h"
 #include "tools/store/faults.h"
+#include "tools/store/request_log.h"
 #include "tools/store/shard_router.h"
 #include "tools/store/signature.h"
 
@@ -29,6 +30,7 @@ class RigState {
   GatewayTransferTable gateway_transfers;
   Counters counters;
   FaultInjector faults;
+  std::unique_ptr<RequestLog> request_log;  // Optional.
 
  private:
   mutable std::mutex mutex_;

@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kMaxLoggedStatementCount = 8;
 constexpr size_t kMaxLoggedSqlBytes = 1024;
 constexpr size_t kMaxLoggedRoundCount = 16;
+constexpr size_t kMaxLoggedFetchCount = 256;
 // A record from this function name holds a JSON object in place of a text.
 constexpr std::string_view kObjectRecordMarker = "LogObject";
 
@@ -61,6 +62,23 @@ nlohmann::ordered_json DescribeRounds(const QueryTrace& trace, TimePoint end_tim
                          {"requests", round.request_count},
                          {"bytes", round.byte_count},
                          {"first_reason", round.reason}});
+  }
+  return described;
+}
+
+// A fetch that is in flight at `end_time` ends then, and has no copies or bytes yet.
+nlohmann::ordered_json DescribeFetches(const QueryTrace& trace, TimePoint end_time) {
+  auto described = nlohmann::ordered_json::array();
+  for (const FetchEvent& event : trace.GetEvents()) {
+    if (described.size() == kMaxLoggedFetchCount) break;
+    described.push_back(
+        {{"round", event.round},
+         {"key", event.key},
+         {"offset", event.range ? event.range->offset : 0},
+         {"start_ms", ToMilliseconds(event.start_time - trace.GetStartTime())},
+         {"end_ms", ToMilliseconds(std::min(event.end_time, end_time) - trace.GetStartTime())},
+         {"copies", event.request_count},
+         {"bytes", event.byte_count}});
   }
   return described;
 }
@@ -115,7 +133,7 @@ void LogSlowQuery(const std::string& database_name, const Pipeline& pipeline,
     if (statements.size() == kMaxLoggedStatementCount) break;
     statements.push_back(RedactLiterals(statement.sql, kMaxLoggedSqlBytes));
   }
-  const nlohmann::ordered_json record = {
+  nlohmann::ordered_json record = {
       {"message", "slow query"},
       {"database", database_name},
       {"duration_ms", ToMilliseconds(duration)},
@@ -124,6 +142,9 @@ void LogSlowQuery(const std::string& database_name, const Pipeline& pipeline,
       {"statements", statements},
       {"round_count", trace.GetTotals().round_count},
       {"rounds", DescribeRounds(trace, trace.GetStartTime() + duration)}};
+  if (GetLogger().should_log(spdlog::level::debug)) {
+    record["fetches"] = DescribeFetches(trace, trace.GetStartTime() + duration);
+  }
   LogObject(GetLogger(), spdlog::level::warn, record);
 }
 
