@@ -3,17 +3,18 @@
 
 import argparse
 import json
+import math
 import os
 import signal
-import subprocess
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from itertools import repeat
 from pathlib import Path
 
+from background_process import BackgroundProcess, wait_until
+
 METRICS_TIMEOUT_S = 2
-POLL_INTERVAL_S = 0.05
 START_TIMEOUT_S = 60
 
 
@@ -22,32 +23,12 @@ def read_steal_seconds() -> float:
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
-class NodeProcess:
-    """One node, whose process id, arguments, log and cache are in `directory`."""
+class NodeProcess(BackgroundProcess):
+    """One node, whose directory is named after its port and also holds its cache."""
 
     def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self.arguments: list[str] = json.loads((directory / "arguments.json").read_text())
+        super().__init__(directory)
         self.url = f"http://127.0.0.1:{directory.name}"
-
-    def get_pid(self) -> int | None:
-        """Returns None unless the recorded process still runs this node's arguments."""
-        try:
-            pid = int((self.directory / "pid").read_text())
-            command_line = Path(f"/proc/{pid}/cmdline").read_text()
-        except OSError:
-            return None
-        return pid if command_line.split("\0")[:-1] == self.arguments else None
-
-    def start_process(self) -> None:
-        with open(self.directory / "log", "ab") as log:
-            process = subprocess.Popen(self.arguments, stdin=subprocess.DEVNULL, stdout=log,
-                                       stderr=log, start_new_session=True)
-        (self.directory / "pid").write_text(str(process.pid))
-
-    def send_signal(self, signal_number: int) -> None:
-        if pid := self.get_pid():
-            os.kill(pid, signal_number)
 
     def fetch_path(self, path: str) -> str | None:
         request = urllib.request.Request(
@@ -60,14 +41,9 @@ class NodeProcess:
 
     def restart_process(self) -> None:
         self.send_signal(signal.SIGINT)  # Keeps the disk cache.
-        while self.get_pid():
-            time.sleep(POLL_INTERVAL_S)
-        self.start_process()
-        deadline = time.monotonic() + START_TIMEOUT_S
-        while self.fetch_path("/health") is None:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"{self.url} is not ready after {START_TIMEOUT_S} s")
-            time.sleep(POLL_INTERVAL_S)
+        self.wait_for_exit(math.inf)
+        self.start_process(self.read_arguments())
+        wait_until(lambda: self.fetch_path("/health") is not None, START_TIMEOUT_S, self.url)
 
     def read_sample(self, metric_names: list[str]) -> dict[str, float] | None:
         pid = self.get_pid()
@@ -89,14 +65,12 @@ class NodeProcess:
         return sample | {"time": round(time.time(), 2)}
 
 
-def create_node(args: argparse.Namespace, port: int) -> NodeProcess:
+def start_node(args: argparse.Namespace, port: int) -> None:
     directory = args.directory / str(port)
-    directory.mkdir(parents=True, exist_ok=True)
-    (directory / "arguments.json").write_text(json.dumps(
+    NodeProcess(directory).start_process(
         [args.coldpage, "serve", f"--listen=0.0.0.0:{port}", f"--node-id={args.host}-{port}",
          f"--advertise=http://{args.host}:{port}", f"--cache-dir={directory / 'cache'}",
-         *args.node_arg]))
-    return NodeProcess(directory)
+         *args.node_arg])
 
 
 def sample_nodes(nodes: list[NodeProcess], args: argparse.Namespace) -> None:
@@ -135,9 +109,8 @@ def main() -> None:
     args = parse_arguments()
     ports = range(args.first_port, args.first_port + args.count)
     if args.command == "start":
-        for node in [create_node(args, port) for port in ports]:
-            if not node.get_pid():
-                node.start_process()
+        for port in ports:
+            start_node(args, port)
         return
     nodes = [NodeProcess(args.directory / str(port)) for port in ports]
     if args.command == "sample":
