@@ -12,7 +12,7 @@ That no longer depends on `foreign_keys`. A write between the drop and the renam
 | Safe program that is now refused | Way forward, which the error names |
 |---|---|
 | A rebuild in separate requests, through `__new_NAME`, that changes or filters rows, or renames every column | Send it in one transaction. |
-| A `push` whose new column type changes a value, such as an integer above 2^53 in a `REAL` column | The same, which `drizzle-kit migrate` does |
+| A `push` whose new column type changes a value, such as an integer above 2^53 in a `REAL` column | `drizzle-kit generate` and `migrate`. A model that tested the fix found that its first message named only a repetition and a transaction, neither of which helps `push`. |
 | An ordinary drop beside an outdated `__new_NAME` | Drop that table first. |
 
 **Cost.** Such a drop reads both tables. A `push` beside a busy writer fails, and leaves `__new_NAME`.

@@ -55,7 +55,21 @@ another column or a foreign key, refuses the commit while it remains. History ta
 | A rebuild after `OFF` beside a current backup of a child, which nothing restores | Drop the backup, or add a column to it. |
 
 **Cost.** Each such `DROP TABLE` after `OFF` lists the columns of every table, and reads the tables that have all columns of a child. The session test's reference has the new rules.
-Its seed 1040691 no longer reaches its known difference, and was removed from the expected failures; seed 1401 still shows that cause.
+Its seed 1040691 no longer reaches its known difference, and is listed among the passing seeds; seed 1401 still shows that cause.
+
+A model that tested the fix also reviewed that reference (72ace492). It is as strict as before, and fails 0.4.0 at seeds 7010 and 7031. But it copies the
+implementation, and the generator never uses `__new_`, so it cannot find these refusals wrong.
+
+## Third fix
+
+That model found two rebuilds that 0.4.0 refuses, and whose rows the second fix had let be duplicated.
+
+| Rebuild | Cause | Fix |
+|---|---|---|
+| In separate requests through `__new_NAME`, without `OFF`, beside a copy with a further column | The lone drop counted as following an `OFF`, after which only a backup refuses the commit. | Any copy refuses that drop, as in 0.4.0. |
+| After `OFF`, with a restoration from a table that was derived from the backup after the drop | Copies were searched only at the drop. | The first insert into a kept table searches again, also in the session test's reference. |
+
+**Cost.** That insert repeats the search. `push` fails beside a history table with one version of each child row, and the error names `migrate`.
 
 **Open.** After `OFF`, SQL can restore the rows from the application's memory, a partial copy, or in a later request from a copy with further columns. An ordinary insert after a valid
 rebuild sends the same statements (`test_off_pragma_hides_restoration_without_copy`).

@@ -73,8 +73,9 @@ Result<bool> CheckDrizzleCopy(sqlite3* connection, const QualifiedTableName& tab
   if (is_current) return true;
   return MakeError(StatusCode::kAlreadyExists,
                    "table {0} has other rows than table {1}, so DROP TABLE {1} could discard "
-                   "writes that followed the copy; drop table {0} and repeat the rebuild, or send "
-                   "the rebuild in one transaction if it changes rows on purpose",
+                   "writes that followed the copy; drop table {0} and repeat the rebuild; if it "
+                   "changes values, as a new column type can, send it in one transaction (with "
+                   "drizzle-kit, use generate and migrate instead of push)",
                    copy.table_name, table.table_name);
 }
 
@@ -376,7 +377,8 @@ void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const Qualif
   // drizzle-kit has turned foreign keys off on another stream.
   bool has_succeeded =
       RecordCheckResult(has_copy.status(), callbacks) &&
-      RunDropInTransaction(statement, table, was_turned_off_ || *has_copy, callbacks);
+      RunDropInTransaction(statement, table, was_turned_off_ || *has_copy, callbacks) &&
+      (was_turned_off_ || RecordCheckResult(kept_rows_.CheckHasNoCopy(), callbacks));
   if (has_succeeded && may_have_new_orphans_) {
     const auto rename = ParseTableRename(TokenizeFirstStatement(remaining_sql));
     if (rename && rename->new_name == table.table_name) {

@@ -72,7 +72,7 @@ Status KeptRows::AddTables(sqlite3* connection, const QualifiedTableName& parent
     Table& table = tables_[name];
     table.parent = parent;
     table.was_turned_off = was_turned_off;
-    table.was_emptied = false;
+    table.was_emptied = table.was_searched_at_insert = false;
   }
   return was_turned_off && !names.empty() ? RecordCopies(connection, parent, names) : Status();
 }
@@ -137,7 +137,7 @@ void KeptRows::RecordRename(const std::string& old_name, const std::string& new_
 }
 
 void KeptRows::RecordRollback() {
-  for (auto& [name, table] : tables_) table.was_emptied = false;
+  for (auto& [name, table] : tables_) table.was_emptied = table.was_searched_at_insert = false;
 }
 
 Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& target_names,
@@ -149,6 +149,10 @@ Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& t
     table.was_emptied = !has_rows;
     if (!has_rows) continue;
     if (!table.was_turned_off) return MakeMissingPragmaError(table.parent, name);
+    if (!table.was_searched_at_insert) {
+      RETURN_IF_ERROR(RecordCopies(connection, table.parent, {name}));
+      table.was_searched_at_insert = true;
+    }
     const auto copy_names = SelectExistingCopies(connection, table.parent, table.copy_names);
     if (copy_names.empty()) continue;
     if (trigger_target_names.contains(name)) {
@@ -164,6 +168,20 @@ Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& t
         return MakeCopyError(table.parent, name, source_name);
       }
     }
+  }
+  return {};
+}
+
+Status KeptRows::CheckHasNoCopy() const {
+  for (const auto& [name, table] : tables_) {
+    if (table.copy_names.empty()) continue;
+    return MakeKeptRowsError(
+        table.parent, name,
+        fmt::format("so restoring its copy {} would duplicate them", *table.copy_names.begin()),
+        fmt::format("remove that restoration, drop table {}, and send the rebuild in one "
+                    "transaction with PRAGMA foreign_keys=OFF (with drizzle-kit, use generate and "
+                    "migrate instead of push)",
+                    GetDrizzleCopyName(table.parent).table_name));
   }
   return {};
 }

@@ -33,6 +33,9 @@ class KeptRows {
   // No state outlasts the commit. So no statement of `remaining_sql` may restore a copy, and no
   // backup may remain, from which a later request could restore the rows.
   Status CheckCommit(sqlite3* connection, std::string_view remaining_sql);
+  // For a `was_turned_off` that the caller has only assumed. Refuses every copy, also one with
+  // further columns.
+  Status CheckHasNoCopy() const;
 
  private:
   // The names are in lower case.
@@ -40,7 +43,8 @@ class KeptRows {
     QualifiedTableName parent;  // The table is in the same schema.
     bool was_turned_off = false;
     bool was_emptied = false;  // An insert has found no row.
-    // The tables that had its rows at DROP TABLE.
+    bool was_searched_at_insert = false;
+    // The tables that had its rows at DROP TABLE, or at the first insert after it.
     std::set<std::string> copy_names;
     // Those of them without another column or a foreign key, as from CREATE TABLE AS SELECT *.
     std::set<std::string> backup_names;

@@ -30,7 +30,7 @@ def test_nodes_match_sqlite(build_directory: Path, first_seed: int) -> None:
     assert {"contended_writes", "refused_commits", "replaced_nodes"} <= counts.keys()
 
 
-@pytest.mark.parametrize("seed", [710111, 932050, 1041942, 1150306, *(
+@pytest.mark.parametrize("seed", [710111, 932050, 1040691, 1041942, 1150306, *(
     pytest.param(seed, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
                                                reason="journal/bug-sqlite-differences.md"))
     for seed in (1401, 90313, 5000196)), *(

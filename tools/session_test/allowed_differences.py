@@ -50,7 +50,8 @@ class KeptTable:
     parent_name: str = ""
     follows_pragma: bool = False  # PRAGMA foreign_keys = OFF preceded the drop.
     was_emptied: bool = False
-    copy_names: frozenset[str] = frozenset()  # At the time of the drop.
+    was_searched_at_insert: bool = False
+    copy_names: frozenset[str] = frozenset()  # At the drop, or at the first insert after it.
     backup_names: frozenset[str] = frozenset()  # The copies without other columns or foreign keys.
 
 
@@ -222,6 +223,7 @@ class AllowedDifferences:
             tables = {child: self.kept_tables.setdefault(child, KeptTable()) for child in names}
             for child_name, table in tables.items():
                 table.parent_name, table.was_emptied = name, False
+                table.was_searched_at_insert = False
                 table.follows_pragma = self.has_turned_off_foreign_keys
                 if table.follows_pragma:
                     self.record_copies(child_name, table)
@@ -245,6 +247,9 @@ class AllowedDifferences:
                 continue
             if not table.follows_pragma:
                 return True
+            if not table.was_searched_at_insert:
+                self.record_copies(name, table)
+                table.was_searched_at_insert = True
             if source_names := self.select_existing_copies(table, table.copy_names):
                 source_names |= {str(row[0]) for row in self.connection.query_rows(VIEW_NAMES_SQL)}
                 if uses_trigger_by_table[name] or source_names & set(re.findall(r"\w+", sql)):
@@ -255,10 +260,11 @@ class AllowedDifferences:
         condition = " AND ".join(
             f"copy.{column!s} IS +original.{column!s} COLLATE BINARY" for column, in
             self.connection.query_rows("SELECT name FROM pragma_table_info(?, 'main')", name))
+        excluded_names = {*self.kept_tables, table.parent_name}
         for schema_name, other_name in self.connection.query_rows(TABLE_NAMES_SQL):
             other = f"{schema_name!s}.{other_name!s}"
             with suppress(SqlError):  # It lacks a column.
-                if other_name not in self.kept_tables and self.connection.query_rows(f"""
+                if other_name not in excluded_names and self.connection.query_rows(f"""
                         SELECT count(*) = (SELECT count(*) FROM {other})
                           AND min(EXISTS (SELECT 1 FROM {other} copy WHERE {condition}))
                         FROM main.{name} original""") == [(1,)]:
@@ -304,7 +310,7 @@ class AllowedDifferences:
         if sql.startswith("ROLLBACK TO"):
             self.has_restored_parents = False
             for table in self.kept_tables.values():
-                table.was_emptied = False
+                table.was_emptied = table.was_searched_at_insert = False
             if self.read_schema_version() <= self.schema_version_before_drop:
                 self.orphans_before_drop.clear()
                 self.kept_tables.clear()

@@ -79,6 +79,26 @@ def test_copy_for_later_request_refuses_drop(deployment: Deployment, statements:
     assert node.run_sql("acme", "SELECT * FROM deals") == [(1,)]
 
 
+def test_copy_with_further_column_refuses_drop_without_pragma(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", f"{SCHEMA}; {BACKUP}; ALTER TABLE saved ADD COLUMN saved_at")
+    node.run_sql("acme", *REBUILD[:2])
+    error_text = str(node.send_sql("acme", REBUILD[2]).error)
+    assert "its copy saved" in error_text and "migrate instead of push" in error_text
+    node.run_sql("acme", "DROP TABLE __new_deals", "BEGIN", DISABLE, *REBUILD, "COMMIT")
+    assert node.run_sql("acme", ROWS_SQL) == INITIAL_ROWS
+
+
+def test_copy_after_drop_allows_no_restoration(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    script = ";".join([
+        "BEGIN", DISABLE, BACKUP, *REBUILD, "CREATE TABLE valid AS SELECT * FROM saved",
+        "INSERT OR IGNORE INTO payments SELECT * FROM valid", "DROP TABLE saved",
+        "DROP TABLE valid", "COMMIT"])
+    assert "its copy valid" in deployment.try_command("sql", "acme", script).stderr
+    assert deployment.run_sql("acme", ROWS_SQL) == "2|1|1note|2"
+
+
 def test_parent_and_sibling_are_no_copies(deployment: Deployment) -> None:
     deployment.create_database("acme", """
         CREATE TABLE deals(id INTEGER PRIMARY KEY); INSERT INTO deals VALUES (1);

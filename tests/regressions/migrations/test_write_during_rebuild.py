@@ -41,6 +41,7 @@ def test_refused_rebuild_can_be_repeated(deployment: Deployment, foreign_keys: s
     expected_rows = node.run_sql("acme", "SELECT * FROM users")
     reply = node.send_sql("acme", REBUILD_STATEMENTS[3])
     assert "drop table __new_users and repeat the rebuild" in str(reply.error)
+    assert "use generate and migrate instead of push" in str(reply.error)
     for sql in ["DROP TABLE __new_users", *REBUILD_STATEMENTS]:
         node.run_sql("acme", sql)
     assert node.run_sql("acme", "SELECT * FROM users") == expected_rows
