@@ -21,4 +21,7 @@ Another Go program that offers only `hrana1` gets the same rules, and can offer 
 Continuing the socket on a new stream was rejected, since a `sql.Conn` would lose its settings without an error. The finder's script for the failed
 `COMMIT` does not reconnect as the pool does, so it now stops at the close code 1013.
 
+A model that tested the fix found that it missed a script directly after `BEGIN` on the stream's own node: `DetachStream` had removed the baton of that empty
+transaction before the check read it. The check now precedes that call, and the test runs with and without forwarding.
+
 **Tests:** `test_go_driver.py` replays the driver's messages. The fixes were not run with the driver itself.

@@ -9,12 +9,15 @@ the client, whose requests equal those of the driver's `connect()`.
 
 **Cause:** the layer sends `Object.values(args)` by position.
 
-**Fix:** the entry node refuses the driver's cursor with `ARGS_INVALID` if it has positional arguments for two or more parameter names. `$1` and `?1` do not count.
+**Fix:** the entry node refuses the driver's cursor with `ARGS_INVALID` if it has positional arguments for two or more parameter names. `?1` does not count.
+
+A model that tested the fix found that it missed `$2` before `$1`, as 0.4.0 did: the driver sends numeric keys in ascending order, also from `connect()` and in batches, but SQLite numbers
+such names by their first occurrence. They are now refused in that order, also with an array, and so is a numbered parameter beside another name in a cursor.
 
 **Cost:** two safe programs are refused. One passes an object in the parameters' order to the layer, and can use `?` or `batch()`. The other passes an array
 for named parameters, and can use `?`, or an object with `connect()`.
 
-**Test:** `test_named_parameters_are_not_bound_in_key_order`.
+**Tests:** `test_named_parameters_are_not_bound_in_key_order`, `test_numbered_names_are_not_swapped`.
 
 ## A failed script
 
@@ -22,11 +25,13 @@ for named parameters, and can use `?`, or an object with `connect()`.
 
 **Cause:** the layer keeps one stream, sends no `ROLLBACK`, and has no `inTransaction`.
 
-**Fix:** if the driver's script fails inside a transaction that it began and would have ended, the node rolls that back. Writes then get
+**Fix:** if the driver's script fails inside a transaction that it began, the node rolls that back. Writes then get
 `TRANSACTION_CLOSED` until `ROLLBACK` or `BEGIN`. A plain rollback was rejected: a program of `connect()` can continue that transaction, and its statements
 would commit by themselves.
 
-**Cost:** that program now gets errors. It can send `COMMIT` in its own call.
+The first version did so only if the text also ended the transaction. A model that tested the fix found that an unescaped apostrophe or a missing semicolon hid the `COMMIT`.
+
+**Cost:** that program now gets errors. It can send `BEGIN` in its own call.
 
 **Tests:** `test_failed_script_loses_no_later_write`, `test_failed_script_keeps_transaction_of_other_calls`.
 

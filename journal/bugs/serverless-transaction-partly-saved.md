@@ -66,22 +66,30 @@ header, but for only one URL and path layout.
 
 **Tests.** `test_killed_entry_node_behind_haproxy_saves_nothing` and `test_missing_reply_with_stated_url_saves_nothing`.
 
-**Third fix.** The default must be safe, so a transaction without a URL is now refused. Refusing every transaction without the header was rejected: the
-compatibility layer cannot set one, and it would fail local development and every ordinary TLS gateway. Against a refusal, a wrong guess costs no
-availability. So `FindDatabaseUrl` uses `Host` wherever the token cannot cross a network without TLS, and no `X-Forwarded` field contradicts it. The refusal has the
-aborted baton, since the transaction's statements can already be queued.
+**Third fix.** The default must be safe, so a transaction without the header is refused. The refusal has the aborted baton, since the transaction's statements can
+already be queued. Only a request whose `Host` is a loopback host with the node's port, and which has no `X-Forwarded-For`, runs as in 0.4.0, without any `base_url`.
+
+**Failed attempt.** The first version derived the URL from `Host` wherever that had TLS or was a loopback host. A model that tested the fix found four bugs that it had caused:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Behind a gateway for `/db/` and `/staging/db/`, a staging connection sent its token to production, and later wrote there. | The gateway removed the prefix without reporting that. | No URL is derived. A hash of the store in the path was rejected, since the token would still leave. |
+| Behind nginx's defaults, clients moved to their own loopback address. | That request equals a local one. | The same |
+| Beside nodes of 0.4.0, 17 of 160 connections kept getting `STREAM_EXPIRED` after an ordinary limit. | Such a node ended the transaction, and did not move the driver back from the derived URL. | The same. Both releases move it only for the header. |
+| A second queued transaction after the refusal saved its write. | `BEGIN` reset the aborted baton. | Without a URL, `BEGIN` is refused on that baton too. |
 
 | Safe program that now fails | Way forward |
 |---|---|
-| It awaits each statement, and uses plain HTTP to another machine, or a TLS proxy that sets no `X-Forwarded-Proto`. It gets `UNSUPPORTED`. | Set the header in `requestHeaders` or the proxy. |
+| It awaits each statement, and uses another machine, a proxy or a container's remapped port. It gets `UNSUPPORTED`. | Set the header in `requestHeaders` or the proxy. |
 | The same with the compatibility layer, which has no queue. Its `BEGIN IMMEDIATE` has the driver's bytes. | Set the header in the proxy, or use `@libsql/client`. |
 | Another client sends `BEGIN` with the driver's bytes on such a path. | Send `BEGIN` in an `execute` request. |
-| A proxy changes the host, port or path without an `X-Forwarded` field for it. The transaction continues at a wrong URL and fails there, as do a shared connection's later calls. | Set the header. |
 
-While nodes of 0.4.0 remain, one of them can end a transaction without moving the driver back from the transaction's URL. If that connection then has no
-baton, it gets `STREAM_EXPIRED` until `ROLLBACK`.
+Returning to 0.4.0's behavior would keep those programs working, but lets a lost request split any transaction under default settings.
 
-**Tests.** `test_serverless_request_is_lost_in_proxy`, `test_transaction_needs_confidential_url`, `test_transaction_without_url_saves_nothing`.
+**Open.** A lost reply still splits an exempt transaction, also behind nginx's defaults on the node's machine (`test_serverless_request_is_lost_in_proxy[replaced]`).
+A program that queues statements behind a refused `BEGIN`, and also loses a reply, loses the aborted baton. The driver's transaction functions await `BEGIN`.
+
+**Tests.** `test_url_is_never_derived`, `test_transaction_without_url_saves_nothing`, `test_transaction_ends_on_release_0_4_0`.
 
 ## A statement that is queued after the ROLLBACK
 

@@ -4,7 +4,6 @@
 #include "server/sessions/baton.h"
 
 namespace coldpage {
-namespace {
 
 bool RequiresClosedStreamAfterError(const Pipeline& pipeline) {
   if (!pipeline.client.is_go_driver || pipeline.statements.empty() ||
@@ -20,8 +19,6 @@ bool RequiresClosedStreamAfterError(const Pipeline& pipeline) {
   return ConsumeStatement(sql).kind == StatementKind::kEndTransaction;
 }
 
-}  // namespace
-
 bool IsGoDriverHandshake(const HttpHead& head, int hrana_version) {
   return hrana_version == 1 && head.FindField("User-Agent").starts_with("Go-http-client/");
 }
@@ -36,9 +33,8 @@ Status CheckGoWriteIsNotRepeated(const Pipeline& pipeline) {
           "the reply; use the URL scheme https instead of wss, or write in a transaction"};
 }
 
-std::optional<HttpResponse> ConvertErrorForGoDriver(const Pipeline& pipeline,
-                                                    const HttpResponse& response) {
-  if (response.status_code != 200 || !RequiresClosedStreamAfterError(pipeline)) return std::nullopt;
+std::optional<HttpResponse> ConvertErrorForGoDriver(const HttpResponse& response) {
+  if (response.status_code != 200) return std::nullopt;
   // These rely on the text of AppendApiError. Inside a JSON string, the quotation marks would be
   // escaped.
   constexpr std::string_view kMessageKey = R"({"message":)";

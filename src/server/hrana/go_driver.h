@@ -15,10 +15,12 @@ bool IsGoDriverHandshake(const HttpHead& head, int hrana_version);
 // Refuses INSERT, UPDATE and DELETE outside a transaction on the driver's WebSocket.
 Status CheckGoWriteIsNotRepeated(const Pipeline& pipeline);
 
-// If `response` has an error after which the driver's program considers its transaction ended while
-// the stream does not, or the reverse, returns that error as an HTTP error. The caller must then
-// close the stream.
-std::optional<HttpResponse> ConvertErrorForGoDriver(const Pipeline& pipeline,
-                                                    const HttpResponse& response);
+// Returns whether, after an error of `pipeline`, the driver's program considers its transaction
+// ended while the stream does not, or the reverse. Requires the client's baton, which DetachStream
+// removes.
+bool RequiresClosedStreamAfterError(const Pipeline& pipeline);
+
+// If `response` has an error, returns it as an HTTP error. The caller must then close the stream.
+std::optional<HttpResponse> ConvertErrorForGoDriver(const HttpResponse& response);
 
 }  // namespace coldpage

@@ -225,8 +225,6 @@ class RoutedQuery {
     query_.pipeline.client = DescribeClient(query_.pipeline);
     if (query_.pipeline.client.IsServerless()) {
       RETURN_IF_ERROR(CheckDatabaseUrl(exchange_.GetHead(), query_.database_name));
-      database_url_ = FindDatabaseUrl(exchange_.GetHead(), query_.database_name,
-                                      node_.membership.GetLocalMember().url.starts_with("https:"));
     } else {
       exchange_.KeepHttpErrors();
     }
@@ -237,6 +235,7 @@ class RoutedQuery {
     if (auto reply = AcceptRollbackWithoutStream(query_.pipeline)) {
       return *std::move(reply);
     }
+    closes_stream_after_error_ = RequiresClosedStreamAfterError(query_.pipeline);
     query_.ResolveStatelessBaton();
     if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
     CloseStreamOfEndedEntryProcess();
@@ -253,7 +252,11 @@ class RoutedQuery {
     }
     if (is_forwarded_) return std::nullopt;
     if (auto refusal = RefusePositionalNamedArguments(pipeline)) return refusal;
-    if (!database_url_.empty()) return std::nullopt;
+    const HttpHead& head = exchange_.GetHead();
+    if (!GetDatabaseUrl(head).empty() ||
+        IsDirectLocalRequest(head, node_.membership.GetLocalMember().url)) {
+      return std::nullopt;
+    }
     std::optional<HttpResponse> refusal =
         RefuseTransactionWithoutUrl(pipeline, query_.database_name);
     if (refusal) CloseStream(FindHeldBaton(exchange_.GetBody()));
@@ -276,10 +279,11 @@ class RoutedQuery {
         CloseStream(*query_.pipeline.baton);
         response = *std::move(reply);
       }
-      if (response.ok()) SetBaseUrl(exchange_, database_url_, *response);
+      if (response.ok() && query_.pipeline.client.IsServerless()) SetBaseUrl(exchange_, *response);
     }
-    if (auto error =
-            response.ok() ? ConvertErrorForGoDriver(query_.pipeline, *response) : std::nullopt) {
+    if (auto error = response.ok() && closes_stream_after_error_
+                         ? ConvertErrorForGoDriver(*response)
+                         : std::nullopt) {
       CloseStream(FindHeldBaton(response->body));
       response = *std::move(error);
     }
@@ -543,7 +547,7 @@ class RoutedQuery {
   RoutedRequest request_;
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
   std::string entry_process_name_;           // See kEntryProcessField.
-  std::string database_url_;                 // Only for the serverless client.
+  bool closes_stream_after_error_ = false;   // See RequiresClosedStreamAfterError.
   bool has_moved_stream_ = false;
   bool was_dispatched_ = false;  // To the router or the query runner.
   bool was_last_copy_sent_ = false;

@@ -7,7 +7,8 @@
 namespace coldpage {
 
 // Returns a refusal if `pipeline` binds several named parameters by position, as the driver's
-// compatibility layer does for an object of arguments, in the order of its keys.
+// compatibility layer does for an object of arguments, in the order of its keys. The driver itself
+// does so for numeric keys.
 std::optional<HttpResponse> RefusePositionalNamedArguments(const Pipeline& pipeline);
 
 // For a request whose database URL is unknown. Returns a refusal if `pipeline` would begin a

@@ -151,7 +151,8 @@ void ReplaceDroppedBaton(const HttpExchange& exchange, Pipeline& pipeline) {
   if (!pipeline.baton && UsesTransactionUrl(exchange)) pipeline.baton = FindAbortedBaton(exchange);
 }
 
-void SetBaseUrl(const HttpExchange& exchange, std::string url, HttpResponse& response) {
+void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response) {
+  std::string url = GetDatabaseUrl(exchange.GetHead());
   if (url.empty() || response.status_code != 200) return;
   const bool has_transaction = HasMarker(FindHeldBaton(response.body));
   if (has_transaction == UsesTransactionUrl(exchange)) return;

@@ -12,8 +12,9 @@
 //
 // The driver also drops its baton if it gets no reply, but it keeps the last base_url. So its
 // transaction continues at the database's URL plus "/transaction", where a missing baton counts as
-// an aborted one. If that URL is unknown (database_url.h), the transaction is refused.
-// See journal/bugs/serverless-transaction-partly-saved.md.
+// an aborted one. Unless a request states that URL (database_url.h) or comes directly from
+// the same machine, its transaction is refused. See
+// journal/bugs/serverless-transaction-partly-saved.md.
 
 #include "server/api/pipeline.h"
 #include "server/http/http_exchange.h"
@@ -41,8 +42,7 @@ std::string_view RemoveTransactionSegment(std::string_view endpoint);
 // Gives the aborted baton to a request for a transaction's URL that has no baton.
 void ReplaceDroppedBaton(const HttpExchange& exchange, Pipeline& pipeline);
 // Moves the driver to the transaction's URL, or back, if the baton of `response` requires that.
-// `url` is the result of FindDatabaseUrl.
-void SetBaseUrl(const HttpExchange& exchange, std::string url, HttpResponse& response);
+void SetBaseUrl(const HttpExchange& exchange, HttpResponse& response);
 
 // Replaces the HTTP error of a request whose baton has a marker. A held stream must be closed.
 void ConvertErrorForServerlessClient(const HttpExchange& exchange, HttpResponse& response);

@@ -4,7 +4,6 @@
 
 #include "server/admission/limits.h"
 #include "server/api/statement_codec.h"
-#include "server/api/transaction_scope.h"
 #include "server/query/turso_push.h"
 #include "sql/page_limit.h"
 #include "sql/tokenizer.h"
@@ -266,6 +265,7 @@ class PipelineRun {
     std::string_view sql = pipeline_.statements[call.index].sql;
     StatementOutcome& outcome = outcome_.statements[call.index];
     const size_t undeferred_size = call.defers_commit ? 0 : MeasureSuffixFromLastWrite(sql);
+    bool has_begun_transaction = false;
     for (size_t number = 1; !outcome.error; ++number) {
       call.defers_commit = sql.size() > undeferred_size;
       const bool was_autocommit = session_.IsAutocommit();
@@ -282,14 +282,16 @@ class PipelineRun {
       RecordResult(*std::move(result), call.index, number, was_autocommit);
       // The rest of the script is classified once for each transaction that it begins.
       if (was_autocommit && !session_.IsAutocommit()) {
+        has_begun_transaction = true;
         const SqlAnalysis rest = AnalyzeSql(sql, /*stops_at_transaction_end=*/true);
         call.precedes_write = rest.writes_before_transaction_end ||
                               (!rest.ends_transaction && precedes_write_[call.index + 1]);
       }
     }
     if (outcome.commit == CommitOutcome::kSaved) AddSavedPosition(*outcome.error);
-    if (pipeline_.client.IgnoresTransactionOfScript() && outcome.was_autocommit &&
-        !session_.IsAutocommit() && !LeavesTransactionOpen(pipeline_, /*has_begun=*/false)) {
+    // A malformed script does not show whether it would have ended its transaction.
+    if (pipeline_.client.IgnoresTransactionOfScript() && has_begun_transaction &&
+        !session_.IsAutocommit()) {
       session_.AbortTransaction(call);
     }
   }

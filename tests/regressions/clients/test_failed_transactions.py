@@ -343,14 +343,21 @@ def test_stated_url_is_validated(deployment: Deployment, stated_url: str, status
     assert (response.status, b"Coldpage-Database-Url" in response.body) == (status, status == 400)
 
 
-def test_serverless_request_is_lost_in_proxy(deployment: Deployment) -> None:
+@pytest.mark.parametrize("host", ["kept", "replaced"])
+def test_serverless_request_is_lost_in_proxy(deployment: Deployment, host: str) -> None:
     node = deployment.start_node("--transaction-idle-timeout", "2s")
     node.create_database("acme", SCHEMA_SQL)
 
     def handle_request(request: MockRequest) -> MockResponse:
+        if host == "replaced":
+            request.headers = {**request.headers, "host": node.address}
         return MockResponse(502) if b"lost" in request.body else forward_request(request, node.url)
 
-    url = f"{deployment.start_mock(handle_request).url}/db/acme/"
-    assert run_transaction(deployment, url, "transactionAsync",
-                           calls="() => target.run(insert('lost')),") == "HTTP error! status: 502"
-    assert get_labels(node, "acme") == ["repeated", "autocommit"]
+    deployment.run_javascript("""
+        import { connect } from "@tursodatabase/serverless";
+        const database = connect({ url: process.argv[2] });
+        await database.transactionAsync(transaction => Promise.all([
+          transaction.run("SELECT 'lost'"), transaction.run("INSERT INTO entries VALUES (1)")
+        ]))().catch(() => {});
+        """, f"{deployment.start_mock(handle_request).url}/db/acme/")
+    assert get_labels(node, "acme") == []

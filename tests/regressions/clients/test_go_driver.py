@@ -97,9 +97,14 @@ def test_expired_transaction_closes_go_socket(deployment: Deployment) -> None:
 
 @pytest.mark.parametrize("is_large_script", [False, True])
 @pytest.mark.parametrize("last_id", [1, 3])
+@pytest.mark.parametrize("is_forwarded", [False, True])
 def test_failed_go_script_ends_its_stream(deployment: Deployment, is_large_script: bool,
-                                          last_id: int) -> None:
-    node, name = start_entry_node(deployment)
+                                          last_id: int, is_forwarded: bool) -> None:
+    if is_forwarded:
+        node, name = start_entry_node(deployment)
+    else:
+        node, name = deployment.start_node(), "acme"
+        node.create_database(name, SCHEMA_SQL)
     steps: list[Json] = [{"stmt": {"sql": f"INSERT INTO users VALUES ({user_id})"}}
                          for user_id in (2, last_id)]
     if not is_large_script:

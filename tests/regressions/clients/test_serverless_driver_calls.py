@@ -11,6 +11,7 @@ from support.deployment import Deployment
 from support.hrana import Json, make_statement
 from support.http_mock import MockRequest, MockResponse, forward_request
 from support.javascript import needs_npm_packages
+from support.programs import Programs
 from support.streams import make_sequence_request
 from support.tokens import TOKEN_ENVIRONMENT
 
@@ -92,9 +93,27 @@ def test_named_parameters_are_not_bound_in_key_order(deployment: Deployment) -> 
         """, "SELECT balance FROM users") == [2, 200]
 
 
+@pytest.mark.parametrize("prefix", ["$", ":", "@"])
+def test_numbered_names_are_not_swapped(deployment: Deployment, prefix: str) -> None:
+    assert run_program(deployment, """
+        const sql = "UPDATE users SET balance = #2 WHERE id = #1", args = { 1: 1, 2: 2 };
+        for (const call of [() => client.execute({ sql, args }), () => database.run(sql, args),
+                            () => database.batch([{ sql, args }]),
+                            () => database.batch([{ sql, args }], "write"),
+                            () => client.batch([{ sql, args }], "write"),
+                            () => client.execute("SELECT #a - #1", { a: 3, 1: 1 })]) {
+          await assert.rejects(call(), { code: "ARGS_INVALID" });
+        }
+        for (const query of ["SELECT #1 - #2 + #1 - #1", "SELECT #9 - #10", "SELECT -?2 + ?1"]) {
+          assert.equal((await client.execute(query, [3, 1])).rows[0][0], 2);
+        }""".replace("#", prefix), "SELECT balance FROM users") == [100, 200]
+
+
 @pytest.mark.parametrize("script", [
     "BEGIN; ${insert(3)}; ${insert(1)}; COMMIT", "SAVEPOINT a; ${insert(1)}; RELEASE a",
-    "BEGIN; INSERT INTO notes VALUES (9); COMMIT", "BEGIN; SELEC; END; ${insert(3)}"])
+    "BEGIN; INSERT INTO notes VALUES (9); COMMIT", "BEGIN; SELEC; END; ${insert(3)}",
+    "BEGIN; SELECT 'O'Brien'; COMMIT", "BEGIN; ${insert(3)} COMMIT", "BEGIN; ${insert(3)}; COMIT",
+    "BEGIN; ${insert(1)}; SELECT '; COMMIT"])
 def test_failed_script_loses_no_later_write(deployment: Deployment, script: str) -> None:
     assert run_program(deployment, f"""
         await client.execute("CREATE TEMP TABLE kept(id)");
@@ -107,37 +126,57 @@ def test_failed_script_loses_no_later_write(deployment: Deployment, script: str)
 
 def test_failed_script_keeps_transaction_of_other_calls(deployment: Deployment) -> None:
     assert run_program(deployment, """
-        await assert.rejects(database.exec(`BEGIN; ${insert(3)}; ${insert(1)}`));
+        await database.exec(`BEGIN; ${insert(3)}`);
         await assert.rejects(database.exec(`${insert(4)}; ${insert(1)}; COMMIT`));
         await database.exec("COMMIT");""") == [1, 2, 3, 4]
 
 
-@pytest.mark.parametrize("uses_tls, headers, expected_origin", [
-    (False, {"Host": "localhost:81"}, "http://localhost:81"),
-    (False, {"Host": "[::1]:81", "X-Forwarded-For": "::1"}, "http://[::1]:81"),
-    (True, {"Host": "db.test:81"}, "https://db.test:81"),
-    (False, {"Host": "db.test", "X-Forwarded-Proto": "https", "X-Forwarded-Port": "443",
-             "X-Forwarded-Host": "db.test", "X-Forwarded-For": "192.0.2.1"}, "https://db.test"),
-    (False, {"Host": "db.test"}, None),
-    (True, {"Host": "db.test", "X-Forwarded-Proto": "http"}, None),
-    (True, {"Host": "db.test", "X-Forwarded-For": "192.0.2.1"}, None),
-    (False, {"Host": "127.0.0.1:81", "X-Forwarded-For": "192.0.2.1"}, None),
-    (True, {"Host": "db.test", "X-Forwarded-Host": "other.test"}, None),
-    (True, {"Host": "db.test", "X-Forwarded-Port": "8443"}, None),
-    (True, {"Host": "db.test", "X-Forwarded-Prefix": "/sql"}, None),
-    (True, {"Host": "user@db.test/path"}, None),
+@pytest.mark.parametrize("uses_tls, headers, is_refused", [
+    (False, {}, False),  # nginx sends this Host for every client by default.
+    (False, {"Host": "localhost:{port}"}, False),
+    (False, {"Host": "[::1]:{port}"}, False),
+    (True, {}, False),
+    (False, {"Host": "localhost:81"}, True),
+    (False, {"Host": "db.test:{port}"}, True),
+    (True, {"Host": "db.test:{port}"}, True),
+    (False, {"Host": "db.test", "X-Forwarded-Proto": "https"}, True),
+    (False, {"X-Forwarded-For": "127.0.0.1"}, True),
+    (True, {"Host": "user@db.test/path"}, True),
 ])
-def test_transaction_needs_confidential_url(deployment: Deployment, uses_tls: bool,
-                                            headers: dict[str, str],
-                                            expected_origin: str | None) -> None:
+def test_url_is_never_derived(deployment: Deployment, uses_tls: bool, headers: dict[str, str],
+                              is_refused: bool) -> None:
+    """A proxy can route the derived URL to another deployment."""
     deployment.import_database("acme", SCHEMA_SQL)
     deployment.environment |= TOKEN_ENVIRONMENT
     options = create_certificate(deployment.work_directory, "127.0.0.1") if uses_tls else []
     node = deployment.start_node(*options, waits_for_health=not uses_tls)
+    port = node.address.rpartition(":")[2]
+    headers = {name: value.format(port=port) for name, value in headers.items()}
     reply = send_compact_pipeline(node, "acme", make_sequence_request("BEGIN"), headers=headers,
                                   ca_file=str(options[-1]) if uses_tls else None)
-    assert reply["base_url"] == (expected_origin and f"{expected_origin}/db/acme/transaction")
-    assert ("Coldpage-Database-Url" in str(reply["results"][0])) == (expected_origin is None)
+    assert reply["base_url"] is None
+    assert ("Coldpage-Database-Url" in str(reply["results"][0])) == is_refused
+
+
+@pytest.mark.parametrize("states_url", [False, True])
+def test_transaction_ends_on_release_0_4_0(deployment: Deployment, release_0_4_0: Programs,
+                                           states_url: bool) -> None:
+    """The driver must not stay at the transaction's URL, where a null baton counts as aborted."""
+    node = deployment.start_node()
+    previous_node = deployment.start_node(executable=release_0_4_0.executable)
+    node.create_database("acme", SCHEMA_SQL)
+    url = f"{node.url}/db/acme"
+    headers = {"Coldpage-Database-Url": url} if states_url else {}
+    baton = None
+    for entry_node, sql in [(node, "BEGIN"), (node, "DELETE FROM users"),
+                            (previous_node, "COMMIT"), (node, "SELECT 1")]:
+        body = {"baton": None if sql == "SELECT 1" else baton,
+                "requests": [make_sequence_request(sql), AUTOCOMMIT_REQUEST]}
+        reply = entry_node.send_request("POST", f"{url.removeprefix(node.url)}/v3/pipeline",
+                                        json.dumps(body, separators=(",", ":")).encode(),
+                                        headers=headers).parse_json()
+        assert reply["results"][0]["type"] == "ok", reply
+        baton, url = reply["baton"], reply["base_url"] or url
 
 
 def test_transaction_without_url_saves_nothing(deployment: Deployment) -> None:
@@ -153,7 +192,10 @@ def test_transaction_without_url_saves_nothing(deployment: Deployment) -> None:
         await assert.rejects(client.transaction("write"), refusal);
         for (const sql of ["BEGIN", "SAVEPOINT a"]) {
           await database.prepare(sql);
-          await assert.rejects(Promise.all([database.run(sql), database.run(insert(4))]), refusal);
+          for (const attempt of [1, 2]) {
+            const [begin] = await Promise.allSettled([database.run(sql), database.run(insert(4))]);
+            assert.match(begin.reason.message, refusal.message);
+          }
           await database.exec("ROLLBACK");
         }
         await database.batch([insert(5)], "write");
