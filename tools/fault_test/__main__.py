@@ -153,12 +153,12 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
                         help="do not require that preload, hydration and refusals occur, or that "
                              "nodes with a low memory limit serve")
     parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
-    modes = parser.add_mutually_exclusive_group()
-    modes.add_argument("--encrypt", action="store_true",
-                       help="use a master key, start with half of the tenants plain, and rotate "
-                            "all keys throughout")
-    modes.add_argument("--previous-build-directory", type=Path,
-                       help="start on this release; upgrade, roll back, upgrade and finalize")
+    parser.add_argument("--encrypt", action="store_true",
+                        help="use a master key, start with half of the tenants plain, and rotate "
+                             "all keys throughout")
+    parser.add_argument("--previous-build-directory", type=Path,
+                        help="start on this release, 0.3.0 or 0.4.0; upgrade, roll back and "
+                             "upgrade, and after 0.3.0 finalize")
     add_check_options(parser, 100_000,
                       checker.CheckOptions(0, READER_GRACE_SECONDS, RESTORE_WINDOW_SECONDS))
 

@@ -20,10 +20,10 @@ INSPECTION_CONCURRENCY = 8
 class FeedFollower:
     """Runs `coldpage changes --all` from its last cursor, on a thread, until it is closed."""
 
-    def __init__(self, cli: CliClient, is_upgrade: bool) -> None:
+    def __init__(self, cli: CliClient, requires_finalization: bool) -> None:
         self.cli = cli
-        # In an upgrade, the feed starts with the finalization.
-        self.start_time = math.inf if is_upgrade else 0.0
+        # In a store of format 3, the feed starts with the finalization.
+        self.start_time = math.inf if requires_finalization else 0.0
         self.versions: dict[str, int] = {}
         self.last_entries: dict[str, tuple[int, str]] = {}  # Of the entries of a known kind.
         self.violations: list[Violation] = []

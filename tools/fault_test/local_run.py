@@ -38,6 +38,11 @@ class LocalRun:
         self.arguments = arguments
         self.start_time = time.monotonic()
         self.tenants = Tenants(arguments.prefix, arguments.tenants)
+        previous_directory = arguments.previous_build_directory
+        self.starts_on_0_3_0 = bool(previous_directory) and CliClient(
+            previous_directory).run_command("--version").startswith("coldpage 0.3.0")
+        if self.starts_on_0_3_0 and arguments.encrypt:
+            sys.exit("--encrypt requires release 0.4.0 or later in --previous-build-directory")
         self.recorder = Recorder(arguments.directory)
         self.cli = CliClient(arguments.build_directory)
         stack.callback(shutil.rmtree, arguments.directory / "caches", ignore_errors=True)
@@ -73,8 +78,9 @@ class LocalRun:
                                  ("second upgrade", self.arguments.build_directory)]:
             self.print_phase(phase)
             injector.replace_nodes(directory / "bin" / "coldpage")
-        self.cli.run_command("upgrade", "--finalize")
-        self.print_phase("finalized")
+        if self.starts_on_0_3_0:
+            self.cli.run_command("upgrade", "--finalize")
+        self.print_phase("upgraded")
 
     def start_roles(self, *roles: str) -> None:
         for role in roles:
@@ -97,8 +103,7 @@ class LocalRun:
                   f"{self.testbed.network.max_stall_seconds:.2f} s")
             self.print_phase("lasting store faults")
             injector.run_lasting_store_faults()
-            # Until the upgrade, the nodes run a release without handovers.
-            if not arguments.previous_build_directory:
+            if not self.starts_on_0_3_0:  # That release has no handovers.
                 self.print_phase("a slow node, and handovers")
                 handover_violations = run_handovers(injector)
         self.print_phase("overlapping faults")
@@ -114,9 +119,11 @@ class LocalRun:
             names = [f"{arguments.prefix}-savepoints-{index}"
                      for index in range(SAVEPOINT_TENANT_COUNT)]
             with run_savepoint_clients(self.cli, self.testbed.get_urls(), names) as violations:
-                if arguments.previous_build_directory:
+                if self.starts_on_0_3_0:  # In that release, the failure of a key is not final.
                     self.run_upgrade(injector)
-                self.start_roles("keyed")  # In release 0.3.0, the failure of a key is not final.
+                self.start_roles("keyed")
+                if arguments.previous_build_directory and not self.starts_on_0_3_0:
+                    self.run_upgrade(injector)
                 injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
@@ -166,7 +173,7 @@ class LocalRun:
         rotator = self.arguments.encrypt and self.stack.enter_context(
             contextlib.closing(KeyRotator(self.cli, names)))
         follower = self.stack.enter_context(contextlib.closing(
-            FeedFollower(self.cli, is_upgrade=bool(self.arguments.previous_build_directory))))
+            FeedFollower(self.cli, requires_finalization=self.starts_on_0_3_0)))
         violations = self.inject_faults()
         if rotator:
             violations += rotator.check_tenants(self.testbed.rig.url)
