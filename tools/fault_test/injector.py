@@ -149,9 +149,9 @@ class Injector:
                        terminate_node(self.testbed, node, probe_after_exit), 0,
                        settle_seconds=SETTLE_SECONDS)
 
-    def replace_nodes(self, executable: Path) -> None:
-        """Restarts each node with `executable`, after SIGTERM or SIGKILL."""
-        for node in self.testbed.nodes:
+    def replace_nodes(self, nodes: list[Node], executable: Path) -> None:
+        """Restarts each of `nodes` with `executable`, after SIGTERM or SIGKILL."""
+        for node in nodes:
             node.executable = executable
             kind = self.random.choice(["kill", "terminate"])
             self.run_fault(self.make_fault(kind, node, False),

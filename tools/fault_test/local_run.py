@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from fault_test import audit
 from fault_test.change_feed import FeedFollower
@@ -54,11 +55,12 @@ class LocalRun:
         print(f"{time.monotonic() - self.start_time:4.0f} s, load average "
               f"{os.getloadavg()[0]:3.0f}: {name}")
 
-    def start_load(self, *options: str) -> LoadProcess:
+    def start_load(self, *options: str, build_directory: Path | None = None) -> LoadProcess:
         arguments = self.arguments
         command = [sys.executable, "-m", "fault_test", "load", arguments.directory, "--prefix",
                    arguments.prefix, "--tenants", str(arguments.tenants), "--build-directory",
-                   arguments.build_directory, "--node", *self.testbed.get_urls(), *options]
+                   build_directory or arguments.build_directory, "--node",
+                   *self.testbed.get_urls(), *options]
         log_file = self.stack.enter_context((arguments.directory / "load.log").open("ab"))
         self.loads.append(LoadProcess(
             lambda: subprocess.Popen(command, stderr=log_file, text=True)))
@@ -72,14 +74,28 @@ class LocalRun:
             if (exit_code := load.process.wait(LOAD_STOP_TIMEOUT_SECONDS)) != 0:
                 raise RuntimeError(f"a load process exited with code {exit_code}: see load.log")
 
-    def run_upgrade(self, injector: Injector) -> None:
+    def run_upgrade_and_rollback(self, injector: Injector) -> None:
         for phase, directory in [("upgrade", self.arguments.build_directory),
-                                 ("rollback", self.arguments.previous_build_directory),
-                                 ("second upgrade", self.arguments.build_directory)]:
+                                 ("rollback", self.arguments.previous_build_directory)]:
             self.print_phase(phase)
-            injector.replace_nodes(directory / "bin" / "coldpage")
-        if self.starts_on_0_3_0:
-            self.cli.run_command("upgrade", "--finalize")
+            injector.replace_nodes(self.testbed.nodes, directory / "bin" / "coldpage")
+        self.print_phase("second upgrade")
+
+    def run_upgrade_from_0_3_0(self, injector: Injector) -> None:
+        self.run_upgrade_and_rollback(injector)
+        injector.replace_nodes(self.testbed.nodes, self.cli.executable)
+        self.cli.run_command("upgrade", "--finalize")
+        self.print_phase("finalized")
+
+    def run_upgrade_from_0_4_0(self, injector: Injector, extensions: list[LoadProcess]) -> None:
+        """The previous release's CLI and extension keep running until the load stops."""
+        for role in ("local", "extension"):
+            self.start_load("--role", role, build_directory=self.arguments.previous_build_directory)
+        self.run_upgrade_and_rollback(injector)
+        injector.replace_nodes(self.testbed.nodes[::2], self.cli.executable)
+        self.print_phase("overlapping faults on nodes of both releases")
+        injector.run_overlapping_faults(self.arguments.faults, extensions)
+        injector.replace_nodes(self.testbed.nodes[1::2], self.cli.executable)
         self.print_phase("upgraded")
 
     def start_roles(self, *roles: str) -> None:
@@ -120,10 +136,10 @@ class LocalRun:
                      for index in range(SAVEPOINT_TENANT_COUNT)]
             with run_savepoint_clients(self.cli, self.testbed.get_urls(), names) as violations:
                 if self.starts_on_0_3_0:  # In that release, the failure of a key is not final.
-                    self.run_upgrade(injector)
+                    self.run_upgrade_from_0_3_0(injector)
                 self.start_roles("keyed")
                 if arguments.previous_build_directory and not self.starts_on_0_3_0:
-                    self.run_upgrade(injector)
+                    self.run_upgrade_from_0_4_0(injector, extensions)
                 injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
