@@ -159,6 +159,9 @@ proctype run_copy(byte copy; byte id; bool is_resent) {
     :: else -> skip
     fi };
   do
+  /* A queue that is created while the copy runs admits it. */
+  :: d_step { !has_record && !is_admitted && is_open[node] && !is_expired && can_admit ->
+       admitted_mask[node] = admitted_mask[node] | get_mask(copy) }
   :: atomic { commit_count < MAX_COMMIT_COUNT && is_open[node] && !has_lost_queue &&
               !is_expired && !is_duplicate ->
        add_record();

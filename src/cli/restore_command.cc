@@ -48,8 +48,14 @@ Status CheckResumedOptions(const JobSpec& spec, const JobSpec& stored) {
 }
 
 Result<std::vector<std::string>> LoadRestoreSelection(Engine& engine, const JobSpec& spec,
-                                                      uint64_t resumed_run_id) {
-  if (resumed_run_id == 0) return SelectDatabases(engine, spec);
+                                                      uint64_t resumed_run_id,
+                                                      std::atomic<size_t>& omitted_count) {
+  const auto omit_database = [&](const std::string& name, const Status& error) {
+    PrintDiagnostic("coldpage: {}: {}\n", name, error.ToString());
+    ++omitted_count;
+    return Status();
+  };
+  if (resumed_run_id == 0) return SelectDatabases(engine, spec, omit_database);
   ASSIGN_OR_RETURN(RestoreRun run, JobStore(engine).ReadRestoreRun(resumed_run_id));
   RETURN_IF_ERROR(CheckResumedOptions(spec, run.spec));
   return std::move(run.names);
@@ -72,7 +78,8 @@ Status PrintPlannedRestores(Engine& engine, const JobArguments& job,
       });
 }
 
-Status RestoreAllDatabases(Engine& engine, const RestoreArguments& arguments) {
+Status RestoreSelectedDatabases(Engine& engine, const RestoreArguments& arguments,
+                                std::atomic<size_t>& omitted_count) {
   const JobArguments& job = arguments.job;
   RETURN_IF_ERROR(ResolveRestoreTarget(engine, job.spec.restore));
   if (job.runs_on_nodes && !arguments.is_dry_run) return RunJobOnNodes(engine, job);
@@ -90,7 +97,7 @@ Status RestoreAllDatabases(Engine& engine, const RestoreArguments& arguments) {
     return {StatusCode::kUnsupported,
             "a store records no restore before `coldpage upgrade --finalize`; use only --at"};
   }
-  ASSIGN_OR_RETURN(const auto names, LoadRestoreSelection(engine, job.spec, run_id));
+  ASSIGN_OR_RETURN(const auto names, LoadRestoreSelection(engine, job.spec, run_id, omitted_count));
   if (arguments.is_dry_run) {
     return PrintPlannedRestores(engine, job, names, run_id != 0 ? run_id : GenerateRunId(engine));
   }
@@ -118,6 +125,16 @@ Status RestoreAllDatabases(Engine& engine, const RestoreArguments& arguments) {
     PrintWarning("restore", "the next cold queries can be slower: " + stored.ToString());
   }
   return status;
+}
+
+Status RestoreAllDatabases(Engine& engine, const RestoreArguments& arguments) {
+  std::atomic<size_t> omitted_count = 0;
+  Status status = RestoreSelectedDatabases(engine, arguments, omitted_count);
+  if (omitted_count == 0) return status;
+  return MakeError(StatusCode::kCorrupt,
+                   "{}{} databases are lost or damaged, and not part of this run; repair them, and "
+                   "restore those that need it in a new run with --match",
+                   status.ok() ? "" : status.message() + ". Another ", omitted_count.load());
 }
 
 }  // namespace

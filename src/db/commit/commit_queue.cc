@@ -117,8 +117,21 @@ void CommitQueue::AdmitRequest(TrackedRequest& request) {
   AdmitRequestLocked(request);
 }
 
+void CommitQueue::AdmitRunningRequests(RequestRegistrations requests) {
+  const MutexLock lock(mutex_);
+  std::erase_if(requests, [&](const auto& registration) REQUIRES(mutex_) {
+    const auto identity = registration.lock();
+    return !identity || request_records_.LookUpRequest(*identity, /*is_admitted=*/false).kind !=
+                            RequestLookup::Kind::kAbsent;
+  });
+  initial_requests_ = std::move(requests);
+}
+
 void CommitQueue::AdmitRequestLocked(TrackedRequest& request) {
-  const bool is_admitted = request.queue.lock().get() == this;
+  const auto is_same_run = [&](const auto& other) { return other.lock() == request.registration; };
+  const bool is_admitted =
+      request.queue.lock().get() == this ||
+      (request.registration && std::ranges::any_of(initial_requests_, is_same_run));
   request.lookup = request_records_.LookUpRequest(request.identity, is_admitted);
   if (request.lookup.kind == RequestLookup::Kind::kAbsent) request.queue = weak_from_this();
 }

@@ -86,6 +86,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
   // See db/engine/request_tracking.h.
   void AdmitRequest(TrackedRequest& request);
+  // Admits those that have neither a record nor an expired id. Precedes the queue's first change.
+  void AdmitRunningRequests(RequestRegistrations requests);
   // Does not block.
   PublishOutcome Enqueue(ManifestChange change);
   void RequestPublish();
@@ -158,7 +160,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   const std::unique_ptr<Condition> publisher_finished_;
   ManifestPointer base_ GUARDED_BY(mutex_);
   QueueHead head_ GUARDED_BY(mutex_);
-  RequestRecords request_records_ GUARDED_BY(mutex_);  // Of the head.
+  RequestRecords request_records_ GUARDED_BY(mutex_);         // Of the head.
+  RequestRegistrations initial_requests_ GUARDED_BY(mutex_);  // Of AdmitRunningRequests.
   std::optional<Group> next_group_ GUARDED_BY(mutex_);
   bool is_publishing_ GUARDED_BY(mutex_) = false;
   bool expects_commit_ GUARDED_BY(mutex_) = false;

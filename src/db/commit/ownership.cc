@@ -295,12 +295,33 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
   if (engine_.options.keys && manifest.state() != Manifest::LIVE) {
     RETURN_IF_ERROR(CreateDatabaseKey(engine_, manifest.database_name(), !latest->etag.empty()));
   }
-  const uint64_t epoch = manifest.epoch() + (is_owner && !request.starts_new_epoch ? 0 : 1);
+  // A failed final write has ended the lease reads of its epoch.
+  const bool are_lease_reads_stopped = engine_.lease && reader_->WithdrawUnpublishedStop(manifest);
+  const bool continues_epoch = is_owner && !request.starts_new_epoch && !are_lease_reads_stopped;
+  const uint64_t epoch = manifest.epoch() + (continues_epoch ? 0 : 1);
   queue = std::make_shared<CommitQueue>(engine_, reader_, latest, identity, epoch);
   const MutexLock lock(mutex_);
+  queue->AdmitRunningRequests(unadmitted_requests_);
   queue_ = queue;
   state_queue_ = queue.get();
   return queue;
+}
+
+bool Ownership::AdmitRequest(TrackedRequest& request) {
+  for (std::shared_ptr<CommitQueue> queue = GetQueue();; queue = GetQueue()) {
+    if (queue && queue->IsOpen()) {
+      queue->AdmitRequest(request);
+      return true;
+    }
+    const MutexLock lock(mutex_);
+    if (queue != queue_) continue;
+    if (!request.registration) {
+      request.registration = std::make_shared<const RequestIdentity>(request.identity);
+      std::erase_if(unadmitted_requests_, [](const auto& other) { return other.expired(); });
+      unadmitted_requests_.push_back(request.registration);
+    }
+    return false;
+  }
 }
 
 OwnerLocation Ownership::LocateOwner(const Owner& owner) {

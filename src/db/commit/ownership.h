@@ -98,6 +98,8 @@ class Ownership {
   // then ends each transaction that holds the writer lock. Takes no lock.
   bool IsPreempted() const { return preemption_count_ != 0; }
   RunningRequest RegisterRunningRequest();
+  // Returns false if no queue is open. The next queue then admits `request` at its creation.
+  bool AdmitRequest(TrackedRequest& request);
   // Applies the outcomes of manifest writes and the loss of the lease, and returns the state.
   OwnershipState UpdateState();
 
@@ -150,6 +152,7 @@ class Ownership {
   TimePoint release_start_time_ GUARDED_BY(mutex_);
   TimePoint running_request_deadline_ GUARDED_BY(mutex_);  // Of the running release.
   size_t running_request_count_ GUARDED_BY(mutex_) = 0;
+  RequestRegistrations unadmitted_requests_ GUARDED_BY(mutex_);
   std::shared_ptr<CommitQueue> queue_ GUARDED_BY(mutex_);
   // Equals `queue_`, except in kAcquiring before the takeover is prepared.
   const CommitQueue* state_queue_ GUARDED_BY(mutex_) = nullptr;

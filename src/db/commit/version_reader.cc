@@ -289,6 +289,14 @@ void VersionReader::InstallVersion(const ManifestPointer& stored,
   }
 }
 
+bool VersionReader::WithdrawUnpublishedStop(const Manifest& latest) {
+  const MutexLock lock(mutex_);
+  const auto released = released_epochs_.find(latest.origin_id());
+  if (released == released_epochs_.end() || released->second < latest.epoch()) return false;
+  released->second = latest.epoch();
+  return true;
+}
+
 void VersionReader::StopLeaseReads(uint64_t origin_id, uint64_t epoch) {
   const MutexLock lock(mutex_);
   uint64_t& released_epoch = released_epochs_[origin_id];

@@ -56,6 +56,9 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   void InstallVersion(const ManifestPointer& stored, std::shared_ptr<Snapshot> snapshot);
   // Ends lease reads for good in `epoch` and earlier epochs of that origin.
   void StopLeaseReads(uint64_t origin_id, uint64_t epoch);
+  // Withdraws a stop of the epochs after that of `latest`, which a failed takeover has left.
+  // Returns whether its own epoch is stopped. Requires that no commit queue can write.
+  bool WithdrawUnpublishedStop(const Manifest& latest);
 
  private:
   struct LoadedVersion {

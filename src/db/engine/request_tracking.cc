@@ -6,10 +6,8 @@ namespace coldpage {
 
 Status AdmitRequest(Engine& engine, const std::string& database_name, TrackedRequest& request) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  const std::shared_ptr<CommitQueue> queue = database->GetOwnership().GetQueue();
-  if (queue && queue->IsOpen()) {
-    queue->AdmitRequest(request);
-  } else if (const ManifestPointer latest = database->GetReader().GetTracker().GetLatest()) {
+  if (database->GetOwnership().AdmitRequest(request)) return {};
+  if (const ManifestPointer latest = database->GetReader().GetTracker().GetLatest()) {
     request.lookup =
         RequestRecords(latest->manifest).LookUpRequest(request.identity, /*is_admitted=*/false);
   }

@@ -7,8 +7,9 @@
 
 namespace coldpage {
 
-// Sets `request.lookup` from the newest records that this process knows. An open commit queue also
-// admits the request, which then does not expire while it waits or runs. Does not block.
+// Sets `request.lookup` from the newest records that this process knows. The open commit queue, or
+// else the next, also admits the request, which then does not expire while it waits or runs. Does
+// not block.
 Status AdmitRequest(Engine& engine, const std::string& database_name, TrackedRequest& request);
 
 // Saves a manifest, after which no other copy of the request commits, and sets `request.lookup`

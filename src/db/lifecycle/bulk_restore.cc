@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "db/engine/exclusive_write.h"
+#include "db/lifecycle/catalog.h"
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/version_history.h"
@@ -122,33 +123,38 @@ Result<WallTime> ResolveRestoreTarget(Engine& engine, const RestoreTarget& targe
                    FormatWallTime(ToWallTime(now)));
 }
 
-Result<RestoreSelection> SelectRestoredDatabases(Engine& engine,
-                                                 std::vector<std::string> candidates,
-                                                 bool are_candidates_changed,
-                                                 const RestoreTarget& target) {
+Result<RestoreSelection> SelectRestoredDatabases(
+    Engine& engine, std::vector<std::string> candidates, const RestoreTarget& target,
+    const UnreadableDatabaseHandler& handle_unreadable) {
   const Result<uint64_t> undone_run_id = ParseRunId(target.undone_run_id);
   std::atomic<bool> has_found_undone_run = false;
   const auto needs_restore = [&](const std::string& name) -> Result<bool> {
     ASSIGN_OR_RETURN(const ManifestPointer stored,
                      ReadManifest(engine.GetScheduler(), name, Priority::kLarge));
     const Manifest& manifest = stored->manifest;
-    // The restore of a lost database reports the loss.
-    if (manifest.state() != Manifest::LIVE) return manifest.state() == Manifest::ABSENT;
+    if (manifest.state() == Manifest::ABSENT) return MakeLostManifestError(name);
+    if (manifest.state() != Manifest::LIVE) return false;
     if (undone_run_id.ok() && FindRestoreRecord(manifest, *undone_run_id) != nullptr) {
       has_found_undone_run = true;
     }
-    ASSIGN_OR_RETURN(const auto plan, PlanManifestRestore(engine, manifest, target));
-    return plan.has_value();
+    // Only a change after the target makes the plan depend on the history.
+    const auto plan = PlanManifestRestore(engine, manifest, target);
+    return !plan.ok() || plan->has_value();
   };
   const auto check_candidate = [&](size_t index) -> Status {
     std::string& name = candidates[index];
     const Result<bool> is_needed = needs_restore(name);
-    const StatusCode code = is_needed.status().code();
-    if (!are_candidates_changed && !is_needed.ok() && code != StatusCode::kNotFound &&
-        code != StatusCode::kCorrupt && code != StatusCode::kUnsupported) {
-      return is_needed.status().AddContext("cannot tell whether database " + name + " has changed");
+    // An undo changes only a database that records the undone run.
+    if (is_needed.ok() ? *is_needed : undone_run_id.ok()) return {};
+    Status status = is_needed.status();
+    if (status.code() == StatusCode::kCorrupt) {
+      status = handle_unreadable ? handle_unreadable(name, status)
+                                 : status.AddContext("only a run without --on-nodes can omit it");
     }
-    if (is_needed.ok() && !*is_needed) name.clear();
+    if (!status.ok()) {
+      return status.AddContext("cannot tell whether database " + name + " has changed");
+    }
+    name.clear();
     return {};
   };
   RETURN_IF_ERROR(RunInParallel(engine.GetRuntime(), candidates.size(),

@@ -29,18 +29,21 @@ struct RestoreTarget {
 // invalid target, and for a time in the future.
 Result<WallTime> ResolveRestoreTarget(Engine& engine, const RestoreTarget& target);
 
+// Receives the error of a database whose manifest is lost or damaged. An error fails the selection.
+using UnreadableDatabaseHandler = std::function<Status(const std::string& name, const Status&)>;
+
 struct RestoreSelection {
   std::vector<std::string> names;
   bool has_found_undone_run = false;  // A candidate records the run that the target undoes.
 };
 
-// Returns the `candidates` that need a restore, or whose restore will report an error. Unless
-// `are_candidates_changed`, a failed read fails the selection, which cannot tell whether that
-// database has changed.
-Result<RestoreSelection> SelectRestoredDatabases(Engine& engine,
-                                                 std::vector<std::string> candidates,
-                                                 bool are_candidates_changed,
-                                                 const RestoreTarget& target);
+// Returns the `candidates` that need a restore, or whose restore will report an error. A restore to
+// a time selects only databases whose manifests show a change, because its resumption discards the
+// later commits of each. A failed read therefore fails the selection, unless `handle_unreadable`,
+// which is optional and is called concurrently, accepts it.
+Result<RestoreSelection> SelectRestoredDatabases(
+    Engine& engine, std::vector<std::string> candidates, const RestoreTarget& target,
+    const UnreadableDatabaseHandler& handle_unreadable);
 
 struct PlannedRestore {
   VersionInfo source;

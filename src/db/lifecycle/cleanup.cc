@@ -57,6 +57,7 @@ class CleanupRun {
         live_owner_action_(live_owner_action) {}
 
   Result<CleanupResult> Run();
+  bool HasPublishedExpiry() const { return has_published_expiry_; }
 
  private:
   bool IsOlderThanGracePeriod(uint64_t time) const {
@@ -88,6 +89,7 @@ class CleanupRun {
   Manifest manifest_;  // Published, except for corrected times and in a dry run.
   CleanupReport report_;
   bool is_replaced_by_backup_ = false;
+  bool has_published_expiry_ = false;
 };
 
 Status CleanupRun::RefreshManifest() {
@@ -241,6 +243,7 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive
     if (state != Manifest::LIVE) change.edit = ConvertToTombstone;
     ASSIGN_OR_RETURN(const ManifestPointer saved, access.queue->Publish(std::move(change)));
     manifest_ = saved->manifest;
+    has_published_expiry_ = true;
     return {};
   };
   do {
@@ -357,6 +360,21 @@ Status CleanupRun::DeleteObjects(const std::vector<ListedObject>& objects) {
   return {};
 }
 
+// Also sets `has_published_expiry` if the result is an error.
+Result<CleanupResult> RunCleanup(DatabaseHandle& database, bool is_dry_run,
+                                 LiveOwnerAction live_owner_action, bool& has_published_expiry) {
+  constexpr int kMaxRunCount = 3;
+  for (int run_count = 1;; ++run_count) {
+    CleanupRun run(database, is_dry_run, live_owner_action);
+    Result<CleanupResult> result = run.Run();
+    has_published_expiry |= run.HasPublishedExpiry();
+    // A concurrent cleanup can delete a copy that this run's manifest still references.
+    if (result.status().code() != StatusCode::kSnapshotExpired || run_count == kMaxRunCount) {
+      return result;
+    }
+  }
+}
+
 }  // namespace
 
 Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
@@ -369,14 +387,8 @@ Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& databas
 
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
                                     LiveOwnerAction live_owner_action) {
-  constexpr int kMaxRunCount = 3;
-  for (int run_count = 1;; ++run_count) {
-    Result<CleanupResult> result = CleanupRun(database, is_dry_run, live_owner_action).Run();
-    // A concurrent cleanup can delete a copy that this run's manifest still references.
-    if (result.status().code() != StatusCode::kSnapshotExpired || run_count == kMaxRunCount) {
-      return result;
-    }
-  }
+  bool has_published_expiry = false;
+  return RunCleanup(database, is_dry_run, live_owner_action, has_published_expiry);
 }
 
 Status CompactDatabase(Engine& engine, const std::string& database_name) {
@@ -389,12 +401,20 @@ Status CompactDatabase(Engine& engine, const std::string& database_name) {
 Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,
                                      bool is_dry_run) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  ASSIGN_OR_RETURN(const CleanupResult result,
-                   CleanDatabase(*database, is_dry_run, LiveOwnerAction::kRequestRelease));
-  if (!is_dry_run && result.next_due_time) {
-    RETURN_IF_ERROR(WriteCleanupMarker(engine.GetContext(), database_name, *result.next_due_time));
+  bool has_published_expiry = false;
+  const Result<CleanupResult> result =
+      RunCleanup(*database, is_dry_run, LiveOwnerAction::kRequestRelease, has_published_expiry);
+  Status status = result.status();
+  if (result.ok() && !is_dry_run && result->next_due_time) {
+    status = WriteCleanupMarker(engine.GetContext(), database_name, *result->next_due_time);
   }
-  return result.report;
+  if (status.ok()) return result->report;
+  // Damage keeps its code, since a repetition fails too.
+  if (!has_published_expiry || status.code() == StatusCode::kCorrupt) return status;
+  return MakeError(StatusCode::kPartiallySaved,
+                   "the expiry of past versions of database {:?} is saved, but its cleanup is "
+                   "incomplete; repeat it: {}",
+                   database_name, status.ToString());
 }
 
 Status CollectAllGarbage(

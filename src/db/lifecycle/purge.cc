@@ -14,6 +14,7 @@
 #include "db/lifecycle/deletion.h"
 #include "db/lifecycle/node_records.h"
 #include "db/manifest/backup_exclusion.h"
+#include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/references.h"
 #include "db/transfer/recovery.h"
 #include "format/keys.h"
@@ -112,6 +113,17 @@ Result<bool> DeletePurgedObjects(EngineContext& engine, const Manifest& tombston
     return Status();
   }));
   return has_unsealed_object;
+}
+
+// Hints have fixed keys, so a late one of a purged database replaces that of the name's next one.
+Status DeleteStoredHints(EngineContext& engine, const Manifest& manifest) {
+  const std::string& name = manifest.database_name();
+  return ListDatabaseObjects(engine.scheduler, name, [&](std::vector<ListedObject> page) {
+    std::erase_if(page, [&](const ListedObject& object) {
+      return !object.key.starts_with(GetSectionKey(name, "")) && object.key != GetBootHintKey(name);
+    });
+    return DeleteDatabaseObjects(engine.scheduler, manifest, page, Priority::kLarge).status();
+  });
 }
 
 Status EraseStoredObjects(Engine& engine, const std::string& database_name, PurgeReport& report) {
@@ -234,7 +246,13 @@ Status EraseUploadsIfPurged(DatabaseHandle& database) {
                 {.context = {.priority = Priority::kLarge}, .timeout = kPurgeCheckTimeout},
                 [reply](Result<ManifestPointer> result) { reply.SetValue(std::move(result)); });
   const Result<ManifestPointer>& stored = reply.WaitForValue();
-  if (!stored.ok() || !IsEmptyTombstone((*stored)->manifest)) return stored.status();
+  RETURN_IF_ERROR(stored);
+  if (const Manifest& manifest = (*stored)->manifest; !IsEmptyTombstone(manifest)) {
+    const ManifestPointer own = queue->GetBase();
+    const bool is_name_reused = own->manifest.state() == Manifest::LIVE &&
+                                RecordsIrreversibleDelete(own->manifest, manifest);
+    return is_name_reused ? DeleteStoredHints(engine, manifest) : Status();
+  }
   PurgeReport report;
   return DeletePurgedObjects(engine, (*stored)->manifest, report).status();
 }

@@ -73,9 +73,13 @@ struct TrackedRequest {
   SavedPosition position;           // Of the running statement.
   RequestLookup lookup;             // The last result of the commit queue.
   std::weak_ptr<const void> queue;  // The commit queue that admitted it.
+  // Stands for this run in a commit queue that is created while it runs.
+  std::shared_ptr<const RequestIdentity> registration;
   // It has no commit, and its reply will promise that no request with its key and body commits.
   bool has_final_reply = false;
 };
+
+using RequestRegistrations = std::vector<std::weak_ptr<const RequestIdentity>>;
 
 // Not thread-safe. Times are in the unit of the manifest.
 class RequestRecords {

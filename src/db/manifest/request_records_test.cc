@@ -116,6 +116,24 @@ TEST_F(RequestRecordsTest, AdmittedRequestDoesNotExpire) {
   EXPECT_OK(Commit(*tool_, slow));
 }
 
+TEST_F(RequestRecordsTest, NextQueueAdmitsOnlyRunningRequestsWithoutRecord) {
+  TestProcess& process = StartProcess();
+  TrackedRequest slow = CreateRequest();
+  TrackedRequest later_copy = slow;
+  TrackedRequest repeated = CreateRequest();
+  TrackedRequest saved_copy = repeated;
+  ASSERT_OK(AdmitRequest(*process.engine, kTenant, slow));
+  ASSERT_OK(AdmitRequest(*process.engine, kTenant, repeated));
+  ASSERT_OK(Commit(*tool_, saved_copy));
+  TrackedRequest other = CreateRequest();
+  ASSERT_OK(Commit(process, other));
+  runtime_.SleepFor(1min);
+  ASSERT_OK(process.Increment());
+  EXPECT_STATUS(Commit(process, later_copy), kOverloaded);
+  EXPECT_STATUS(Commit(process, repeated), kOverloaded);
+  EXPECT_OK(Commit(process, slow));
+}
+
 TEST_F(RequestRecordsTest, KeyLastsADayAndSurvivesADeletion) {
   const IdempotencyKey key{1, 2};
   EXPECT_EQ(CommitCopy(CreateRequest(key)), LookupKind::kAbsent);

@@ -20,6 +20,11 @@ bool IsTransferName(std::string_view name) {
          name.find_first_not_of("0123456789abcdef", kTransferPrefix.size()) == std::string::npos;
 }
 
+void CreatePrivateDirectory(const std::string& path, std::error_code& error) {
+  namespace fs = std::filesystem;
+  if (fs::create_directory(path, error)) fs::permissions(path, fs::perms::owner_all, error);
+}
+
 }  // namespace
 
 NodeTemporaryDirectory::NodeTemporaryDirectory(std::string path, ResourceBudget& memory_budget,
@@ -34,7 +39,7 @@ NodeTemporaryDirectory::NodeTemporaryDirectory(std::string path, ResourceBudget&
 Status NodeTemporaryDirectory::Prepare() const {
   namespace fs = std::filesystem;
   std::error_code error;
-  if (fs::create_directory(path_, error)) fs::permissions(path_, fs::perms::owner_all, error);
+  CreatePrivateDirectory(path_, error);
   for (fs::directory_iterator entry(path_, error), end; !error && entry != end;
        entry.increment(error)) {
     if (IsTransferName(entry->path().filename().string())) fs::remove_all(entry->path(), error);
@@ -46,6 +51,7 @@ Status NodeTemporaryDirectory::Prepare() const {
 void NodeTemporaryDirectory::UpdateLimit(uint64_t unused_cache_bytes) {
   const uint64_t used_bytes = disk_budget_.GetUsage();
   std::error_code error;
+  CreatePrivateDirectory(path_, error);  // Emptying the cache directory removes it.
   const uint64_t free_bytes = std::filesystem::space(path_, error).available;
   if (error) return;  // Creating a file reports the cause.
   const uint64_t total_bytes = used_bytes + free_bytes;

@@ -75,14 +75,15 @@ Result<std::vector<std::string>> ListMatchingDatabases(
 
 }  // namespace
 
-Result<std::vector<std::string>> SelectDatabases(Engine& engine, const JobSpec& spec) {
+Result<std::vector<std::string>> SelectDatabases(
+    Engine& engine, const JobSpec& spec, const UnreadableDatabaseHandler& handle_unreadable) {
   if (spec.kind != JobKind::kRestore) return ListMatchingDatabases(engine, spec, std::nullopt);
   ASSIGN_OR_RETURN(const WallTime start_time, ResolveRestoreTarget(engine, spec.restore));
   ASSIGN_OR_RETURN(const auto changed_names, ListDatabasesChangedSince(engine, start_time));
   ASSIGN_OR_RETURN(auto candidates, ListMatchingDatabases(engine, spec, changed_names));
-  ASSIGN_OR_RETURN(RestoreSelection selection,
-                   SelectRestoredDatabases(engine, std::move(candidates), changed_names.has_value(),
-                                           spec.restore));
+  ASSIGN_OR_RETURN(
+      RestoreSelection selection,
+      SelectRestoredDatabases(engine, std::move(candidates), spec.restore, handle_unreadable));
   if (!spec.restore.undone_run_id.empty() && selection.names.empty() &&
       !selection.has_found_undone_run) {
     ASSIGN_OR_RETURN(const uint64_t undone_run_id, ParseRunId(spec.restore.undone_run_id));

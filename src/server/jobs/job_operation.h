@@ -7,8 +7,10 @@
 namespace coldpage {
 
 // Returns the databases that `spec` can affect, in hash order. A pattern that matches no name is
-// kNotFound, and so is the undo of an unknown run.
-Result<std::vector<std::string>> SelectDatabases(Engine& engine, const JobSpec& spec);
+// kNotFound, and so is the undo of an unknown run. Only a restore uses `handle_unreadable`.
+Result<std::vector<std::string>> SelectDatabases(
+    Engine& engine, const JobSpec& spec,
+    const UnreadableDatabaseHandler& handle_unreadable = nullptr);
 
 // Calls `run`. If the database was not open before, it then finishes the flush or compaction that
 // `run` has made due, and closes the database, so that a bulk operation leaves no work or memory.

@@ -21,10 +21,7 @@ constexpr size_t kMaxWaitingItemCount = 10'000;
 constexpr size_t kMaxStoredErrorBytes = 300;
 // After a cancellation, running items have this long to report their outcomes.
 constexpr Duration kItemCancellationTimeout = std::chrono::seconds(2);
-// Both are stored while a job has no coordinator, and the next one takes them back.
-constexpr std::string_view kInterruptedItemError =
-    "COMMIT_OUTCOME_UNKNOWN: the job stopped before this database had an outcome, so its write can "
-    "be saved, even later";
+// Stored while a job has no coordinator, and the next one takes it back.
 constexpr std::string_view kLostCoordinatorError =
     "COMMIT_OUTCOME_UNKNOWN: a coordinator was lost shortly before the job stopped, so the "
     "databases of its last seconds are not counted, and their writes can be saved";
@@ -64,8 +61,8 @@ class JobRun {
   bool Claim(JobRecord& record, uint64_t observed_update_count) {
     if (record.update_count != observed_update_count) return false;
     const MutexLock lock(mutex_);
-    can_write_ = record.kind_name == GetJobKindName(JobKind::kSql) ||
-                 record.kind_name == GetJobKindName(JobKind::kRestore);
+    can_write_ = CanJobWrite(record);
+    const bool awaits_successor = AwaitsSuccessor(record);
     const bool is_predecessor_lost = can_write_ && record.coordinator_id != 0;
     const bool retries_failures =
         record.state == JobState::kRunning && std::exchange(record.retries_failures, false);
@@ -74,7 +71,7 @@ class JobRun {
     }
     if (retries_failures || record.error == kLostCoordinatorError) record.error.clear();
     JobProgress& progress = record.progress;
-    if (is_predecessor_lost) {
+    if (is_predecessor_lost || awaits_successor) {
       unresolved_names_.insert(progress.pending_names.begin(), progress.pending_names.end());
     }
     std::erase_if(progress.failures, [&](const JobFailure& failure) REQUIRES(mutex_) {
@@ -113,12 +110,12 @@ class JobRun {
     }
   }
 
-  // A job without a coordinator can stop at any time, so none of its pending names may have a
-  // write.
+  // No pending name of a stopped job may have a write. A running job keeps its pending names, since
+  // a successor of release 0.4.0 would not retry a failure.
   void ReportUnresolvedItems(JobRecord& record) {
     const MutexLock lock(mutex_);
     std::erase_if(record.progress.pending_names, [&](const std::string& name) REQUIRES(mutex_) {
-      if (!unresolved_names_.contains(name)) return false;
+      if (AwaitsSuccessor(record) || !unresolved_names_.contains(name)) return false;
       record.progress.failures.push_back({name, std::string(kInterruptedItemError)});
       return true;
     });

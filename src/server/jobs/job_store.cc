@@ -202,6 +202,16 @@ Result<JobRecord> DecodeJobRecord(std::string_view payload) {
 
 nlohmann::json ConvertRecordToJson(const JobRecord& record) { return record; }
 
+bool CanJobWrite(const JobRecord& record) {
+  return record.kind_name == GetJobKindName(JobKind::kSql) ||
+         record.kind_name == GetJobKindName(JobKind::kRestore);
+}
+
+bool AwaitsSuccessor(const JobRecord& record) {
+  return CanJobWrite(record) && record.state == JobState::kRunning && record.coordinator_id == 0 &&
+         !record.retries_failures;
+}
+
 std::optional<JobCommand> ParseJobCommand(std::string_view name) {
   if (name == "pause") return JobCommand::kPause;
   if (name == "resume") return JobCommand::kResume;
@@ -280,6 +290,11 @@ Result<JobRecord> JobStore::ControlJob(uint64_t id, JobCommand command,
         (record.state == JobState::kDone || record.state == JobState::kCancelled)) {
       return MakeError(StatusCode::kAlreadyExists, "job {} is already {}", FormatRunId(id),
                        DescribeJobState(record));
+    }
+    if (command != JobCommand::kResume && AwaitsSuccessor(record)) {
+      for (std::string& name : std::exchange(record.progress.pending_names, {})) {
+        record.progress.failures.push_back({std::move(name), std::string(kInterruptedItemError)});
+      }
     }
     record.retries_failures |= command == JobCommand::kResume && record.state != state;
     record.max_failure_count = max_failure_count.value_or(record.max_failure_count);

@@ -59,6 +59,16 @@ struct RestoreRun {
   std::vector<std::string> names;
 };
 
+// Stored for a pending name while its job is stopped. The next coordinator takes the name back.
+inline constexpr std::string_view kInterruptedItemError =
+    "COMMIT_OUTCOME_UNKNOWN: the job stopped before this database had an outcome, so its write can "
+    "be saved, even later";
+
+bool CanJobWrite(const JobRecord& record);
+// Returns whether each pending name can have a saved write, because the job's last coordinator
+// has left it running.
+bool AwaitsSuccessor(const JobRecord& record);
+
 enum class JobCommand { kPause, kResume, kCancel };
 
 std::optional<JobCommand> ParseJobCommand(std::string_view name);

@@ -8,6 +8,15 @@
 
 namespace coldpage {
 
+// A condition on sqlite_schema for the names that such tools use.
+inline constexpr std::string_view kHistoryTableCondition = R"(
+    type = 'table' AND name != '_coldpage_migrations' AND EXISTS (
+      SELECT 1 FROM (VALUES ('%migrat%'), ('%schemaversion%'), ('%schemarevision%'),
+        ('%schemahistory'), ('%schemachange%'), ('schemainfo'), ('%dbversion%'),
+        ('databaseversion%'), ('alembicversion%'), ('versioninfo'), ('changelog'),
+        ('databasechangelog'), ('playevolutions'), ('sequelizemeta'))
+      WHERE replace(replace(lower(name), '_', ''), 'immigra', '') LIKE column1))";
+
 // Returns an error if such a table names one of the `migrations` for which `is_pending(index)`. A
 // short number counts only if its row is dated after the first record, since an earlier row can
 // belong to another directory with the same numbers.
@@ -15,9 +24,9 @@ Status CheckIsNotAppliedExternally(Connection& connection,
                                    std::span<const DirectoryMigration> migrations,
                                    const std::function<bool(size_t index)>& is_pending);
 
-// Adds `migration` to the table of Drizzle's migrator, which would otherwise run it again. Has no
-// effect without that table, or without a journal.
-Status AddToDrizzleHistory(const DirectoryMigration& migration,
+// Adds `migrations[index]` to the table of Drizzle's migrator, which would otherwise run it again.
+// Has no effect without a journal. A table with a custom name must list one of `migrations`.
+Status AddToDrizzleHistory(std::span<const DirectoryMigration> migrations, size_t index,
                            const MigrationTransaction& transaction);
 
 }  // namespace coldpage

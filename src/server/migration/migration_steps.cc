@@ -113,13 +113,8 @@ Result<std::string> FindSchemaEntry(Connection& connection, std::string_view con
 
 // The migrations that another tool applied before the import would run a second time.
 Status CheckHasNoOtherHistory(Connection& connection) {
-  ASSIGN_OR_RETURN(const std::string table_name, FindSchemaEntry(connection, R"(
-      type = 'table' AND name != '_coldpage_migrations' AND EXISTS (
-        SELECT 1 FROM (VALUES ('%migrat%'), ('%schemaversion%'), ('%schemarevision%'),
-          ('%schemahistory'), ('%schemachange%'), ('schemainfo'), ('%dbversion%'),
-          ('databaseversion%'), ('alembicversion%'), ('versioninfo'), ('changelog'),
-          ('databasechangelog'), ('playevolutions'), ('sequelizemeta'))
-        WHERE replace(replace(lower(name), '_', ''), 'immigra', '') LIKE column1))"));
+  ASSIGN_OR_RETURN(const std::string table_name,
+                   FindSchemaEntry(connection, kHistoryTableCondition));
   std::string evidence = "table " + table_name;
   if (table_name.empty()) {
     int version = 0;
@@ -180,7 +175,7 @@ Result<StepOutcome> ApplyNextMigration(std::span<const DirectoryMigration> migra
   Status status = HasStatement(migration.sql)
                       ? transaction.RunSql(migration.sql, migration.is_drizzle)
                       : Status();
-  if (status.ok()) status = AddToDrizzleHistory(migration, transaction);
+  if (status.ok()) status = AddToDrizzleHistory(migrations, index, transaction);
   if (status.ok()) status = transaction.RecordId(migration.id, migration.sql_hashes.front());
   if (!status.ok()) return status.AddContext("migration " + migration.id);
   return index + 1 == migrations.size() ? StepOutcome::kDone : StepOutcome::kHasNextStep;

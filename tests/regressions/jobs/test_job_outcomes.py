@@ -117,6 +117,46 @@ def test_stopped_job_reports_lost_coordinator(deployment: Deployment) -> None:
     assert get_job(node, job_id)["error"] is None
 
 
+def drain_coordinator_during_write(deployment: Deployment) -> str:
+    """Returns the id of a running job without a coordinator, whose one write is unresolved."""
+    key_fragments: list[str] = []
+    write_event = threading.Event()
+
+    def refuse_write(request: MockRequest) -> MockResponse:
+        if request.method == "PUT" and any(text in request.target for text in key_fragments):
+            write_event.set()
+            return MockResponse(503, b"")
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(refuse_write).url
+    node = deployment.start_node("--drain-time", "0s", "--drain-timeout", "1s")
+    node.create_database("acme", NOTES_SQL)
+    key_fragments.append("-acme/manifest")
+    job_id = str(post_job(node, "sql", sql="DELETE FROM notes").parse_json()["id"])
+    assert write_event.wait(60)
+    node.terminate()
+    key_fragments.clear()
+    job = deployment.query_json("jobs", "show", job_id)
+    assert (job["state"], job["coordinator"]) == ("running", None)
+    return job_id
+
+
+@pytest.mark.slow
+def test_previous_release_continues_drained_job(deployment: Deployment,
+                                                release_0_4_0: Programs) -> None:
+    job_id = drain_coordinator_during_write(deployment)
+    node = deployment.start_node(executable=release_0_4_0.executable)
+    deployment.run_command("jobs", "wait", job_id)
+    assert node.run_sql("acme", "SELECT * FROM notes") == []
+
+
+@pytest.mark.slow
+def test_pause_after_drain_lists_unresolved_commit(deployment: Deployment) -> None:
+    job_id = drain_coordinator_during_write(deployment)
+    (failure,) = deployment.query_json("jobs", "pause", job_id)["failures"]
+    assert failure["error"].startswith("COMMIT_OUTCOME_UNKNOWN")
+
+
 def test_lost_database_fails_on_nodes(deployment: Deployment) -> None:
     for name in ("acme", "globex"):
         deployment.import_database(name, NOTES_SQL)

@@ -6,6 +6,7 @@ from datetime import datetime
 import pytest
 
 from support.deployment import Deployment
+from support.encryption import MASTER_KEY
 from support.programs import Programs
 
 NAMES = ("acme", "globex", "initech")
@@ -38,6 +39,39 @@ def test_resume_keeps_unselected_database(deployment: Deployment, has_feed: bool
     assert [line.partition(":")[0] for line in plan.splitlines()] == ["globex"]
     deployment.run_command(*command, "--resume", run_id)
     assert read_notes(deployment) == ["old,new", "old", "old,new"]
+
+
+@pytest.mark.parametrize("has_feed", [True, False])
+def test_resume_keeps_database_that_was_damaged(deployment: Deployment, has_feed: bool) -> None:
+    command = ["restore", "--all", "--at", create_tenants(deployment)]
+    deployment.run_command("restore", "globex", command[-1])
+    if not has_feed:
+        deployment.rig.delete_objects("/changes/")
+    with deployment.rig.inject_fault("damaged_body", method="GET", key="*-globex/manifest"):
+        run = deployment.run_command(*command, exit_code=1)
+    assert "coldpage: globex: CORRUPT" in run.stderr
+    deployment.run_sql("globex", "INSERT INTO notes VALUES ('new')")
+    deployment.run_command(*command, "--resume", run.stdout.strip())
+    assert read_notes(deployment) == ["old", "old,new", "old"]
+
+
+def test_job_selects_no_damaged_database(deployment: Deployment) -> None:
+    time = create_tenants(deployment)
+    deployment.rig.delete_objects("/changes/")
+    deployment.start_node()
+    with deployment.rig.inject_fault("damaged_body", method="GET", key="*-initech/manifest"):
+        run = deployment.run_command("restore", "--all", "--at", time, "--on-nodes", exit_code=1)
+    assert "cannot tell whether database initech has changed" in run.stderr
+    assert read_notes(deployment) == ["old,bad", "old,bad", "old"]
+
+
+def test_command_without_master_key_stores_no_run(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+    time = create_tenants(deployment)
+    del deployment.environment["COLDPAGE_MASTER_KEY"]
+    run = deployment.run_command("restore", "--all", "--at", time, exit_code=1)
+    assert "COLDPAGE_MASTER_KEY" in run.stderr
+    assert not deployment.rig.list_objects("jobs/restores/")
 
 
 def test_resume_keeps_options_of_run(deployment: Deployment) -> None:

@@ -15,8 +15,8 @@ MIGRATOR_SOURCE = """
 import { createClient } from "@libsql/client";
 import { drizzle } from "drizzle-orm/libsql";
 import { migrate } from "drizzle-orm/libsql/migrator";
-const [url, migrationsFolder] = process.argv.slice(2);
-await migrate(drizzle(createClient({ url })), { migrationsFolder });
+const [url, migrationsFolder, migrationsTable] = process.argv.slice(2);
+await migrate(drizzle(createClient({ url })), { migrationsFolder, migrationsTable });
 """
 
 
@@ -29,22 +29,24 @@ def write_drizzle_directory(deployment: Deployment, *scripts: str) -> Path:
 
 
 @pytest.mark.parametrize("options", [[], ["--on-nodes"]], ids=["command", "nodes"])
-def test_drizzle_and_coldpage_alternate(deployment: Deployment, options: list[str]) -> None:
+@pytest.mark.parametrize("table_name", ["__drizzle_migrations", "applied files"])
+def test_drizzle_and_coldpage_alternate(deployment: Deployment, options: list[str],
+                                        table_name: str) -> None:
     node = deployment.start_node()
     node.create_database("acme")
     url = f"{node.url}/db/acme/"
     directory = write_drizzle_directory(deployment, INIT_SQL)
     command: list[str | Path] = ["sql", "--all", "--migrations", directory, *options]
-    deployment.run_javascript(MIGRATOR_SOURCE, url, directory)
+    deployment.run_javascript(MIGRATOR_SOURCE, url, directory, table_name)
     deployment.run_command(*command, "--baseline", "0000_a")
     write_drizzle_directory(deployment, INIT_SQL, CENTS_SQL)
-    deployment.run_javascript(MIGRATOR_SOURCE, url, directory)
+    deployment.run_javascript(MIGRATOR_SOURCE, url, directory, table_name)
     assert "--baseline 0001_a" in deployment.run_command(*command, exit_code=1).stderr
     deployment.run_command(*command, "--baseline", "0001_a")
     # The third file has the hash of the second.
     write_drizzle_directory(deployment, INIT_SQL, CENTS_SQL, CENTS_SQL)
     deployment.run_command(*command)
-    deployment.run_javascript(MIGRATOR_SOURCE, url, directory)
+    deployment.run_javascript(MIGRATOR_SOURCE, url, directory, table_name)
     assert node.run_sql("acme", "SELECT amount FROM deals") == [(50_000,)]
 
 
@@ -53,6 +55,7 @@ def test_drizzle_and_coldpage_alternate(deployment: Deployment, options: list[st
     ("_prisma_migrations", f"'{SECOND_ID}' migration_name, NULL rolled_back_at", True),
     ("_prisma_migrations", f"'{SECOND_ID}' migration_name, 1 rolled_back_at", False),
     ("schema_migrations", "'20300102000000' version", True),
+    ("app_migrations", f"'{SECOND_ID}.sql' name", True),
     ("schema_migrations", "'20300101000000' version", False),
     ("flyway_schema_history", f"'{SECOND_ID}.sql' script, 1 success", True),
     ("flyway_schema_history", f"'{SECOND_ID}.sql' script, 0 success", False)])
@@ -64,6 +67,33 @@ def test_history_of_other_tool_is_compared(deployment: Deployment, table_name: s
     deployment.run_command("sql", "acme", "--migrations", directory, "--baseline", FIRST_ID)
     deployment.run_command("sql", "acme", "--migrations", directory, exit_code=int(is_applied))
     assert deployment.run_sql("acme", "SELECT amount FROM deals") == ("5" if is_applied else "500")
+
+
+@pytest.mark.parametrize("table_name, columns", [
+    ("_prisma_migrations", f"'{SECOND_ID}' migration_name, NULL finished_at, NULL rolled_back_at"),
+    ("atlas_schema_revisions", "'20300102000000' version, 0 applied, 1 total"),
+    ("schema_migrations", "20300102000000 version, 1 dirty")])
+def test_unfinished_attempt_gets_no_baseline_advice(deployment: Deployment, table_name: str,
+                                                    columns: str) -> None:
+    deployment.create_database("acme", f"{INIT_SQL}; CREATE TABLE {table_name} AS SELECT {columns}")
+    directory = deployment.write_files(
+        "migrations", {f"{FIRST_ID}.sql": INIT_SQL, f"{SECOND_ID}.sql": CENTS_SQL})
+    command: list[str | Path] = ["sql", "acme", "--migrations", directory]
+    deployment.run_command(*command, "--baseline", FIRST_ID)
+    errors = deployment.run_command(*command, exit_code=1).stderr
+    assert f"unfinished attempt of migration {SECOND_ID}" in errors and "--baseline" not in errors
+    deployment.run_sql("acme", f"DELETE FROM {table_name}")
+    deployment.run_command(*command)
+    assert deployment.run_sql("acme", "SELECT amount FROM deals") == "500"
+
+
+def test_drizzle_table_of_other_directory_stays_unchanged(deployment: Deployment) -> None:
+    deployment.create_database("acme", """
+        CREATE TABLE plugin(id SERIAL PRIMARY KEY, hash text NOT NULL, created_at numeric);
+        INSERT INTO plugin VALUES (NULL, 'other', 1)""")
+    directory = write_drizzle_directory(deployment, INIT_SQL, CENTS_SQL)
+    deployment.run_command("sql", "acme", "--migrations", directory)
+    assert deployment.run_sql("acme", "SELECT count(*) FROM plugin") == "1"
 
 
 @pytest.mark.parametrize("time_sql, is_applied", [("datetime()", True), ("'2020-01-01'", False)])
