@@ -80,7 +80,8 @@ class CaseReport:
             groups |= group_wakes(self.wakes,
                                   lambda wake: f"{wake.application}: {wake.sample['query_class']}")
         latencies = {name: list(map(Wake.get_latency_ms, wakes)) for name, wakes in groups.items()}
-        latencies["writes of failed nodes' tenants"] = self.records.failed_node_write_times_ms
+        latencies["successful writes of failed nodes' tenants"] = (
+            self.records.failed_node_write_times_ms)
         return format_table(["Requests", "Count", "p50", "p90", "p99", "Last"],
                             [[name, len(values), *compute_percentiles(values)]
                              for name, values in latencies.items() if values])
