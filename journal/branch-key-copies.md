@@ -12,7 +12,7 @@ key exist, and 0.4.0 must still open every store.
 |---|---|
 | Give a backup its source's branch key | Kept, but insufficient: it does not reach an existing backup. It lets running nodes and 0.4.0 open recovered rings. |
 | Replace an existing backup's branch key, and wrap its rings again | Rejected. An interrupted run leaves rings under two keys, so it needs the next option anyway. |
-| **Also store each branch key under a name with its id and its master key's version** | Chosen. A copy of one key store over another only adds such objects. The old object only selects the key of new rings. |
+| **Also store each branch key under a name with its id, its master key's version and [the wrapping's checksum](bugs/vault-restore-locked-store.md)** | Chosen. A copy of one key store over another only adds such objects. The old object only selects the key of new rings. |
 | Unwrap an unknown branch key when a ring names it | Rejected. A running node would need the key server, and its token. A start lists the keys instead. |
 | Only change the guide | Rejected. Scripts that follow the earlier guide exist, and a running node would still wrap rings with a lost key. |
 

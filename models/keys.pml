@@ -2,8 +2,8 @@
  * The keys of one database name (P1 for encrypted databases, and their backups).
  *
  * Each destruction ends a tenant of the name. Tenant N has key N, so the source's ring is the range
- * from `first_key` to `last_key`. The three parts are independent, and a VARIANT_* macro selects the
- * second or third. Any process can pause between two steps, and any reply can be late. Each MUTATE_*
+ * from `first_key` to `last_key`. The four parts are independent, and a VARIANT_* macro selects one
+ * after the first. Any process can pause between two steps, and any reply can be late. Each MUTATE_*
  * macro removes one rule.
  */
 #if defined(MUTATE_OMIT_MARKS) || defined(MUTATE_NO_MERGE_AFTER_MANIFEST)
@@ -11,6 +11,10 @@
 #endif
 #if defined(MUTATE_NO_BRANCH_COPY) || defined(MUTATE_NO_BRANCH_CHECK)
 #define VARIANT_RECOVERY
+#endif
+
+#if defined(MUTATE_TARGET_NEWEST_KEY) || defined(MUTATE_NO_RESTART)
+#define VARIANT_OVERLAP
 #endif
 
 #ifdef VARIANT_BACKUP
@@ -25,7 +29,7 @@ byte first_key = 1, last_key = 1, marked_key;
 byte manifest_key = 1, manifest_version = 1;
 bool is_live = true;
 
-#ifndef VARIANT_RECOVERY
+#if !defined(VARIANT_RECOVERY) && !defined(VARIANT_OVERLAP)
 inline write_tombstone() { is_live = false; manifest_key = last_key; manifest_version++ }
 
 active proctype destroy_keys() {
@@ -52,7 +56,7 @@ active proctype create_database() {
 }
 #endif
 
-#if !defined(VARIANT_BACKUP) && !defined(VARIANT_RECOVERY)
+#if !defined(VARIANT_BACKUP) && !defined(VARIANT_RECOVERY) && !defined(VARIANT_OVERLAP)
 /* A node. `cached_key` is the current key of its cached ring, or 0. */
 byte cached_key, known_version, known_key;
 bool has_slot_changed;  /* Since the request of the refresh. */
@@ -152,6 +156,63 @@ active proctype check_copy() {
   do
   :: d_step { object_tenant > marked_key && (copy_keys & BIT(object_key)) == 0 -> assert(false) }
   od
+}
+#endif
+
+#ifdef VARIANT_OVERLAP
+/* Three runs of `key destroy`, which all start before the name's next database. */
+byte started_count, ended_count;
+bool is_reused;
+
+#define HAS_TARGET (target_key >= first_key)
+
+/* The check follows the read of the manifest, whose write is conditional. */
+inline purge_database() {
+  do
+  :: read_version = manifest_version;
+     if :: HAS_TARGET -> skip :: else -> goto superseded fi;
+     if
+     :: atomic { read_version == manifest_version ->
+                 assert(!is_reused); is_live = false; manifest_version++; read_version = 0 };
+        break
+     :: else -> skip
+     fi
+  od
+}
+
+active [3] proctype run_destruction() {
+  byte target_key, added_key, read_version;
+  atomic {
+    started_count++;
+#ifdef MUTATE_TARGET_NEWEST_KEY
+    target_key = last_key;
+#else
+    target_key = first_key;
+#endif
+    /* A run that starts after a success may destroy the next database, so it is not modelled. */
+    if :: first_key > 1 -> goto ended :: else fi
+  };
+restart:
+  atomic { if :: HAS_TARGET -> marked_key = last_key :: else -> goto superseded fi };
+  purge_database();
+  atomic { if
+           :: HAS_TARGET -> marked_key = last_key; last_key++; added_key = last_key
+           :: else -> goto superseded
+           fi };
+  purge_database();
+  atomic { first_key = (added_key > first_key -> added_key : first_key) };
+  goto ended;
+superseded:
+#ifndef MUTATE_NO_RESTART
+  atomic { if :: marked_key >= first_key -> target_key = first_key; goto restart :: else fi };
+#endif
+ended:
+  atomic { ended_count++; assert(ended_count < 3 || marked_key < first_key) }
+}
+
+active proctype reuse_name() {
+  d_step { started_count == 3 && !is_live && marked_key < first_key ->
+           is_live = true; is_reused = true; manifest_version++ }
 }
 #endif
 

@@ -7,7 +7,7 @@ purged the new database, and exited with 0.
 
 **Cause.** Its second purge had no condition.
 
-**Fix.** A run remembers the key that was current at its start. Each update of the ring that marks keys, and each purge after its read of the manifest,
+**Fix.** A run remembers [the oldest key](overlapping-key-destructions.md) at its start. Each update of the ring that marks keys, and each purge after its read of the manifest,
 requires that the ring still has that key. While it does, [its mark blocks every creation](unfinished-key-destruction.md). A run that finds the key
 destroyed succeeds without another change.
 

@@ -11,8 +11,8 @@ Found by a model that compared the code with Vault's documentation, and reproduc
 that, but fails `key rotate --all`. A backup gets its source's wrapping, and fails if it cannot bring a key of its own to that version.
 Vault's 412 is now repeated, as its documentation asks.
 
-**Limit.** Coldpage gets no call when Vault trims a version. If no process has started since the rotation, the trim still loses the store, so
-the guide names the two commands that precede it. Raising `min_decryption_version` first, which Vault requires, can be undone.
+**Limit.** Coldpage gets no call when Vault trims a version. If no process has run since the rotation, the trim still loses the store
+([running nodes follow it](running-node-missed-vault-rotation.md)), so the guide names the two commands that precede it. Raising `min_decryption_version` first, which Vault requires, can be undone.
 
 **Cost.** One `encrypt` request at each start.
 

@@ -8,7 +8,7 @@ Found by the final check of 0.4.0, and by a model testing encryption.
 | A fenced import uploaded up to 30 MB under the surviving key | Its refresh of the ring took the destruction for a rotation | A refresh is dropped if it marks the writer's key. Only a manifest with the new key moves a process on |
 | The command always failed once the database's objects were gone | A purge never succeeds for an unknown name | The name gets a manifest, which the second purge turns into a tombstone. That also fences a concurrent creation |
 
-A mark is an id in the ring's list of destroyed keys whose key is still present, so 0.4.0 reads and keeps it. That release does not refuse the creation.
+A mark is [the complement of an id](old-backup-removed-marked-key.md) in the ring's list of destroyed keys, so 0.4.0 keeps and ignores it. That release does not refuse the creation.
 
 **Limit.** The ring cache belongs to the process. A fenced upload that continues after its process has read the new manifest, as on a node that
 also serves the name's next database, still uses the new key.

@@ -34,7 +34,7 @@ void KeyRing::AddRandomKey() {
   KeyId key_id = 0;
   do {
     key_id = ByteReader(GenerateRandomBytes(sizeof(key_id))).ReadFixed<KeyId>();
-  } while (FindKey(key_id) != nullptr || IsMarked(key_id));
+  } while (FindKey(key_id) != nullptr || IsMarked(key_id) || IsMarked(~key_id));
   SetCurrentKey({key_id, GenerateKey()});
 }
 
@@ -64,12 +64,12 @@ void KeyRing::MergeSourceRing(const KeyRing& source) {
   if (source.AllowsPlaintext()) state = State::kEncrypting;
   // Until a destruction has added its key, the source can still have the database.
   if (!source.IsMarked(source.keys.back().id)) {
-    const bool has_destroyed_key = std::ranges::any_of(
-        keys, [&](const DataKey& key) { return source.IsMarked(key.id) && !IsMarked(key.id); });
+    const bool has_new_mark = std::ranges::any_of(source.destroyed_key_ids,
+                                                  [&](KeyId key_id) { return !IsMarked(key_id); });
     for (const KeyId key_id : source.destroyed_key_ids) MarkKey(key_id);
-    // An earlier key that the source lacks, as after a rotation in the backup, has the same data.
+    // An earlier key that the source lacks, as after a recovery of the database, has the same data.
     for (const DataKey& key : keys) {
-      if (!has_destroyed_key || (source.FindKey(key.id) && !source.IsMarked(key.id))) break;
+      if (!has_new_mark || (source.FindKey(key.id) && !source.IsMarked(key.id))) break;
       if (key != keys.back()) MarkKey(key.id);
     }
   }
@@ -108,7 +108,10 @@ std::string EncodeKeyRing(const KeyRing& ring, std::string_view ring_name,
     AppendFixed(plaintext, key.id);
     AppendFixed(plaintext, key.secret);
   }
-  for (const KeyId key_id : ring.destroyed_key_ids) AppendFixed(plaintext, key_id);
+  // A backup run of 0.4.0 removes every listed key, so a mark is the complement of its key's id.
+  for (const KeyId key_id : ring.destroyed_key_ids) {
+    AppendFixed(plaintext, ring.FindKey(key_id) != nullptr ? ~key_id : key_id);
+  }
   std::string payload;
   AppendFixed(payload, branch_key.id);
   payload += EncryptValue(branch_key.secret, GetRingContext(ring_name), plaintext);
@@ -138,7 +141,10 @@ Result<KeyRing> DecodeKeyRing(std::string_view bytes, std::string_view ring_name
   for (uint64_t key_count = reader.ReadVarint(); reader.ok() && key_count > 0; --key_count) {
     ring.keys.push_back({reader.ReadFixed<KeyId>(), reader.ReadFixed<SecretKey>()});
   }
-  while (!reader.IsAtEnd()) ring.destroyed_key_ids.push_back(reader.ReadFixed<KeyId>());
+  while (!reader.IsAtEnd()) {
+    const auto key_id = reader.ReadFixed<KeyId>();
+    ring.destroyed_key_ids.push_back(ring.FindKey(~key_id) != nullptr ? ~key_id : key_id);
+  }
   if (reader.ok() && ring.IsEncrypted() && ring.state <= KeyRing::State::kComplete) return ring;
   return MakeError(StatusCode::kCorrupt,
                    "the key object {} is damaged; copy it from a backup of the key store",

@@ -13,6 +13,8 @@ constexpr int kMaxKeyServerAttemptCount = 5;
 constexpr Backoff kKeyServerBackoff{std::chrono::milliseconds(200), std::chrono::seconds(2)};
 constexpr size_t kMaxErrorDetailBytes = 300;
 
+}  // namespace
+
 Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
                                             const HttpClientOptions& options) {
   request.timeout = kKeyServerTimeout;
@@ -33,8 +35,6 @@ Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
                    "{} replied with HTTP {}: {:?}", request.url, code,
                    TrimWhitespace(details).substr(0, kMaxErrorDetailBytes));
 }
-
-}  // namespace
 
 Result<std::string> CheckKeyServerUrl(std::string_view variable_name, std::string url) {
   while (url.ends_with('/')) url.pop_back();

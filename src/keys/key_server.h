@@ -19,6 +19,9 @@ Result<std::unique_ptr<MasterKey>> OpenVaultKey(std::string_view key_path,
 // A branch key travels unencrypted inside these requests. Returns `url` without a final slash.
 Result<std::string> CheckKeyServerUrl(std::string_view variable_name, std::string url);
 
+// Returns the reply's JSON. Blocks.
+Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
+                                            const HttpClientOptions& options);
 // Sends the request that `build_request` returns, and repeats it for a few seconds after transient
 // errors. Returns the reply's JSON. Blocks.
 Result<nlohmann::json> CallKeyServer(

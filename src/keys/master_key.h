@@ -18,6 +18,10 @@ class MasterKey {
   // Names this key in the key store and in error messages. It is stable, and holds no secret.
   virtual std::string GetIdentifier() const = 0;
   virtual Result<std::string> WrapKey(std::string_view branch_key) = 0;
+  // As WrapKey, but with one attempt, so that an outage delays no exit.
+  virtual Result<std::string> WrapKeyOnce(std::string_view branch_key) {
+    return WrapKey(branch_key);
+  }
   // Fails unless `wrapped_key` is a result of this key's WrapKey.
   virtual Result<std::string> UnwrapKey(std::string_view wrapped_key) = 0;
   // Returns the version of this key that `wrapped_key` needs, or zero if a rotation of this key

@@ -26,6 +26,13 @@ class VaultKey final : public MasterKey {
     return GetReplyField(reply, "/data/ciphertext");
   }
 
+  Result<std::string> WrapKeyOnce(std::string_view branch_key) override {
+    ASSIGN_OR_RETURN(const auto reply, SendKeyServerRequest(MakeRequest("encrypt", "plaintext",
+                                                                        EncodeBase64(branch_key)),
+                                                            client_options_));
+    return GetReplyField(reply, "/data/ciphertext");
+  }
+
   Result<std::string> UnwrapKey(std::string_view wrapped_key) override {
     ASSIGN_OR_RETURN(const auto reply, CallOperation("decrypt", "ciphertext", wrapped_key));
     return DecodeReplyField(reply, "/data/plaintext");
@@ -41,15 +48,19 @@ class VaultKey final : public MasterKey {
 
  private:
   // Only a key with derivation uses the context.
-  Result<nlohmann::json> CallOperation(std::string_view operation, const char* field_name,
-                                       std::string_view text) {
+  HttpClientRequest MakeRequest(std::string_view operation, const char* field_name,
+                                std::string_view text) const {
     const nlohmann::json body = {{field_name, text},
                                  {"context", EncodeBase64("coldpage branch key")}};
-    const HttpClientRequest request{
-        .method = "POST",
-        .url = fmt::format("{}/v1/{}/{}/{}", address_, mount_path_, operation, key_name_),
-        .headers = headers_,
-        .body = Bytes(body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))};
+    return {.method = "POST",
+            .url = fmt::format("{}/v1/{}/{}/{}", address_, mount_path_, operation, key_name_),
+            .headers = headers_,
+            .body = Bytes(body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))};
+  }
+
+  Result<nlohmann::json> CallOperation(std::string_view operation, const char* field_name,
+                                       std::string_view text) {
+    const HttpClientRequest request = MakeRequest(operation, field_name, text);
     return CallKeyServer([&]() -> Result<HttpClientRequest> { return request; }, client_options_);
   }
 

@@ -56,7 +56,7 @@ class VaultServer(KeyServer):
              "DBUS_SESSION_BUS_ADDRESS": "/dev/null"})
         wait_until(lambda: "Root Token" in self.log_path.read_text())
         self.send_json("sys/mounts/transit", {"type": "transit"})
-        self.send_json("transit/keys/tenants", {})
+        self.send_json("transit/keys/tenants", {"exportable": True, "allow_plaintext_backup": True})
         self.master_key = "vault://tenants"
         self.variables = {"VAULT_ADDR": self.url, "VAULT_TOKEN": VAULT_TOKEN}
 
@@ -64,6 +64,22 @@ class VaultServer(KeyServer):
         response = send_request("POST", f"{self.url}/v1/{path}", json.dumps(body).encode(),
                                 headers={"X-Vault-Token": VAULT_TOKEN})
         assert response.status in (200, 204), response.body
+
+    def export_key(self) -> str:
+        response = send_request("GET", f"{self.url}/v1/transit/backup/tenants",
+                                headers={"X-Vault-Token": VAULT_TOKEN})
+        return str(response.parse_json()["data"]["backup"])
+
+    def restore_key(self, exported_key: str) -> None:
+        self.send_json("transit/restore/tenants", {"backup": exported_key, "force": True})
+
+    def rotate_key(self) -> None:
+        self.send_json("transit/keys/tenants/rotate", {})
+
+    def trim_key(self, min_version: int) -> None:
+        self.send_json("transit/keys/tenants/config", {"min_decryption_version": min_version,
+                                                       "min_encryption_version": min_version})
+        self.send_json("transit/keys/tenants/trim", {"min_available_version": min_version})
 
 
 class KmsServer(KeyServer):

@@ -1,6 +1,7 @@
 // Objects, all with one layout:
 //  - keys/branch/MASTER has the current branch key of a master key.
-//  - keys/branch/MASTER-ID-VERSION has branch key ID, wrapped by that version of the master key.
+//  - keys/branch/MASTER-ID-VERSION-CHECKSUM has branch key ID, wrapped by that version of the
+//    master key. CHECKSUM is that of the wrapping, since a restored Vault reuses version numbers.
 
 #include "db/base/branch_key_set.h"
 
@@ -58,6 +59,24 @@ Result<BranchObject> ReadBranchObject(FetchScheduler& key_store, const std::stri
   return DecodeBranchObject(object_key, stored);
 }
 
+// A listing that has only `expected_keys` needs no confirmation.
+Result<std::vector<std::string>> ListBranchObjects(
+    FetchScheduler& key_store, const std::set<std::string, std::less<>>& expected_keys = {}) {
+  std::vector<std::string> object_keys;
+  RETURN_IF_ERROR(ListConfirmedPages(
+      key_store, {.key = std::string(kBranchKeyPrefix)}, MakeKeyFetchOptions(),
+      [&](std::string_view key) { return expected_keys.contains(key); },
+      [&](const StoreResponse& page) {
+        std::ranges::transform(page.objects, std::back_inserter(object_keys), &ListedObject::key);
+        return Status();
+      }));
+  return object_keys;
+}
+
+std::string GetCopyPrefix(const MasterKey& master_key, uint64_t branch_key_id) {
+  return fmt::format("{}-{:016x}", GetBranchObjectKey(master_key), branch_key_id);
+}
+
 }  // namespace
 
 FetchOptions MakeKeyFetchOptions() {
@@ -65,8 +84,8 @@ FetchOptions MakeKeyFetchOptions() {
 }
 
 std::string BranchKeySet::Entry::GetCopyObjectKey() const {
-  return fmt::format("{}-{:016x}-{:010}", GetBranchObjectKey(*master_key), branch_key.id,
-                     GetVersion());
+  return fmt::format("{}-{:010}-{:016x}", GetCopyPrefix(*master_key, branch_key.id), GetVersion(),
+                     ComputeChecksum(wrapped_key));
 }
 
 Bytes BranchKeySet::Entry::EncodeObject() const {
@@ -126,75 +145,77 @@ Status BranchKeySet::UnwrapEntry(Entry& entry) {
 
 Status BranchKeySet::ReadKeys() {
   std::set<std::string, std::less<>> expected_keys;
-  std::map<MasterKey*, Status> errors;
+  std::vector<Result<Entry>> current_entries;
   for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
-    Result<Entry> entry = ReadEntry(*master_key, GetBranchObjectKey(*master_key));
-    if (entry.status().code() == StatusCode::kCorrupt) errors[master_key.get()] = entry.status();
-    if (entry.status().code() == StatusCode::kNotFound || errors.contains(master_key.get()))
-      continue;
+    const Result<Entry>& entry =
+        current_entries.emplace_back(ReadEntry(*master_key, GetBranchObjectKey(*master_key)));
+    const StatusCode code = entry.status().code();
+    if (code == StatusCode::kNotFound || code == StatusCode::kCorrupt) continue;
     RETURN_IF_ERROR(entry);
     expected_keys.insert({GetBranchObjectKey(*master_key), entry->GetCopyObjectKey()});
-    MergeEntry(*std::move(entry));
   }
-  std::vector<std::string> object_keys;
-  Status listing_status = ListConfirmedPages(
-      key_store_, {.key = std::string(kBranchKeyPrefix)}, MakeKeyFetchOptions(),
-      [&](std::string_view key) { return expected_keys.contains(key); },
-      [&](const StoreResponse& page) {
-        std::ranges::transform(page.objects, std::back_inserter(object_keys), &ListedObject::key);
-        return Status();
-      });
-  // Only the rings that a recovery has copied need the listing.
-  if (entries_.empty() || listing_status.code() != StatusCode::kPermissionDenied) {
-    RETURN_IF_ERROR(std::move(listing_status));
+  Result<std::vector<std::string>> object_keys = ListBranchObjects(key_store_, expected_keys);
+  // Only a recovery needs the listing.
+  if (!expected_keys.empty() && object_keys.status().code() == StatusCode::kPermissionDenied) {
+    object_keys = std::vector<std::string>();
   }
-  for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
-    RETURN_IF_ERROR(ReadCopies(*master_key, object_keys));
-    // A copy replaces a damaged object.
-    if (std::ranges::count(entries_, master_key.get(), &Entry::master_key) == 0) {
-      RETURN_IF_ERROR(errors[master_key.get()]);
-    }
+  RETURN_IF_ERROR(object_keys);
+  for (size_t index = 0; index < master_keys_.size(); ++index) {
+    RETURN_IF_ERROR(
+        ReadKeysOfMasterKey(*master_keys_[index], current_entries[index], *object_keys));
   }
-  if (entries_.empty()) return CheckHasNoOtherMasterKey(object_keys);
-
-  for (Entry& entry : std::exchange(entries_, {})) {
-    Status status = UnwrapEntry(entry);
-    if (status.ok()) {
-      entries_.push_back(std::move(entry));
-    } else if (FindCurrentEntry(*entry.master_key) == nullptr || IsTransientError(status.code())) {
-      return status;
-    } else {
-      GetLogger().warn("ignoring the key object {}: {}", entry.GetCopyObjectKey(),
-                       status.ToString());
-    }
-  }
-  return {};
+  return entries_.empty() ? CheckHasNoOtherMasterKey(*object_keys) : Status();
 }
 
-Status BranchKeySet::ReadCopies(MasterKey& master_key,
-                                const std::vector<std::string>& object_keys) {
-  const std::string prefix = GetBranchObjectKey(master_key) + "-";
-  std::map<std::string, std::string> newest_keys;  // By the object key without its version.
+Status BranchKeySet::ReadKeysOfMasterKey(MasterKey& master_key, const Result<Entry>& current,
+                                         const std::vector<std::string>& object_keys) {
+  std::map<std::string, std::vector<std::string>> copy_keys;  // By GetCopyPrefix.
   for (const std::string& key : object_keys) {
-    if (!key.starts_with(prefix)) continue;
-    std::string& newest_key = newest_keys[key.substr(0, key.rfind('-'))];
-    newest_key = std::max(newest_key, key);
+    if (!key.starts_with(GetBranchObjectKey(master_key) + "-")) continue;
+    copy_keys[key.substr(0, GetCopyPrefix(master_key, 0).size())].push_back(key);
   }
-  for (const auto& [unversioned_key, key] : newest_keys) {
-    if (const auto known = std::ranges::find(entries_, key, &Entry::GetCopyObjectKey);
-        known != entries_.end()) {
-      known->is_stored = true;
-      continue;
-    }
-    Result<Entry> entry = ReadEntry(master_key, key);
-    if (entry.status().code() == StatusCode::kCorrupt && FindCurrentEntry(master_key) != nullptr) {
-      GetLogger().warn("{}", entry.status().message());
-      continue;
-    }
-    RETURN_IF_ERROR(entry);
-    MergeEntry(*std::move(entry));
+  if (current.ok()) {
+    const std::string prefix = GetCopyPrefix(master_key, current->branch_key.id);
+    RETURN_IF_ERROR(ReadKey(master_key, copy_keys[prefix], *current));
+    copy_keys.erase(prefix);
   }
-  return {};
+  Status error = current.status().code() == StatusCode::kCorrupt ? current.status() : Status();
+  for (const auto& [prefix, keys] : copy_keys) {
+    Status status = ReadKey(master_key, keys, std::nullopt);
+    if (status.ok()) continue;
+    if (IsTransientError(status.code())) return status;
+    GetLogger().warn("ignoring the key objects {}*: {}", prefix, status.ToString());
+    error = status;
+  }
+  // A copy replaces a damaged object.
+  return std::ranges::count(entries_, &master_key, &Entry::master_key) > 0 ? Status() : error;
+}
+
+Status BranchKeySet::ReadKey(MasterKey& master_key, std::vector<std::string> object_keys,
+                             const std::optional<Entry>& current) {
+  const std::string current_copy_key = current ? current->GetCopyObjectKey() : "";
+  const bool has_current_copy = std::ranges::count(object_keys, current_copy_key) > 0;
+  if (current && !has_current_copy) object_keys.push_back(current_copy_key);
+  // Among the wrappings of one version, the current object's needs no further request.
+  std::ranges::sort(object_keys, std::greater(), [&](const std::string& key) {
+    return std::pair(key.substr(0, key.rfind('-')), key == current_copy_key);
+  });
+  Status first_error;
+  for (const std::string& key : object_keys) {
+    Result<Entry> entry =
+        current && key == current_copy_key ? Result<Entry>(*current) : ReadEntry(master_key, key);
+    Status status = entry.ok() ? UnwrapEntry(*entry) : entry.status();
+    if (status.ok()) {
+      entry->is_current = current.has_value();
+      entry->is_stored = !current || (key == current_copy_key && has_current_copy);
+      MergeEntry(*std::move(entry));
+      return {};
+    }
+    if (IsTransientError(status.code())) return status;
+    if (entry.ok()) rejected_wrapped_keys_.insert(entry->wrapped_key);
+    if (first_error.ok()) first_error = status;
+  }
+  return first_error;
 }
 
 Status BranchKeySet::CheckHasNoOtherMasterKey(const std::vector<std::string>& object_keys) const {
@@ -221,12 +242,30 @@ Status BranchKeySet::CopyKeys(const BranchKeySet& source) {
     MergeEntry(std::move(entry));
   }
   RETURN_IF_ERROR(CreateMissingKeys());
+  RETURN_IF_ERROR(StoreKeys());
+  RETURN_IF_ERROR(CopyEarlierWrappings(source));
   // The source's master key can lose its earlier versions once the source no longer needs them.
   const bool has_outdated_key = std::ranges::any_of(entries_, [&](const Entry& entry) {
     const Entry* const original = source.FindCurrentEntry(*entry.master_key);
     return original != nullptr && entry.GetVersion() < original->GetVersion();
   });
-  return has_outdated_key ? RewrapKeys() : StoreKeys();
+  return has_outdated_key ? RewrapKeys() : Status();
+}
+
+Status BranchKeySet::CopyEarlierWrappings(const BranchKeySet& source) const {
+  const Result<std::vector<std::string>> object_keys = ListBranchObjects(source.key_store_);
+  if (object_keys.status().code() == StatusCode::kPermissionDenied) return {};
+  RETURN_IF_ERROR(object_keys);
+  for (const Entry& entry : source.entries_) {
+    for (const std::string& key : *object_keys) {
+      if (!key.starts_with(GetCopyPrefix(*entry.master_key, entry.branch_key.id))) continue;
+      const Result<Entry> wrapping = source.ReadEntry(*entry.master_key, key);
+      if (wrapping.status().code() == StatusCode::kCorrupt) continue;
+      RETURN_IF_ERROR(wrapping);
+      RETURN_IF_ERROR(StoreCopy(*wrapping));
+    }
+  }
+  return {};
 }
 
 Status BranchKeySet::CreateMissingKeys() {
@@ -253,18 +292,28 @@ Status BranchKeySet::CreateMissingKeys() {
   return {};
 }
 
-Status BranchKeySet::RewrapKeys() {
+Status BranchKeySet::RewrapKeys(bool retries_requests) {
   for (Entry entry : std::vector(entries_)) {
     if (entry.GetVersion() == 0) continue;
-    const SecretKey& secret = entry.branch_key.secret;
-    Result<std::string> wrapped_key =
-        entry.master_key->WrapKey(std::string(secret.begin(), secret.end()));
+    const std::string secret(entry.branch_key.secret.begin(), entry.branch_key.secret.end());
+    Result<std::string> wrapped_key = retries_requests ? entry.master_key->WrapKey(secret)
+                                                       : entry.master_key->WrapKeyOnce(secret);
     if (!wrapped_key.ok()) {
+      const bool is_secondary = entry.master_key != master_keys_.front().get();
+      if (is_secondary && !IsTransientError(wrapped_key.status().code())) continue;
       return wrapped_key.status().AddContext(
           fmt::format("cannot wrap the branch key with the newest version of master key {}",
                       entry.master_key->GetIdentifier()));
     }
-    entry.wrapped_key = *std::move(wrapped_key);
+    const uint64_t version = entry.master_key->GetKeyVersion(*wrapped_key);
+    if (version <= entry.GetVersion()) continue;
+    // Otherwise each running node would store its own wrapping.
+    const Result<Entry> current =
+        ReadEntry(*entry.master_key, GetBranchObjectKey(*entry.master_key));
+    const bool is_rewrapped = current.ok() && current->branch_key.id == entry.branch_key.id &&
+                              current->GetVersion() == version &&
+                              !rejected_wrapped_keys_.contains(current->wrapped_key);
+    entry.wrapped_key = is_rewrapped ? current->wrapped_key : *std::move(wrapped_key);
     MergeEntry(std::move(entry));
   }
   return StoreKeys();
@@ -289,15 +338,22 @@ Status BranchKeySet::StoreCopy(const Entry& entry) const {
       .UpdateObject(create_object, kBranchKeyConflictPolicy);
 }
 
-// Replaces only damage, or an earlier wrapping of the same key.
+// Replaces only damage, or an earlier or rejected wrapping of the same key, which first gets a
+// copy.
 Status BranchKeySet::StoreAsCurrent(const Entry& entry) const {
   const std::string object_key = GetBranchObjectKey(*entry.master_key);
   const auto edit_object = [&](const StoreResponse& stored) -> Result<std::optional<Bytes>> {
     const Result<BranchObject> object = DecodeBranchObject(object_key, stored);
-    const bool is_outdated =
-        !object.ok() || (object->branch_key_id == entry.branch_key.id &&
-                         entry.master_key->GetKeyVersion(object->wrapped_key) < entry.GetVersion());
-    return is_outdated ? std::optional(entry.EncodeObject()) : std::nullopt;
+    if (!object.ok()) return entry.EncodeObject();
+    Entry replaced = entry;
+    replaced.wrapped_key = object->wrapped_key;
+    if (object->branch_key_id != entry.branch_key.id ||
+        (replaced.GetVersion() >= entry.GetVersion() &&
+         !rejected_wrapped_keys_.contains(replaced.wrapped_key))) {
+      return std::nullopt;
+    }
+    RETURN_IF_ERROR(StoreCopy(replaced));
+    return entry.EncodeObject();
   };
   return GetBranchObject(key_store_, object_key)
       .UpdateObject(edit_object, kBranchKeyConflictPolicy);
@@ -310,7 +366,13 @@ Result<BranchKey> BranchKeySet::GetCurrentKey() const {
 
 Status BranchKeySet::EnsureCurrentKeyIsStored() const {
   RETURN_IF_ERROR(GetCurrentKey());
-  return StoreCopy(*FindCurrentEntry(*master_keys_.front()));
+  const Entry& entry = *FindCurrentEntry(*master_keys_.front());
+  Status status = StoreCopy(entry);
+  if (status.code() != StatusCode::kPermissionDenied) return status;
+  // Credentials that cannot write the copy rely on the current object.
+  const Result<BranchObject> current =
+      ReadBranchObject(key_store_, GetBranchObjectKey(*entry.master_key));
+  return current.ok() && current->branch_key_id == entry.branch_key.id ? Status() : status;
 }
 
 }  // namespace coldpage

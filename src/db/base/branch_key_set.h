@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "fetch/fetch_scheduler.h"
 #include "keys/key_ring.h"
 #include "keys/master_key.h"
@@ -10,7 +12,7 @@ namespace coldpage {
 //
 // Invariant: a branch key wraps a ring only while it is in an immutable object whose name has the
 // key's id. So copying one key store over another can change which branch key wraps new rings, but
-// removes none.
+// removes none. No wrapping is lost either, so each state of a key server keeps the one it opens.
 //
 // The const functions are thread-safe. Every function that returns a Status blocks.
 class BranchKeySet {
@@ -28,8 +30,9 @@ class BranchKeySet {
   Status CopyKeys(const BranchKeySet& source);
   // Gives each master key a current branch key, unless the credentials allow only reads.
   Status CreateMissingKeys();
-  // Wraps each key with the newest version of its master key, and stores the result.
-  Status RewrapKeys();
+  // Wraps each key with the newest version of its master key, and stores the result. A secondary
+  // master key may refuse that.
+  Status RewrapKeys(bool retries_requests = true);
   // Writes the objects that the key store lacked when they were read.
   Status StoreKeys();
 
@@ -46,7 +49,7 @@ class BranchKeySet {
 
     MasterKey* master_key = nullptr;
     BranchKey branch_key;
-    std::string wrapped_key;
+    std::string wrapped_key;  // In `entries_`, the newest wrapping that `master_key` opens.
     bool is_current = false;  // For `master_key`.
     bool is_stored = false;
   };
@@ -57,7 +60,14 @@ class BranchKeySet {
   // Keeps the newer wrapping of a key that is present already.
   void MergeEntry(Entry entry);
   static Status UnwrapEntry(Entry& entry);
-  Status ReadCopies(MasterKey& master_key, const std::vector<std::string>& object_keys);
+  // Adds the key of the first object that unwraps. `object_keys` are the copies of one key,
+  // which are tried from the newest version. `current` is the content of the current object, if
+  // that has this key.
+  Status ReadKey(MasterKey& master_key, std::vector<std::string> object_keys,
+                 const std::optional<Entry>& current);
+  Status ReadKeysOfMasterKey(MasterKey& master_key, const Result<Entry>& current,
+                             const std::vector<std::string>& object_keys);
+  Status CopyEarlierWrappings(const BranchKeySet& source) const;
   Status CheckHasNoOtherMasterKey(const std::vector<std::string>& object_keys) const;
   Status StoreCopy(const Entry& entry) const;
   Status StoreAsCurrent(const Entry& entry) const;
@@ -65,6 +75,7 @@ class BranchKeySet {
   FetchScheduler& key_store_;
   const std::vector<std::shared_ptr<MasterKey>> master_keys_;
   std::vector<Entry> entries_;
+  std::set<std::string> rejected_wrapped_keys_;  // Their master key has refused to unwrap them.
 };
 
 FetchOptions MakeKeyFetchOptions();

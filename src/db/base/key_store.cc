@@ -4,6 +4,7 @@
 #include "fetch/confirmed_read.h"
 #include "format/keys.h"
 #include "keys/encrypted_store.h"
+#include "util/checksum.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -14,6 +15,8 @@ constexpr const char* kKeyStoreIdKey = "keys/id";
 // In the store: the id of its key store, and kBoundSuffix once the key store has that id.
 constexpr const char* kBindingKey = "key-store-id";
 constexpr std::string_view kBoundSuffix = " bound";
+// In a store whose separate key store has rings.
+constexpr const char* kRingMarkerKey = "has-key-rings";
 constexpr ConflictPolicy kRingConflictPolicy{.max_attempt_count = 32};
 
 // Returns nullopt if the object is missing.
@@ -28,6 +31,13 @@ Result<std::optional<std::string>> ReadKeyObject(FetchScheduler& scheduler,
 Result<bool> HasKeyObject(FetchScheduler& scheduler, const std::string& key) {
   ASSIGN_OR_RETURN(const std::optional<std::string> body, ReadKeyObject(scheduler, key));
   return body.has_value();
+}
+
+Status WriteKeyObject(FetchScheduler& scheduler, const std::string& key, std::string body) {
+  return scheduler
+      .Execute({.method = StoreMethod::kPut, .key = key, .body = Bytes(std::move(body))},
+               MakeKeyFetchOptions())
+      .status();
 }
 
 Status AddFirstKey(bool allows_plaintext, KeyRing& ring) {
@@ -85,11 +95,11 @@ Result<std::shared_ptr<KeyStore>> KeyStore::Open(Runtime& runtime,
 }
 
 Result<std::shared_ptr<KeyStore>> KeyStore::OpenBackup(std::shared_ptr<ObjectStore> store,
-                                                       bool replaces_damaged_rings) const {
+                                                       bool is_forced) const {
   std::shared_ptr<KeyStore> keys(new KeyStore(scheduler_.GetRuntime(), store, store,
                                               branch_keys_.GetMasterKeys(),
                                               /*requires_encryption=*/false));
-  keys->replaces_damaged_rings_ = replaces_damaged_rings;
+  keys->is_forced_backup_ = is_forced;
   if (const Status status = keys->OpenBranchKeys(this); !status.ok()) {
     return status.AddContext("the destination");
   }
@@ -137,12 +147,7 @@ Status KeyStore::BindKeyStore(bool is_backup) {
   }
   ASSIGN_OR_RETURN(const std::string id, ReadOrCreateValue(scheduler_, kKeyStoreIdKey, binding));
   if (id != binding) return make_error("the key store belongs to another store");
-  return store
-      .Execute({.method = StoreMethod::kPut,
-                .key = kBindingKey,
-                .body = Bytes(fmt::format("{}{}", id, kBoundSuffix))},
-               MakeKeyFetchOptions())
-      .status();
+  return WriteKeyObject(store, kBindingKey, fmt::format("{}{}", id, kBoundSuffix));
 }
 
 // An id without a binding is that of another store's key store, unless a recovery of the keys has
@@ -162,28 +167,76 @@ Status KeyStore::RestoreOwnBinding(bool is_backup) {
   return ReadOrCreateValue(scheduler_, kBindingKey, fmt::format("{}{}", id, kBoundSuffix)).status();
 }
 
+Status KeyStore::RepairBackupBinding(const KeyStore& source, Status error) {
+  FetchScheduler source_store(scheduler_.GetRuntime(), source.raw_store_);
+  FetchScheduler source_key_store(scheduler_.GetRuntime(), source.key_store_);
+  ASSIGN_OR_RETURN(const auto recorded_id, ReadKeyObject(scheduler_, "backup-source-id"));
+  if (!recorded_id || branch_keys_.ListKeys().empty()) return error;
+  ASSIGN_OR_RETURN(const std::string source_id, ReadOrCreateStoreId(source_store));
+  // Release 0.4.0 accepted a key store as a destination.
+  ASSIGN_OR_RETURN(const auto stored_id, ReadKeyObject(scheduler_, kKeyStoreIdKey));
+  ASSIGN_OR_RETURN(const auto source_key_store_id, ReadKeyObject(source_key_store, kKeyStoreIdKey));
+  if (recorded_id != source_id || (stored_id && stored_id == source_key_store_id)) return error;
+  if (!is_forced_backup_) {
+    return MakeError(StatusCode::kUnsupported,
+                     "its object {} or {} is lost or damaged; --force replaces both. If the URL "
+                     "is also a store's COLDPAGE_KEY_STORE, use another bucket or prefix instead",
+                     kKeyStoreIdKey, kBindingKey);
+  }
+  // Concurrent runs must write the same id.
+  ASSIGN_OR_RETURN(const std::string store_id, ReadOrCreateStoreId(scheduler_));
+  const std::string id = fmt::format("{:016x}", ComputeChecksum(store_id));
+  RETURN_IF_ERROR(WriteKeyObject(scheduler_, kKeyStoreIdKey, id));
+  return WriteKeyObject(scheduler_, kBindingKey, fmt::format("{}{}", id, kBoundSuffix));
+}
+
+Status KeyStore::WriteRingMarker() {
+  if (key_store_ == raw_store_) return {};
+  const auto write_marker = [&]() -> Status {
+    FetchScheduler store(scheduler_.GetRuntime(), raw_store_);
+    ASSIGN_OR_RETURN(const bool has_marker, HasKeyObject(store, kRingMarkerKey));
+    if (has_marker) return {};
+    ASSIGN_OR_RETURN(const bool has_ring, HasKeyObject(scheduler_, GetKeyRingKey(kFleetRingName)));
+    return has_ring ? WriteKeyObject(store, kRingMarkerKey, "1") : Status();
+  };
+  const Status status = write_marker();
+  return status.code() == StatusCode::kPermissionDenied ? Status() : status;
+}
+
 Status KeyStore::OpenBranchKeys(const KeyStore* source) {
   RETURN_IF_ERROR(branch_keys_.ReadKeys());
+  Status binding_status = BindKeyStore(/*is_backup=*/source != nullptr);
+  if (source != nullptr && (binding_status.code() == StatusCode::kUnsupported ||
+                            binding_status.code() == StatusCode::kCorrupt)) {
+    binding_status = RepairBackupBinding(*source, std::move(binding_status));
+  }
   // A process whose credentials allow only reads creates no key either.
-  if (Status status = BindKeyStore(/*is_backup=*/source != nullptr);
-      !status.ok() && status.code() != StatusCode::kPermissionDenied) {
-    return status;
+  if (binding_status.code() != StatusCode::kPermissionDenied) {
+    RETURN_IF_ERROR(std::move(binding_status));
   }
   if (source != nullptr) {
     RETURN_IF_ERROR(branch_keys_.CopyKeys(source->branch_keys_));
   } else {
     // A secondary key can become the primary one of other processes while this one runs.
     RETURN_IF_ERROR(branch_keys_.CreateMissingKeys());
-    // The process needs neither step, and its credentials can forbid them.
-    Status status = branch_keys_.StoreKeys();
+    // The process needs none of these steps, and its credentials can forbid them.
+    Status status = WriteRingMarker();
+    if (status.ok()) status = branch_keys_.StoreKeys();
     if (status.ok()) status = branch_keys_.RewrapKeys();
     if (!status.ok() && status.code() != StatusCode::kPermissionDenied) {
-      GetLogger().warn("cannot update the branch keys: {}", status.ToString());
+      GetLogger().warn("cannot update the key objects: {}", status.ToString());
     }
   }
   decrypted_store_ = std::make_shared<EncryptedStore>(scheduler_.GetRuntime(), raw_store_,
                                                       key_store_, branch_keys_.ListKeys(), rings_);
   return {};
+}
+
+std::function<Status()> KeyStore::MakeRewrapTask() const {
+  return [branch_keys = branch_keys_]() mutable {
+    const Status status = branch_keys.RewrapKeys(/*retries_requests=*/false);
+    return status.code() == StatusCode::kPermissionDenied ? Status() : status;
+  };
 }
 
 ConditionalObject KeyStore::GetRingObject(const std::string& ring_name) {
@@ -196,7 +249,7 @@ ConditionalObject KeyStore::GetRingObject(const std::string& ring_name) {
 Result<KeyRing> KeyStore::DecodeRing(const std::string& ring_name, const StoreResponse& stored) {
   if (stored.etag.empty()) return KeyRing();
   Result<KeyRing> ring = DecodeKeyRing(stored.body.view(), ring_name, branch_keys_.ListKeys());
-  if (replaces_damaged_rings_ && ring.status().code() == StatusCode::kCorrupt) return KeyRing();
+  if (is_forced_backup_ && ring.status().code() == StatusCode::kCorrupt) return KeyRing();
   return ring;
 }
 
@@ -237,6 +290,7 @@ Result<KeyRing> KeyStore::UpdateRing(const std::string& ring_name, const RingEdi
 
 Status KeyStore::CreateFleetRing() {
   RETURN_IF_ERROR(UpdateRing(std::string(kFleetRingName), std::bind_front(AddFirstKey, true)));
+  if (!has_fleet_ring_) RETURN_IF_ERROR(WriteRingMarker());
   has_fleet_ring_ = true;
   return {};
 }
@@ -267,7 +321,7 @@ Result<bool> HasKeyRings(FetchScheduler& store) {
   if (!has_binding) return false;
   // Any command with a master key writes the binding. Another key store cannot be examined.
   ASSIGN_OR_RETURN(const bool is_own_key_store, HasKeyObject(store, kKeyStoreIdKey));
-  return is_own_key_store ? HasKeyObject(store, GetKeyRingKey(kFleetRingName)) : true;
+  return HasKeyObject(store, is_own_key_store ? GetKeyRingKey(kFleetRingName) : kRingMarkerKey);
 }
 
 Status MakeMissingMasterKeyError() {

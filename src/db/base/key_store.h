@@ -18,9 +18,10 @@ class KeyStore {
                                                 std::shared_ptr<ObjectStore> store,
                                                 const Environment& environment);
   // Opens the keys of the backup `store`, which it holds itself, with the same master keys. It
-  // gets the branch keys of this store. With `replaces_damaged_rings`, those read as missing.
+  // gets the branch keys of this store. With `is_forced`, damaged rings read as missing, and a
+  // damaged binding is replaced.
   Result<std::shared_ptr<KeyStore>> OpenBackup(std::shared_ptr<ObjectStore> store,
-                                               bool replaces_damaged_rings) const;
+                                               bool is_forced) const;
 
   // The store as plaintext, and as it is.
   const std::shared_ptr<ObjectStore>& GetDecryptedStore() const { return decrypted_store_; }
@@ -40,6 +41,9 @@ class KeyStore {
   Status RewrapRings(const std::function<bool(const std::string&)>& is_selected);
   // Wraps the branch keys with the newest versions of their master keys. Not thread-safe.
   Status RewrapBranchKeys() { return branch_keys_.RewrapKeys(); }
+  // Returns a function that does the same beside the other calls, with one attempt for each request
+  // to a key server. It ignores missing permissions, and must not outlive this object.
+  std::function<Status()> MakeRewrapTask() const;
 
  private:
   KeyStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
@@ -48,6 +52,10 @@ class KeyStore {
 
   Status BindKeyStore(bool is_backup);
   Status RestoreOwnBinding(bool is_backup);
+  // Returns `error`, that of BindKeyStore, unless this is a backup of `source`.
+  Status RepairBackupBinding(const KeyStore& source, Status error);
+  // Tells HasKeyRings that a separate key store has rings, if it has.
+  Status WriteRingMarker();
   // `source` is null unless this is its backup.
   Status OpenBranchKeys(const KeyStore* source);
   ConditionalObject GetRingObject(const std::string& ring_name);
@@ -59,7 +67,7 @@ class KeyStore {
   BranchKeySet branch_keys_;
   const std::shared_ptr<KeyRingCache> rings_;
   std::shared_ptr<ObjectStore> decrypted_store_;
-  bool replaces_damaged_rings_ = false;
+  bool is_forced_backup_ = false;
   std::atomic<bool> has_fleet_ring_ = false;
   std::atomic<bool> is_probed_ = key_store_ == raw_store_;  // Every writer probes the latter.
 };

@@ -33,6 +33,7 @@ constexpr Duration kDropEvictionInterval = std::chrono::milliseconds(10);
 constexpr Duration kRetryCheckInterval = std::chrono::milliseconds(50);
 // Longer than the interval between a node's calls of RecordIdleWriter.
 constexpr Duration kIdleWriterRecordLifetime = std::chrono::milliseconds(300);
+constexpr Duration kBranchKeyRewrapInterval = std::chrono::minutes(1);
 constexpr size_t kShutdownConcurrency = 32;
 // Of the databases that a program does not own, it waits for the cleanup of at most this many.
 constexpr size_t kMaxOtherCleanupCount = 16;
@@ -149,6 +150,17 @@ Status Engine::Start() {
       // After an error, each creation checks the store.
       const Result<bool> has_key_rings = HasKeyRings(context_.scheduler);
       context_.precedes_key_rings = has_key_rings.ok() && !*has_key_rings;
+    }
+    if (context_.IsNode() && context_.options.keys) {
+      // Also at the shutdown, since this process can have the last copy of a trimmed version's key.
+      context_.tasks.Spawn([this, rewrap_keys = context_.options.keys->MakeRewrapTask()] {
+        for (bool is_running = true; is_running;) {
+          is_running = context_.shutdown.SleepFor(kBranchKeyRewrapInterval);
+          if (const Status status = CatchExceptions(rewrap_keys); !status.ok()) {
+            GetLogger().warn("cannot rewrap the branch keys: {}", status.ToString());
+          }
+        }
+      });
     }
     // Spares the first write this wait. After a failure, that write calibrates.
     const auto calibrate_clock = [this] {

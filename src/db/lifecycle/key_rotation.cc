@@ -203,13 +203,13 @@ class KeyDestruction {
     return report;
   }
 
-  // Returns kAlreadyExists once a run has removed the keys.
+ private:
+  // Returns kAlreadyExists once a run has removed the target key.
   Status CheckIsUnfinished() const {
     ASSIGN_OR_RETURN(const KeyRing ring, keys_.ReadRing(database_name_));
     return CheckHasTargetKey(ring);
   }
 
- private:
   Status CheckHasTargetKey(const KeyRing& ring) const {
     if (ring.FindKey(target_key_id_) != nullptr) return {};
     return MakeError(
@@ -265,6 +265,24 @@ class KeyDestruction {
   const KeyId target_key_id_;
 };
 
+// Requires that `ring`, that of the database, is encrypted.
+Result<PurgeReport> RunKeyDestructions(Engine& engine, const std::string& database_name,
+                                       KeyRing ring) {
+  for (;;) {
+    // The oldest key, since a run that is about to succeed has added that of the next database.
+    const KeyId target_key_id = ring.keys.front().id;
+    Result<PurgeReport> report = KeyDestruction(engine, database_name, target_key_id).DestroyKeys();
+    if (report.ok()) return report;
+    Result<KeyRing> latest = engine.GetContext().options.keys->ReadRing(database_name);
+    if (!latest.ok() || latest->FindKey(target_key_id) || !latest->IsMarked(target_key_id)) {
+      return report;
+    }
+    // Another run has succeeded. If this one has marked that run's new key, it must remove it.
+    if (!latest->HasMarkedKey()) return PurgeReport();
+    ring = *std::move(latest);
+  }
+}
+
 }  // namespace
 
 Status RotateDatabaseKey(Engine& engine, const std::string& database_name, bool accepts_plaintext) {
@@ -315,11 +333,7 @@ Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& datab
                      "--purge` erases it",
                      database_name);
   }
-  KeyDestruction destruction(engine, database_name, first_ring.keys.back().id);
-  Result<PurgeReport> report = destruction.DestroyKeys();
-  if (!report.ok() && destruction.CheckIsUnfinished().code() != StatusCode::kAlreadyExists) {
-    return report;
-  }
+  ASSIGN_OR_RETURN(PurgeReport report, RunKeyDestructions(engine, database_name, first_ring));
   // The nodes drop their copies of the ring.
   if (const Status status = context.deletion_log.AppendName(database_name); !status.ok()) {
     return MakeError(StatusCode::kPartiallySaved,
@@ -327,7 +341,7 @@ Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& datab
                      "until this command succeeds: {}",
                      database_name, status.message());
   }
-  return report.ok() ? *std::move(report) : PurgeReport();
+  return report;
 }
 
 Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::string& ring_name,
@@ -346,6 +360,9 @@ Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::str
     return !copy.IsMarked(key.id) || original.FindKey(key.id) != nullptr;
   });
   if (destroyed_keys.empty()) return {};
+  // An outdated `original` can have marked a later key of the source, which a recovery needs.
+  ASSIGN_OR_RETURN(const KeyRing latest, source.options.keys->ReadRing(ring_name));
+  std::erase_if(destroyed_keys, [&](const DataKey& key) { return latest.FindKey(key.id); });
   const auto destroy_keys = [&](KeyRing& ring) {
     for (const DataKey& key : destroyed_keys) ring.DestroyKey(key.id);
     return Status();

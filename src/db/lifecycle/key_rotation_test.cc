@@ -150,6 +150,21 @@ TEST_F(KeyRotationTest, FencedWriterDoesNotAdoptTheKeyThatSurvivesADestruction) 
   }
 }
 
+TEST_F(KeyRotationTest, OverlappingDestructionsLeaveTheNameUsable) {
+  TestProcess& first = StartProcess();
+  TestProcess& second = StartProcess();
+  for (int trial = 0; trial < 60; ++trial) {
+    const std::string name = fmt::format("tenant{}", trial);
+    ASSERT_OK(CreateDatabase(*first.engine, name));
+    const auto first_run =
+        StartTask([&] { return DestroyDatabaseKeys(*first.engine, name).status(); });
+    runtime_.SleepFor(trial * kStoreDelay);
+    const Status status = DestroyDatabaseKeys(*second.engine, name).status();
+    if (!first_run.WaitForValue().ok() || !status.ok()) continue;
+    EXPECT_OK(CreateDatabase(*StartProcess().engine, name)) << trial;
+  }
+}
+
 TEST_F(KeyRotationTest, StalledKeyStoreGetsOneRefreshForEachRing) {
   ASSERT_OK(RotateDatabaseKey(*StartProcess().engine, kTenant));
   TestProcess& node = StartNode("node");

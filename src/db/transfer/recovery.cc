@@ -1,6 +1,7 @@
 #include "db/transfer/recovery.h"
 
 #include "db/base/store_id.h"
+#include "db/commit/key_creation.h"
 #include "db/commit/release_requests.h"
 #include "db/engine/exclusive_write.h"
 #include "db/lease/old_holders.h"
@@ -58,6 +59,9 @@ Status PublishRecoveryTombstone(Engine& engine, const ManifestPointer& lost) {
   const std::string& name = lost->manifest.database_name();
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(name));
   // A repeated command finds the tombstone, so the steps that can fail precede it.
+  RETURN_IF_ERROR(context.options.keys
+                      ? CreateDatabaseKey(context, name, /*has_plain_objects=*/true)
+                      : CheckKeysAllowCreation(context, lost->manifest));
   ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(context.scheduler, SIZE_MAX));
   RETURN_IF_ERROR(database->GetMaintenance().RequireCleanupMarker());
   RETURN_IF_ERROR(context.clock_calibrator.CalibrateIfNeeded());

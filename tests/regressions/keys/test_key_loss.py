@@ -5,7 +5,7 @@ import re
 import signal
 import threading
 from contextlib import closing
-from typing import Callable
+from typing import Callable, Iterator
 
 import pytest
 
@@ -141,6 +141,89 @@ def test_paused_destruction_keeps_later_database(deployment: Deployment, path_pa
     deployment.run_command("create", "acme")
 
 
+def start_paused_destruction(deployment: Deployment, ring_write_index: int) -> Callable[[], int]:
+    """Write 0 marks the keys, 1 adds a key, and 2 removes the others."""
+    return start_paused_command(deployment, ["key", "destroy", "acme", "--force"], "PUT",
+                                r"/keys/\w{4}-acme$", ring_write_index)
+
+
+@pytest.mark.parametrize("ring_write_index", [0, 1, 2])
+def test_destruction_that_starts_before_the_last_write_of_another(deployment: Deployment,
+                                                                  ring_write_index: int) -> None:
+    deployment.import_database("acme", make_notes_script("old"))
+    resume_first = start_paused_destruction(deployment, 2)
+    resume_second = start_paused_destruction(deployment, ring_write_index)
+    assert resume_first() == 0
+    # The second run blocks the name from its first write.
+    is_created = deployment.try_command("create", "acme").returncode == 0
+    assert is_created == (ring_write_index == 0)
+    assert resume_second() == 0
+    deployment.run_command("verify" if is_created else "create", "acme")
+
+
+def recover_database_without_ring(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", make_notes_script("saved"))
+    deployment.run_command("backup", BACKUP_URL)
+    [ring_path] = [path for path in deployment.rig.list_objects("/keys/") if path.endswith("-acme")]
+    deployment.rig.delete_objects(ring_path)
+    deployment.rig.delete_objects("-acme/manifest")
+    deployment.run_command("import", path, "acme", "--force")
+
+
+def test_backup_by_0_4_0_keeps_marked_key(deployment: Deployment, release_0_4_0: Programs) -> None:
+    def refuse_purge(request: MockRequest) -> MockResponse:
+        if request.method == "PUT" and "-acme/" in request.target:
+            return MockResponse(403, b"")
+        return forward_request(request, deployment.rig.url)
+
+    recover_database_without_ring(deployment)
+    deployment.run_command("backup", BACKUP_URL, "--force")
+    deployment.run_process(
+        ["env", f"AWS_ENDPOINT_URL={deployment.start_mock(refuse_purge).url}",
+         deployment.executable, "key", "destroy", "acme", "--force"], exit_code=1)
+    release_0_4_0.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "saved"
+    release_0_4_0.run_command("key", "destroy", "acme", "--force")
+    deployment.run_command("create", "acme")
+
+
+def test_destruction_reaches_key_from_before_a_recovery(deployment: Deployment) -> None:
+    recover_database_without_ring(deployment)
+    old_objects = deployment.rig.read_objects("-acme/", BACKUP_URL)
+    deployment.run_command("key", "destroy", "acme", "--force")
+    deployment.run_command("backup", BACKUP_URL, "--force")
+    for path, body in old_objects.items():
+        deployment.rig.send_request("PUT", path, body)
+    assert "destroyed" in deployment.run_command(
+        "sql", "acme", QUERY, "--store", BACKUP_URL, exit_code=1).stderr
+
+
+@pytest.mark.parametrize("method", ["DELETE", "PUT"], ids=["lost", "damaged"])
+@pytest.mark.parametrize("object_key", ["key-store-id", "keys/id"])
+def test_forced_backup_repairs_its_binding(deployment: Deployment, method: str,
+                                           object_key: str) -> None:
+    deployment.create_database("acme", make_notes_script("saved"))
+    deployment.run_command("backup", BACKUP_URL)
+    [path] = deployment.rig.list_objects(object_key, BACKUP_URL)
+    deployment.rig.send_request(method, path, b"x")
+    assert "--force" in deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr
+    deployment.run_command("backup", BACKUP_URL, "--force")
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "saved"
+
+
+def test_creation_needs_no_write_of_a_branch_key(deployment: Deployment,
+                                                 release_0_4_0: Programs) -> None:
+    def refuse_branch_write(request: MockRequest) -> MockResponse:
+        if request.method == "PUT" and "/keys/branch/" in request.target:
+            return MockResponse(403, b"")
+        return forward_request(request, deployment.rig.url)
+
+    release_0_4_0.create_database("old")
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(refuse_branch_write).url
+    deployment.create_database("acme")
+
+
 def test_paused_backup_stores_no_encrypted_row_as_plaintext(deployment: Deployment) -> None:
     keyless = Programs(deployment.build_directory, {})
     keyless.environment = deployment.environment | {"COLDPAGE_MASTER_KEY": ""}
@@ -252,13 +335,74 @@ def test_trimmed_vault_key_version_loses_nothing(request: pytest.FixtureRequest,
         deployment.environment |= {"COLDPAGE_MASTER_KEY": vault.master_key, **vault.variables}
         first_programs.create_database("acme", make_notes_script("saved"))
         first_programs.run_command("backup", BACKUP_URL)
-        vault.send_json("transit/keys/tenants/rotate", {})
+        vault.rotate_key()
         deployment.run_command("backup", BACKUP_URL)
-        vault.send_json("transit/keys/tenants/config",
-                        {"min_decryption_version": 2, "min_encryption_version": 2})
-        vault.send_json("transit/keys/tenants/trim", {"min_available_version": 2})
+        vault.trim_key(2)
         for programs in (deployment, first_programs):
             assert programs.run_sql("acme", QUERY) == query_backup(programs) == "saved"
+
+
+@pytest.fixture
+def vault(deployment: Deployment) -> Iterator[VaultServer]:
+    with closing(VaultServer(deployment.work_directory)) as server:
+        deployment.environment |= {"COLDPAGE_MASTER_KEY": server.master_key, **server.variables}
+        yield server
+
+
+def test_each_state_of_vault_opens_store_and_backup(deployment: Deployment, vault: VaultServer,
+                                                    backup_programs: Programs) -> None:
+    def check_databases() -> None:
+        for programs in (deployment, backup_programs):
+            assert programs.run_sql("acme", QUERY) == query_backup(programs) == "saved"
+
+    backup_programs.create_database("acme", make_notes_script("saved"))
+    backup_programs.run_command("backup", BACKUP_URL)
+    first_state = vault.export_key()
+    trimmed_states = []
+    for _ in range(2):  # Each pass creates another version 2.
+        vault.rotate_key()
+        deployment.run_command("backup", BACKUP_URL)
+        vault.trim_key(2)
+        trimmed_states.append(vault.export_key())
+        vault.restore_key(first_state)
+        check_databases()
+    for state in trimmed_states:
+        vault.restore_key(state)
+        check_databases()
+
+
+def test_first_backup_gets_earlier_wrappings(deployment: Deployment, vault: VaultServer) -> None:
+    deployment.create_database("acme", make_notes_script("saved"))
+    first_state = vault.export_key()
+    vault.rotate_key()
+    deployment.run_command("backup", BACKUP_URL)
+    vault.restore_key(first_state)
+    assert query_backup(deployment) == "saved"
+
+
+def test_running_node_follows_vault_rotation(deployment: Deployment, vault: VaultServer) -> None:
+    nodes = [deployment.start_node(), deployment.start_node()]
+    deployment.create_database("acme", make_notes_script("saved"))
+    vault.rotate_key()
+    vault.trim_key(2)
+    assert [node.terminate() for node in nodes] == [0, 0]
+    assert deployment.run_sql("acme", QUERY) == "saved"
+    assert len(deployment.rig.list_objects("/keys/branch/")) == 3
+
+
+def test_secondary_key_needs_no_encrypt_permission(deployment: Deployment,
+                                                   vault: VaultServer) -> None:
+    deployment.create_database("acme", make_notes_script("saved"))
+    vault.send_json("transit/keys/next", {})
+    vault.send_json("sys/policies/acl/change", {"policy": "\n".join(
+        f'path "transit/{path}" {{ capabilities = ["update"] }}'
+        for path in ("decrypt/tenants", "decrypt/next", "encrypt/next"))})
+    vault.send_json("auth/token/create", {"id": "change-token", "policies": ["change"]})
+    deployment.environment |= {"VAULT_TOKEN": "change-token", "COLDPAGE_MASTER_KEY": "vault://next",
+                               "COLDPAGE_SECONDARY_MASTER_KEY": vault.master_key}
+    deployment.run_command("key", "rotate", "--all")
+    del deployment.environment["COLDPAGE_SECONDARY_MASTER_KEY"]
+    assert deployment.run_sql("acme", QUERY) == "saved"
 
 
 def test_vault_token_that_only_decrypts_fails_only_the_rotation(deployment: Deployment) -> None:

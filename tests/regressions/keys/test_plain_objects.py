@@ -9,6 +9,7 @@ from support.encryption import MASTER_KEY, OTHER_MASTER_KEY
 from support.http_mock import MockRequest, MockResponse, forward_request
 from support.processes import wait_until
 from support.programs import Programs
+from support.rig import BACKUP_URL
 
 SCHEMA = "CREATE TABLE accounts AS SELECT 100 AS balance"
 QUERY = "SELECT balance FROM accounts"
@@ -47,10 +48,13 @@ def test_keyless_process_creates_nothing_in_store_with_keys(deployment: Deployme
     keyless.run_command("delete", "deleted", "--purge")
 
 
-def test_node_creates_databases_until_rolling_restart_reaches_it(deployment: Deployment) -> None:
+@pytest.mark.parametrize("key_store_url", ["", "s3://bucket/keystore"], ids=["own", "separate"])
+def test_node_creates_databases_until_rolling_restart_reaches_it(deployment: Deployment,
+                                                                 key_store_url: str) -> None:
     keyless = make_keyless_programs(deployment)
     node = deployment.start_node()
-    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+    deployment.environment |= {"COLDPAGE_MASTER_KEY": MASTER_KEY,
+                               "COLDPAGE_KEY_STORE": key_store_url}
     deployment.run_command("list")
     keyless.create_database("before-first-ring")
     deployment.create_database("acme")
@@ -99,6 +103,31 @@ def test_required_encryption_refuses_plain_replacement(deployment: Deployment) -
     for path, body in plain_objects.items():
         deployment.rig.send_request("PUT", path, body)
     assert "is not encrypted" in deployment.run_command("sql", "acme", QUERY, exit_code=1).stderr
+
+
+def test_start_records_the_rings_of_0_4_0(deployment: Deployment, release_0_4_0: Programs) -> None:
+    keyless = make_keyless_programs(deployment)
+    deployment.environment |= {"COLDPAGE_MASTER_KEY": MASTER_KEY,
+                               "COLDPAGE_KEY_STORE": "s3://bucket/keystore"}
+    release_0_4_0.create_database("acme")
+    deployment.run_command("list")
+    assert "COLDPAGE_MASTER_KEY" in keyless.run_command("create", "new", exit_code=1).stderr
+
+
+def test_recovery_stores_no_plain_tombstone(deployment: Deployment) -> None:
+    keyless = make_keyless_programs(deployment)
+    deployment.environment |= {"COLDPAGE_MASTER_KEY": MASTER_KEY,
+                               "COLDPAGE_REQUIRE_ENCRYPTION": "1"}
+    path = deployment.import_database("acme", SCHEMA)
+    deployment.run_command("backup", BACKUP_URL)  # It writes the object store-id.
+    deployment.run_command("import", path, "unused", "--force")
+    deployment.try_command("delete", "mistyped", "--purge", "--force")
+    deployment.run_command("create", "mistyped")
+    deployment.rig.delete_objects("-acme/manifest")
+    for arguments in (["import", str(path), "acme"], ["delete", "acme", "--purge"]):
+        assert "MASTER_KEY" in keyless.run_command(*arguments, "--force", exit_code=1).stderr
+    deployment.run_command("import", path, "acme", "--force")
+    deployment.run_command("verify", "--all")
 
 
 def test_empty_listing_page_admits_no_wrong_master_key(deployment: Deployment) -> None:
