@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "btree/compare.h"
+#include "btree/writable_page_source.h"
 
 namespace coldpage {
 namespace {
@@ -13,6 +14,7 @@ struct PageSourceFile {
   sqlite3_file base;
   PageSource* pages;
   bool is_immutable;
+  WritablePageSource* writable_pages = nullptr;
 };
 
 // Passes the source to OpenFile. Nothing blocks between its assignment and that call.
@@ -38,6 +40,15 @@ int ReadFile(sqlite3_file* file, void* buffer, int length, sqlite3_int64 offset)
   return length == 0 ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
 }
 
+int WriteFile(sqlite3_file* file, const void* buffer, int length, sqlite3_int64 offset) {
+  WritablePageSource* const pages = reinterpret_cast<PageSourceFile*>(file)->writable_pages;
+  if (pages == nullptr) return SQLITE_READONLY;
+  if (std::cmp_not_equal(length, pages->GetPageSize())) return SQLITE_IOERR_WRITE;
+  pages->WritePage(offset / length + 1,
+                   Bytes(std::string(static_cast<const char*>(buffer), length)));
+  return SQLITE_OK;
+}
+
 int GetFileSize(sqlite3_file* file, sqlite3_int64* size) {
   *size = int64_t{GetSource(file).GetPageSize()} * GetSource(file).GetPageCount();
   return SQLITE_OK;
@@ -51,7 +62,7 @@ const sqlite3_io_methods kFileMethods = {
     .iVersion = 1,
     .xClose = [](sqlite3_file*) { return SQLITE_OK; },
     .xRead = ReadFile,
-    .xWrite = [](sqlite3_file*, const void*, int, sqlite3_int64) { return SQLITE_READONLY; },
+    .xWrite = WriteFile,
     .xTruncate = [](sqlite3_file*, sqlite3_int64) { return SQLITE_READONLY; },
     .xSync = [](sqlite3_file*, int) { return SQLITE_OK; },
     .xFileSize = GetFileSize,
@@ -146,6 +157,15 @@ Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages) {
 
 Result<SqliteHandle> OpenIntegrityCheckConnection(PageSource& pages) {
   return OpenWithAccessMode(pages, SQLITE_OPEN_READWRITE);
+}
+
+Result<SqliteHandle> OpenWritableConnection(WritablePageSource& pages) {
+  ASSIGN_OR_RETURN(SqliteHandle connection, OpenWithAccessMode(pages, SQLITE_OPEN_READWRITE));
+  PageSourceFile* file = nullptr;
+  sqlite3_file_control(connection.get(), "main", SQLITE_FCNTL_FILE_POINTER,
+                       static_cast<void*>(&file));
+  file->writable_pages = &pages;
+  return connection;
 }
 
 }  // namespace coldpage

@@ -7,6 +7,8 @@
 
 namespace coldpage {
 
+class WritablePageSource;
+
 inline constexpr char kPageSourceVfsName[] = "coldpage-page-source";
 
 // For work on a whole schema outside a request. 10,000 ordinary tables take a fraction of it.
@@ -24,5 +26,9 @@ Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages);
 // Like OpenPageSourceConnection, but it can run a write statement that changes no page, such as the
 // 'integrity-check' command of a full-text table.
 Result<SqliteHandle> OpenIntegrityCheckConnection(PageSource& pages);
+
+// Like OpenPageSourceConnection, but its commits write to `pages`. They need journal_mode=MEMORY,
+// and cannot shrink the database.
+Result<SqliteHandle> OpenWritableConnection(WritablePageSource& pages);
 
 }  // namespace coldpage

@@ -2,6 +2,7 @@
 
 #include "db/engine/settings.h"
 #include "db/manifest/manifest_times.h"
+#include "db/manifest/push_positions.h"
 #include "util/cancellation.h"
 #include "util/log.h"
 
@@ -27,6 +28,17 @@ void AppendRestoreRecord(RestoreRecord record, Manifest& next) {
   record.set_commit_number(next.content().commit_number());
   if (next.restores_size() >= kMaxRestoreRecordCount) next.mutable_restores()->DeleteSubrange(0, 1);
   *next.add_restores() = std::move(record);
+}
+
+// A replacement must also succeed for a damaged database, which keeps the records that it has.
+PushRecords ReadReplacedPushRecords(DatabaseHandle& database, const Manifest& base) {
+  if (base.state() != Manifest::LIVE) return base.push_records();
+  const FetchContext context{.priority = Priority::kLarge, .reason = "push records"};
+  const auto snapshot = database.GetReader().GetLoader().LoadSnapshot(base.content(), context);
+  if (!snapshot.ok()) return base.push_records();
+  Result<PushRecords> records = CollectPushRecords(base, *CreatePageSource(*snapshot, context));
+  if (!records.ok()) return base.push_records();
+  return *std::move(records);
 }
 
 void WaitForNextSecond(EngineContext& engine, uint64_t time, Duration max_delay) {
@@ -158,12 +170,14 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
       {.state_id = engine.runtime.GenerateRandom(),
        .edit =
            [&engine, base, archived, deletion_time, import_source, max_bytes, restore,
+            push_records = ReadReplacedPushRecords(database, base->manifest),
             content = std::move(content)](Manifest& next) {
              next.set_state(Manifest::LIVE);
              next.set_lineage_id(next.epoch());
              next.set_deletion_time(
                  std::max(next.deletion_time(), std::min(deletion_time, next.write_time())));
              *next.mutable_content() = content;
+             *next.mutable_push_records() = push_records;
              if (max_bytes) next.mutable_settings()->set_max_bytes(*max_bytes);
              next.clear_import_source();
              if (import_source) {

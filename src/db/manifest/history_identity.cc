@@ -113,6 +113,9 @@ void RestartReplicaHistory(Manifest& manifest) {
 }
 
 void RecordHistoryIdentity(const Manifest& base, Manifest& next) {
+  if (next.state() == Manifest::DELETED && next.deleted_databases().empty()) {
+    next.clear_push_records();
+  }
   if (next.creation_version() != base.creation_version()) next.clear_replica_start_version();
   // A later time, which a wrong clock has set, would refuse every replica.
   next.set_replica_start_time(std::min(next.replica_start_time(), GetClosedTimestamp(next)));

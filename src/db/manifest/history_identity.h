@@ -38,7 +38,8 @@ void RecordTimeCorrection(const Manifest& base, Manifest& next);
 // Starts a new history whose replicas need no version before the current one.
 void RestartReplicaHistory(Manifest& manifest);
 
-// Enforces invariant 3. It must be the last change of the identity of `next`.
+// Enforces invariant 3. It must be the last change of the identity of `next`. It also erases the
+// positions of pushes once no deleted database of the name is retained, as after a purge.
 void RecordHistoryIdentity(const Manifest& base, Manifest& next);
 
 }  // namespace coldpage

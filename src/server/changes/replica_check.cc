@@ -1,5 +1,6 @@
 #include "server/changes/replica_check.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -69,6 +70,61 @@ Status CheckTursoSchema(const ReplicaSchema& schema) {
   return {};
 }
 
+// The names of a table's columns, in lower case.
+std::vector<std::string> ListLowerCaseColumnNames(const SchemaEntry& table) {
+  std::vector<std::string> names;
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
+    names.push_back(ConvertToLowerCase(column.name));
+  }
+  return names;
+}
+
+struct ChangedTable {
+  const SchemaEntry* table = nullptr;
+  bool is_rebuilt = false;
+  std::vector<std::string> base_columns;
+  std::vector<std::string> columns;
+};
+
+struct SchemaDifference {
+  std::vector<ChangedTable> tables;
+  // The least number of statements that make the difference, each of which raises the schema cookie.
+  uint32_t min_statement_count = 0;
+};
+
+SchemaDifference CompareReplicaSchemas(const ReplicaSchema& base, const ReplicaSchema& next) {
+  std::map<std::string, const SchemaEntry*> base_entries;
+  for (const SchemaEntry& entry : base.entries) {
+    base_entries[entry.type + ConvertToLowerCase(entry.name)] = &entry;
+  }
+  SchemaDifference difference;
+  for (const SchemaEntry& entry : next.entries) {
+    const auto base_entry = base_entries.find(entry.type + ConvertToLowerCase(entry.name));
+    if (base_entry == base_entries.end()) {
+      if (!entry.name.starts_with("sqlite_")) ++difference.min_statement_count;
+    } else if (entry.type == "table" && entry.sql != base_entry->second->sql) {
+      const ChangedTable& table = difference.tables.emplace_back(
+          ChangedTable{.table = &entry,
+                       .is_rebuilt = entry.root_page != base_entry->second->root_page,
+                       .base_columns = ListLowerCaseColumnNames(*base_entry->second),
+                       .columns = ListLowerCaseColumnNames(entry)});
+      difference.min_statement_count += std::ranges::count_if(table.columns, [&](const auto& name) {
+        return std::ranges::count(table.base_columns, name) == 0;
+      });
+    }
+  }
+  return difference;
+}
+
+// Returns whether the column at `index`, which has another name, can be another column. ADD COLUMN
+// appends, so it cannot precede an old column.
+bool MayBeOtherColumn(const ChangedTable& table, size_t index, bool has_further_statement) {
+  if (table.is_rebuilt) return true;
+  const auto later_columns = std::span(table.columns).subspan(index);
+  return has_further_statement &&
+         std::ranges::find_first_of(later_columns, table.base_columns) == later_columns.end();
+}
+
 }  // namespace
 
 Status CheckReplicaPageSize(const std::string& database_name, const PageSource& pages) {
@@ -109,31 +165,34 @@ Status CheckEncodingIsUnchanged(const std::string& database_name, PageSource& ba
 }
 
 Status CheckColumnsKeepPositions(const ReplicaSchema& base, const ReplicaSchema& next) {
-  std::map<std::string, std::string_view> base_table_sql;
-  for (const SchemaEntry& entry : base.entries) {
-    if (entry.type == "table") base_table_sql[ConvertToLowerCase(entry.name)] = entry.sql;
-  }
-  for (const SchemaEntry& table : next.entries) {
-    const auto base_sql = base_table_sql.find(ConvertToLowerCase(table.name));
-    if (table.type != "table" || base_sql == base_table_sql.end() ||
-        base_sql->second == table.sql) {
-      continue;
+  constexpr std::string_view kPushRemedy =
+      "call push(), with a transform that rewrites the changes that name a former column, and then "
+      "pull once with a read-only token or create the replica again";
+  const SchemaDifference difference = CompareReplicaSchemas(base, next);
+  const bool has_further_statement =
+      next.header.schema_cookie - base.header.schema_cookie != difference.min_statement_count;
+  for (const ChangedTable& table : difference.tables) {
+    const std::vector<std::string>& base_columns = table.base_columns;
+    for (size_t index = 0; index < table.columns.size(); ++index) {
+      const std::string& name = table.columns[index];
+      if (index < base_columns.size() && base_columns[index] == name) continue;
+      if (std::ranges::count(base_columns, name) == 0) continue;
+      return MakeMisreadError(
+          next, fmt::format("moved column {:?} of table {:?}", name, table.table->name),
+          "so this pull would put the replica's unpushed values into other columns", kPushRemedy);
     }
-    std::map<std::string, size_t> base_indexes;
-    size_t index = 0;
-    for (const DeclaredColumn& column : ParseDeclaredColumns(base_sql->second)) {
-      base_indexes[ConvertToLowerCase(column.name)] = index++;
-    }
-    index = 0;
-    for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
-      const auto base_index = base_indexes.find(ConvertToLowerCase(column.name));
-      if (base_index != base_indexes.end() && base_index->second != index) {
-        return MakeMisreadError(
-            next, fmt::format("moved column {:?} of table {:?}", column.name, table.name),
-            "so this pull would put the replica's unpushed values into other columns",
-            "call push(), and then pull once with a read-only token or create the replica again");
+    for (size_t index = 0; index < std::min(table.columns.size(), base_columns.size()); ++index) {
+      if (base_columns[index] == table.columns[index] ||
+          !MayBeOtherColumn(table, index, has_further_statement)) {
+        continue;
       }
-      ++index;
+      return MakeMisreadError(
+          next,
+          fmt::format("column {:?} at the index of {:?} in table {:?}", table.columns[index],
+                      base_columns[index], table.table->name),
+          "so this pull would put the replica's unpushed values into that column",
+          fmt::format("if it was only renamed, pull once with a read-only token; otherwise {}",
+                      kPushRemedy));
     }
   }
   return {};

@@ -103,14 +103,20 @@ Status ReadReplicaPages(HistoryRequest& request, ReplicaClient client,
                         std::span<const PageNumber> page_numbers,
                         const PageConsumer& consume_page) {
   RETURN_IF_ERROR(request.ReserveSnapshot(*snapshot));
-  const std::unique_ptr<PageSource> pages = CreatePageSource(snapshot, GetHistoryContext());
-  RETURN_IF_ERROR(CheckReplicaPageSize(snapshot->GetDatabaseName(), *pages));
+  return ReadReplicaPages(request, client, *CreatePageSource(snapshot, GetHistoryContext()),
+                          page_numbers, consume_page);
+}
+
+Status ReadReplicaPages(HistoryRequest& request, ReplicaClient client, PageSource& pages,
+                        std::span<const PageNumber> page_numbers,
+                        const PageConsumer& consume_page) {
+  RETURN_IF_ERROR(CheckReplicaPageSize(request.GetDatabase()->GetName(), pages));
   if (!page_numbers.empty() && page_numbers.front() == 1) {
-    ASSIGN_OR_RETURN(const Bytes first_page, ReadFirstReplicaPage(request, client, *pages));
+    ASSIGN_OR_RETURN(const Bytes first_page, ReadFirstReplicaPage(request, client, pages));
     RETURN_IF_ERROR(consume_page(1, first_page));
     page_numbers = page_numbers.subspan(1);
   }
-  return pages->ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& page) {
+  return pages.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& page) {
     const Status status = request.CheckProgress();
     return status.ok() ? consume_page(page_number, page) : status;
   });

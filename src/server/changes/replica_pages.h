@@ -29,5 +29,8 @@ Result<ReplicaSchema> ReadReplicaSchema(const std::shared_ptr<Snapshot>& snapsho
 Status ReadReplicaPages(HistoryRequest& request, ReplicaClient client,
                         const std::shared_ptr<Snapshot>& snapshot,
                         std::span<const PageNumber> page_numbers, const PageConsumer& consume_page);
+// Likewise, after HistoryRequest::ReserveSnapshot.
+Status ReadReplicaPages(HistoryRequest& request, ReplicaClient client, PageSource& pages,
+                        std::span<const PageNumber> page_numbers, const PageConsumer& consume_page);
 
 }  // namespace coldpage

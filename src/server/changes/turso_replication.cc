@@ -1,9 +1,10 @@
 #include "server/changes/turso_replication.h"
 
+#include "btree/writable_page_source.h"
 #include "db/manifest/history_identity.h"
 #include "server/changes/replica_pages.h"
 #include "server/changes/turso_sync.pb.h"
-#include "server/query/push_records.h"
+#include "server/query/push_tracker.h"
 #include "util/coding.h"
 #include "util/text.h"
 
@@ -13,6 +14,10 @@ namespace {
 constexpr uint64_t kMaxPullRequestBytes = 64 * kKiB;
 // Proxies close a connection that is idle for longer. The client then gets no pages.
 constexpr Duration kMaxPullWaitTime = std::chrono::seconds(25);
+constexpr Duration kRunningPushTimeout = std::chrono::seconds(10);
+constexpr Duration kRunningPushPollInterval = std::chrono::milliseconds(5);
+// In a revision, it precedes the number of each page that MergePushRecords has changed.
+constexpr char kMergedPageSeparator = '+';
 // Replaying a commit costs about as much as sending a few pages.
 constexpr uint64_t kMinReplayedVersionCount = 1000;
 
@@ -44,6 +49,10 @@ uint64_t ParseRevisionVersion(std::string_view revision) {
   return ParseUnsigned(revision.substr(0, revision.find('-'))).value_or(0);
 }
 
+std::string_view RemoveMergedPages(std::string_view revision) {
+  return revision.substr(0, revision.find(kMergedPageSeparator));
+}
+
 // Returns nullopt if the replica needs all pages.
 Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& request,
                                                                 std::string_view revision) {
@@ -55,6 +64,12 @@ Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& 
     return std::nullopt;
   }
   std::vector<bool> is_updated(size_t{page_count} + 2);
+  for (size_t offset = revision.rfind(kMergedPageSeparator); offset != std::string_view::npos;
+       offset = revision.rfind(kMergedPageSeparator)) {
+    const uint64_t page = ParseUnsigned(revision.substr(offset + 1)).value_or(0);
+    if (page <= page_count) is_updated[page] = true;
+    revision = revision.substr(0, offset);
+  }
   bool is_first = true;
   const Status status =
       VisitCommits(*request.GetDatabase(), manifest, version, [&](const VersionChange& change) {
@@ -81,7 +96,7 @@ Result<std::optional<std::vector<PageNumber>>> ListUpdatedPages(HistoryRequest& 
 
 // A pull that waits runs beside the replica's pushes, and names no replica.
 Status CheckPullCanWait(const HistoryRequest& request) {
-  if (!request.AllowsWrites() || request.GetManifest().push_records().empty()) return {};
+  if (!request.AllowsWrites() || !HasPushInLineage(request.GetManifest())) return {};
   return MakeError(StatusCode::kUnsupported,
                    "replicas push to database {:?}, and the client repeats a push that overlaps a "
                    "pull; remove longPollTimeoutMs and await each pull() and push(), or use a "
@@ -89,17 +104,37 @@ Status CheckPullCanWait(const HistoryRequest& request) {
                    request.GetDatabase()->GetName());
 }
 
-// The client repeats the changes that the pulled pages do not show as pushed.
-Status PreparePullOfWriter(HistoryRequest& request, const TursoPullRequest& pull) {
-  if (!request.AllowsWrites() || pull.client_revision().empty()) return {};
-  if (!HasUnmergedPushRecords(request.GetManifest())) return {};
-  if (const Status status = CommitPushRecords(request.GetEngine(), *request.GetDatabase());
-      !status.ok()) {
-    return status.AddContext(fmt::format("restore the rows of table {}", kPushTableName));
+// A push whose request has timed out can still commit. The client would send its changes again
+// after a pull that lacks them.
+Status WaitForRunningPushes(const HistoryRequest& request) {
+  const std::string& name = request.GetDatabase()->GetName();
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint deadline = runtime.GetTime() + kRunningPushTimeout;
+  for (const std::weak_ptr<void>& push : GetPushTracker().ListRunningPushes(name)) {
+    while (!push.expired() && runtime.GetTime() < deadline) {
+      runtime.SleepFor(kRunningPushPollInterval);
+    }
+    if (push.expired()) continue;
+    return MakeError(StatusCode::kUnavailable,
+                     "a push to database {:?} is still running, and the client would repeat it "
+                     "after this pull; pull again",
+                     name);
   }
-  RETURN_IF_ERROR(request.RefreshManifest());
-  if (!HasUnmergedPushRecords(request.GetManifest())) return {};
-  return {StatusCode::kUnavailable, "the database was replaced during the pull; pull again"};
+  return {};
+}
+
+// The client repeats the changes that the pulled pages do not show as pushed. It numbers them
+// again during each pull, so only its first pull after a replacement needs the records.
+Status MergePushRecordsIfReplaced(const HistoryRequest& request, std::string_view revision,
+                                  WritablePageSource& pages) {
+  const Manifest& manifest = request.GetManifest();
+  const uint64_t version = ParseRevisionVersion(revision);
+  if (version == 0 || manifest.push_records().empty() || !MayBeReplacedSince(manifest, version)) {
+    return {};
+  }
+  const Status status = MergePushRecords(manifest.push_records(), pages);
+  return status.ok() ? status
+                     : status.AddContext(fmt::format("restore the rows of table {}", kPushTableName));
 }
 
 // Succeeds if the version of `revision` is no longer readable, since nothing is known of it.
@@ -124,6 +159,36 @@ Status WriteMessage(const google::protobuf::MessageLite& message, const BodyCons
   return write(bytes);
 }
 
+// `header` describes the request's manifest, which the replica with `revision` lacks.
+Status WriteUpdatedPages(HistoryRequest& request, std::string_view revision, TursoPullHeader header,
+                         const Task& record_export, const BodyConsumer& write) {
+  ASSIGN_OR_RETURN(auto updated_pages, ListUpdatedPages(request, revision));
+  ASSIGN_OR_RETURN(const auto snapshot, LoadCurrentVersion(request));
+  RETURN_IF_ERROR(request.ReserveSnapshot(*snapshot));
+  RETURN_IF_ERROR(CheckColumnsOfWriter(request, revision, snapshot));
+  const std::unique_ptr<PageSource> stored_pages = CreatePageSource(snapshot, GetHistoryContext());
+  RETURN_IF_ERROR(CheckReplicaPageSize(snapshot->GetDatabaseName(), *stored_pages));
+  WritablePageSource pages(*stored_pages, kReplicaPageSize);
+  RETURN_IF_ERROR(MergePushRecordsIfReplaced(request, revision, pages));
+  std::vector<PageNumber> page_numbers =
+      updated_pages ? *std::move(updated_pages) : ListAllReplicaPages(*snapshot);
+  for (const auto& [page_number, image] : pages.GetWrittenPages()) {
+    *header.mutable_revision() += fmt::format("{}{}", kMergedPageSeparator, page_number);
+    const auto next = std::ranges::lower_bound(page_numbers, page_number);
+    if (next == page_numbers.end() || *next != page_number) page_numbers.insert(next, page_number);
+  }
+  header.set_page_count(std::max(pages.GetPageCount(), 1U));
+  RETURN_IF_ERROR(WriteMessage(header, write));
+  record_export();
+  TursoPage page;
+  return ReadReplicaPages(request, ReplicaClient::kTurso, pages, page_numbers,
+                          [&](PageNumber page_number, const Bytes& image) {
+                            page.set_page_index(page_number - 1);
+                            page.set_image(image.data(), image.size());
+                            return WriteMessage(page, write);
+                          });
+}
+
 }  // namespace
 
 Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
@@ -132,13 +197,16 @@ Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
     const Manifest& manifest = request.GetManifest();
     return FormatRevision(manifest, manifest.state_version(), manifest.state_time());
   };
+  const std::string_view base_revision = RemoveMergedPages(pull.client_revision());
+  if (request.AllowsWrites() && !base_revision.empty()) {
+    RETURN_IF_ERROR(WaitForRunningPushes(request));
+  }
   RETURN_IF_ERROR(request.RefreshManifest());
   if (ParseRevisionVersion(pull.client_revision()) > request.GetManifest().version()) {
     RETURN_IF_ERROR(ReloadManifest(*request.GetDatabase()));
     RETURN_IF_ERROR(request.RefreshManifest());
   }
-  RETURN_IF_ERROR(PreparePullOfWriter(request, pull));
-  if (pull.client_revision() == get_revision() && pull.wait_milliseconds() > 0) {
+  if (base_revision == get_revision() && pull.wait_milliseconds() > 0) {
     RETURN_IF_ERROR(CheckPullCanWait(request));
     RETURN_IF_ERROR(request.StartFollowing());
     const Duration wait_time = std::chrono::milliseconds(pull.wait_milliseconds());
@@ -155,20 +223,11 @@ Status StreamTursoUpdates(HistoryRequest& request, const Task& record_export) {
   header.mutable_raw_encoding();
   header.set_protocol(1);
   const auto write_updates = [&](const BodyConsumer& write) -> Status {
-    RETURN_IF_ERROR(WriteMessage(header, write));
-    if (pull.client_revision() == header.revision()) return {};
-    ASSIGN_OR_RETURN(auto page_numbers, ListUpdatedPages(request, pull.client_revision()));
-    ASSIGN_OR_RETURN(const auto snapshot, LoadCurrentVersion(request));
-    RETURN_IF_ERROR(CheckColumnsOfWriter(request, pull.client_revision(), snapshot));
-    if (!page_numbers) page_numbers = ListAllReplicaPages(*snapshot);
-    record_export();
-    TursoPage page;
-    return ReadReplicaPages(request, ReplicaClient::kTurso, snapshot, *page_numbers,
-                            [&](PageNumber page_number, const Bytes& image) {
-                              page.set_page_index(page_number - 1);
-                              page.set_image(image.data(), image.size());
-                              return WriteMessage(page, write);
-                            });
+    if (base_revision != header.revision()) {
+      return WriteUpdatedPages(request, pull.client_revision(), header, record_export, write);
+    }
+    header.set_revision(pull.client_revision());
+    return WriteMessage(header, write);
   };
   return request.StreamResponse("application/protobuf", [&](const auto& write) {
     return request.RunAdmitted([&] { return write_updates(write); });

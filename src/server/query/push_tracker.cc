@@ -70,4 +70,20 @@ bool PushTracker::DetectOverlap(uint64_t client_key, const PushPosition& saved,
   return can_overlap;
 }
 
+std::shared_ptr<void> PushTracker::StartPush(const std::string& database_name) {
+  std::shared_ptr<void> push = std::make_shared<bool>();
+  const MutexLock lock(mutex_);
+  std::erase_if(running_pushes_, [](const auto& entry) { return entry.second.expired(); });
+  running_pushes_.emplace(database_name, push);
+  return push;
+}
+
+std::vector<std::weak_ptr<void>> PushTracker::ListRunningPushes(const std::string& database_name) {
+  std::vector<std::weak_ptr<void>> pushes;
+  const MutexLock lock(mutex_);
+  const auto [begin, end] = running_pushes_.equal_range(database_name);
+  for (auto entry = begin; entry != end; ++entry) pushes.push_back(entry->second);
+  return pushes;
+}
+
 }  // namespace coldpage

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 
 #include "prefetch/bytecode/bound_statement.h"
 #include "server/query/push_records.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -27,6 +29,11 @@ class PushTracker {
   bool DetectOverlap(uint64_t client_key, const PushPosition& saved,
                      std::span<const BoundStatement> changes);
 
+  // A push counts as running until the result is destroyed.
+  std::shared_ptr<void> StartPush(const std::string& database_name);
+  // Each result expires when its push has ended.
+  std::vector<std::weak_ptr<void>> ListRunningPushes(const std::string& database_name);
+
  private:
   struct ClientState {
     bool has_read = false;
@@ -41,6 +48,7 @@ class PushTracker {
   ClientState& GetClientState(uint64_t client_key) REQUIRES(mutex_);
 
   Mutex mutex_;
+  std::multimap<std::string, std::weak_ptr<void>> running_pushes_ GUARDED_BY(mutex_);
   std::map<uint64_t, ClientState> recent_states_ GUARDED_BY(mutex_);
   std::map<uint64_t, ClientState> older_states_ GUARDED_BY(mutex_);
 };

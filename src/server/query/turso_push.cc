@@ -63,6 +63,7 @@ std::span<const BoundStatement> TursoPush::GetChanges() const {
 
 StatementResult TursoPush::Execute(StatementCall call, StatementSummary& summary) {
   if (IsPushPositionQuery(statements_)) return QueryPosition(std::move(call), summary);
+  if (!running_push_) running_push_ = tracker_.StartPush(session_.GetDatabaseName());
   if (!session_.IsInWriteTransaction() || !context_.GetFailure().ok()) {
     return session_.Execute(call, summary);
   }
@@ -88,9 +89,8 @@ StatementResult TursoPush::Execute(StatementCall call, StatementSummary& summary
 StatementResult TursoPush::QueryPosition(StatementCall call, StatementSummary& summary) {
   const auto& client_id = std::get<std::string>(statements_[0].arguments[0]);
   const ManifestPointer stored = session_.GetLatestManifest();
-  const std::optional<PushPosition> record = stored && HasUnmergedPushRecords(stored->manifest)
-                                                 ? FindPushRecord(stored->manifest, client_id)
-                                                 : std::nullopt;
+  const std::optional<PushPosition> record =
+      stored ? FindPushRecord(stored->manifest, client_id) : std::nullopt;
   const RowConsumer consume_row = std::move(call.consume_row);
   std::optional<PushPosition> position;
   const RowConsumer return_row = [&](sqlite3_stmt* row) {
@@ -122,7 +122,6 @@ Status TursoPush::BeginChanges(sqlite3* connection) {
   sqlite3_test_control(kForeignKeyNoActionControl, connection, 1);
   // The schema caches the compiled actions, and SQLite uses those whatever the flag says.
   RETURN_IF_ERROR(session_.ResetSchemas());
-  RETURN_IF_ERROR(MergePushRecords(connection, session_.GetLatestManifest()->manifest));
   RETURN_IF_ERROR(ReadPosition(connection));
   if (is_already_saved_) return {};
   ASSIGN_OR_RETURN(const PushEffects effects, AnalyzePushEffects(connection, GetChanges()));
@@ -140,7 +139,9 @@ Status TursoPush::ReadPosition(sqlite3* connection) {
                      kMaxClientIdBytes);
   }
   pushed_ = {client_id, {std::get<int64_t>(arguments[1]), std::get<int64_t>(arguments[2])}};
-  ASSIGN_OR_RETURN(const auto saved, ReadPushPosition(connection, client_id));
+  ASSIGN_OR_RETURN(const auto row, ReadPushPosition(connection, client_id));
+  const std::optional<PushPosition> saved =
+      std::max(row, FindPushRecord(session_.GetLatestManifest()->manifest, client_id));
   return saved ? CheckPosition(*saved) : Status();
 }
 
@@ -190,7 +191,6 @@ StatementResult TursoPush::CommitChanges(const StatementCall& call, StatementSum
   };
   if (auto error = session_.RunInternalTask(finish_changes)) return {std::move(error)};
   edit_manifest_ = [pushed = pushed_](Manifest& next) {
-    MarkPushRecordsMerged(next);
     if (pushed) SetPushRecord(pushed->client_id, pushed->position, next);
   };
   if (pushed_ && !is_already_saved_) {

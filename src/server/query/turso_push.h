@@ -51,6 +51,7 @@ class TursoPush {
   SqlSession& session_;
   const RequestContext& context_;
   PushTracker& tracker_ = GetPushTracker();
+  std::shared_ptr<void> running_push_;
   std::optional<ClientPosition> pushed_;  // Empty for a batch without changes.
   bool has_changed_session_ = false;
   bool is_already_saved_ = false;

@@ -117,6 +117,42 @@ def test_pull_moves_no_unpushed_value_to_other_column(deployment: Deployment, sq
                          [["555", "a@example.org"]])""", sql=sql)
 
 
+@pytest.mark.parametrize("sql", [
+    "ALTER TABLE users DROP COLUMN password; ALTER TABLE users ADD COLUMN biography",
+    "CREATE TABLE copy(id TEXT PRIMARY KEY, biography, password); DROP TABLE users;"
+    "ALTER TABLE copy RENAME TO users",
+    "ALTER TABLE users DROP COLUMN name; ALTER TABLE users ADD COLUMN biography"],
+    ids=["last", "rebuild", "middle"])
+def test_pull_moves_no_value_of_dropped_column(deployment: Deployment, sql: str) -> None:
+    run_replica_script(deployment, "CREATE TABLE users(id TEXT PRIMARY KEY, name, password)", """
+        let replica = await openTurso();
+        await replica.exec("INSERT INTO users VALUES ('1', 'ann', 'secret')");
+        await primary.executeMultiple(`BEGIN; ${parameters.sql}; COMMIT`);
+        await assert.rejects(replica.push());
+        await assert.rejects(replica.pull(), /users.*transform/);
+        await replica.close();
+        let token = tokens.rw;
+        replica = await openTurso({ authToken: async () => token, transform: ({ after }) => (
+          { operation: "rewrite",
+            stmt: { sql: "INSERT INTO users(id) VALUES (?)", values: [after.id] } }) });
+        await replica.push();
+        token = tokens.ro;
+        await replica.pull();
+        assert.deepEqual(await queryTurso(replica, "SELECT id, biography FROM users"),
+                         [["1", null]])""", sql=sql)
+
+
+def test_pull_follows_rename_of_last_column(deployment: Deployment) -> None:
+    run_replica_script(deployment, "CREATE TABLE users(id TEXT PRIMARY KEY, name)", """
+        const replica = await openTurso();
+        await replica.exec("INSERT INTO users VALUES ('1', 'ann')");
+        await primary.executeMultiple(`ALTER TABLE users RENAME name TO title;
+          ALTER TABLE users ADD COLUMN age; CREATE TABLE tags(name TEXT PRIMARY KEY)`);
+        await replica.pull();
+        await replica.push();
+        await checkPrimary("SELECT title FROM users", [["ann"]])""")
+
+
 def test_libsql_replica_cannot_write_its_file(deployment: Deployment) -> None:
     run_replica_script(deployment, "CREATE TABLE notes(body)", """
         const replica = openLibsql();

@@ -280,19 +280,135 @@ def test_push_stays_undone_by_release_0_4_0(deployment: Deployment,
                        program=str(release_0_4_0.executable))
 
 
-def test_pull_merges_push_records_once(deployment: Deployment) -> None:
+@pytest.mark.parametrize("settings", ["blocks_writes=false", "blocks_writes=true", "max_bytes=8192"])
+@pytest.mark.parametrize("pull_token", ["rw", "ro"])
+def test_pull_after_restore_commits_nothing(deployment: Deployment, settings: str,
+                                            pull_token: str) -> None:
     run_replica_script(deployment, PAYMENTS_SCHEMA, """
-        const replica = await openTurso();
-        const reader = await openTurso({ authToken: tokens.ro }, "reader");
+        const getVersion = async () => (await callAdmin("GET")).version;
+        const version = await getVersion();
+        let token = tokens.rw;
+        const replica = await openTurso({ authToken: async () => token });
         await replica.exec("INSERT INTO payments VALUES (1)");
         await replica.push();
-        const getVersion = async () => (await callAdmin("GET")).version;
-        await callAdmin("POST", `/restore?version=${await getVersion()}`);
+        await callAdmin("POST", `/restore?version=${version}`);
+        await callAdmin("POST", `/settings?${parameters.settings}`);
         const restoredVersion = await getVersion();
-        await reader.pull();
-        assert.equal(await getVersion(), restoredVersion);
+        token = tokens[parameters.pull_token];
         assert.equal(await replica.pull(), true);
-        assert.equal(await replica.pull(), false)""")
+        assert.equal(await replica.pull(), false);
+        assert.equal(await getVersion(), restoredVersion);
+        token = tokens.rw;
+        await callAdmin("POST", "/settings?blocks_writes=false&max_bytes=1000000");
+        await replica.push();
+        await checkPrimary("SELECT amount FROM payments", [])""",
+                       settings=settings, pull_token=pull_token)
+
+
+@pytest.mark.parametrize("sql", [
+    "INSERT INTO payments VALUES (2)", "INSERT INTO payments VALUES (zeroblob(50000))",
+    "CREATE TABLE other(a); INSERT INTO other VALUES (1)"], ids=["row", "growth", "table"])
+@pytest.mark.parametrize("has_table", [False, True])
+def test_next_pull_replaces_merged_pages(deployment: Deployment, sql: str, has_table: bool) -> None:
+    run_replica_script(deployment, f"""{PAYMENTS_SCHEMA};
+        INSERT INTO payments VALUES (zeroblob(20000)); DELETE FROM payments""", """
+        const replica = await openTurso();
+        if (parameters.has_table) {
+          await replica.exec("INSERT INTO payments VALUES (0)");
+          await replica.push();
+        }
+        const { version } = await callAdmin("GET");
+        await replica.exec("INSERT INTO payments VALUES (1)");
+        await replica.push();
+        await callAdmin("POST", `/restore?version=${version}`);
+        await replica.pull();
+        await primary.executeMultiple(parameters.sql);
+        await replica.exec("INSERT INTO payments VALUES (3)");
+        await replica.pull();
+        await replica.push();
+        await checkPrimary("SELECT amount FROM payments WHERE amount IN (1, 3)", [[3]]);
+        const query = "SELECT length(amount) FROM payments";
+        await checkPrimary(query, await queryTurso(replica, query));
+        assert.deepEqual(await queryTurso(replica, "PRAGMA integrity_check"), [["ok"]])""",
+                       sql=sql, has_table=has_table)
+
+
+@pytest.mark.parametrize("pulls_first", [True, False], ids=["pull", "push"])
+def test_restore_keeps_position_without_record(deployment: Deployment, pulls_first: bool) -> None:
+    """The first push runs as ordinary statements, as it does on release 0.4.0."""
+    run_replica_script(deployment, PAYMENTS_SCHEMA, """
+        const { version } = await callAdmin("GET");
+        let pushCount = 0;
+        const replica = await openTurso({ fetch: async (target, options) => {
+          if (!isPush(options) || ++pushCount > 1) return fetch(target, options);
+          const pipeline = JSON.parse(Buffer.from(options.body));
+          const { steps } = pipeline.requests[0].batch;
+          pipeline.requests = [...steps.map(({ stmt }) => ({ type: "execute", stmt })),
+                               { type: "close" }];
+          await (await fetch(target, { ...options, body: JSON.stringify(pipeline) })).text();
+          throw new Error("timeout");
+        } });
+        await replica.exec("INSERT INTO payments VALUES (1)");
+        await assert.rejects(replica.push());
+        await checkPrimary("SELECT amount FROM payments", [[1]]);
+        await callAdmin("POST", `/restore?version=${version}`);
+        if (parameters.pulls_first) await replica.pull();
+        await replica.push();
+        await checkPrimary("SELECT amount FROM payments", [])""", pulls_first=pulls_first)
+
+
+@pytest.mark.parametrize("query", ["", "?purge=true"], ids=["delete", "purge"])
+def test_next_database_gets_no_client_name(deployment: Deployment, query: str) -> None:
+    run_replica_script(deployment, PAYMENTS_SCHEMA, """
+        const first = await openTurso({ clientName: "ann" }, "first");
+        await first.exec("INSERT INTO payments VALUES (1)");
+        await first.push();
+        await callAdmin("DELETE", parameters.query);
+        await callAdmin("PUT");
+        await primary.execute("CREATE TABLE payments(amount)");
+        const { version } = await callAdmin("GET");
+        const replica = await openTurso({ authToken: tokens.admin, longPollTimeoutMs: 1 });
+        assert.equal(await replica.pull(), false);
+        await replica.exec("INSERT INTO payments VALUES (2)");
+        await replica.push();
+        const sql = "SELECT * FROM turso_sync_last_change_id WHERE client_id LIKE 'ann%'";
+        await checkPrimary(sql, []);
+        await callAdmin("POST", `/restore?version=${version}`);
+        await replica.pull();
+        assert.deepEqual(await queryTurso(replica, sql), []);
+        await replica.push();
+        await checkPrimary("SELECT amount FROM payments", [])""", query=query)
+
+
+@pytest.mark.parametrize("has_arrived", [True, False], ids=["running", "delayed"])
+def test_pull_after_timed_out_push_repeats_nothing(deployment: Deployment,
+                                                   has_arrived: bool) -> None:
+    run_replica_script(deployment, PAYMENTS_SCHEMA, """
+        const { setTimeout: sleep } = await import("node:timers/promises");
+        let sendPush, pushCount = 0;
+        const replica = await openTurso({ fetch: async (target, options) => {
+          if (!isPush(options) || ++pushCount > 1) return fetch(target, options);
+          sendPush = async () => (await fetch(target, options)).text();
+          throw new Error("timeout");
+        } });
+        await replica.exec("INSERT INTO payments VALUES (2)");
+        await primary.execute("INSERT INTO payments VALUES (1)");
+        await assert.rejects(replica.push());
+        if (parameters.has_arrived) {
+          const transaction = await primary.transaction("write");
+          await transaction.execute("SELECT 1");
+          const push = sendPush();
+          await sleep(700);
+          const pull = replica.pull();
+          await sleep(300);
+          await transaction.rollback();
+          await Promise.all([push, pull]);
+        } else {
+          await replica.pull();
+          await sendPush();
+        }
+        await replica.push();
+        await checkPrimary("SELECT amount FROM payments", [[1], [2]])""", has_arrived=has_arrived)
 
 
 def test_pull_runs_no_expression_of_tenant(deployment: Deployment) -> None:
