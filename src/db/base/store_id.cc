@@ -1,6 +1,9 @@
 #include "db/base/store_id.h"
 
+#include <map>
+
 #include "fetch/conditional_object.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 namespace {
@@ -10,6 +13,17 @@ constexpr const char* kStoreIdKey = "store-id";
 FetchOptions MakeStoreIdFetchOptions() {
   return {.context = {.priority = Priority::kControl, .reason = "store id"}};
 }
+
+Result<bool> HasStoreIdObject(FetchScheduler& scheduler, const char* key) {
+  const Status status = scheduler.Execute({.key = key}, MakeStoreIdFetchOptions()).status();
+  if (status.code() != StatusCode::kNotFound) RETURN_IF_ERROR(status);
+  return status.ok();
+}
+
+struct BackupStateCache {
+  Mutex mutex;
+  std::map<std::weak_ptr<ObjectStore>, bool, std::owner_less<>> states GUARDED_BY(mutex);
+};
 
 }  // namespace
 
@@ -32,9 +46,22 @@ Result<std::string> ReadOrCreateStoreId(FetchScheduler& scheduler) {
 }
 
 Result<bool> HasStoreId(FetchScheduler& scheduler) {
-  const Status status = scheduler.Execute({.key = kStoreIdKey}, MakeStoreIdFetchOptions()).status();
-  if (status.code() != StatusCode::kNotFound) RETURN_IF_ERROR(status);
-  return status.ok();
+  return HasStoreIdObject(scheduler, kStoreIdKey);
+}
+
+Result<bool> HasBeenBackup(FetchScheduler& scheduler, const std::shared_ptr<ObjectStore>& store) {
+  static auto* const cache = new BackupStateCache();
+  {
+    const MutexLock lock(cache->mutex);
+    std::erase_if(cache->states, [](const auto& entry) { return entry.first.expired(); });
+    if (const auto entry = cache->states.find(store); entry != cache->states.end()) {
+      return entry->second;
+    }
+  }
+  ASSIGN_OR_RETURN(const bool has_been_backup, HasStoreIdObject(scheduler, kBackupSourceIdKey));
+  const MutexLock lock(cache->mutex);
+  cache->states[store] = has_been_backup;
+  return has_been_backup;
 }
 
 }  // namespace coldpage

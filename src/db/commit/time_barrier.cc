@@ -1,5 +1,6 @@
 #include "db/commit/time_barrier.h"
 
+#include "db/base/store_id.h"
 #include "db/commit/manifest_writer.h"
 #include "db/lease/old_holders.h"
 #include "db/manifest/history_identity.h"
@@ -24,10 +25,20 @@ Status CheckIsNoBackup(FetchScheduler& scheduler, const Manifest& manifest) {
   return {StatusCode::kNotFound, "the store is a backup, whose source can have later commits"};
 }
 
+// The source of a backup can have created the name after the last run. If the store does not
+// answer, skipping version numbers is safe.
+bool IsNewNameInBackup(EngineContext& engine, const Manifest& manifest) {
+  if (manifest.state() != Manifest::ABSENT || manifest.version() != 0) return false;
+  const Result<bool> has_been_backup = HasBeenBackup(engine.scheduler, engine.options.store);
+  return !has_been_backup.ok() || *has_been_backup;
+}
+
 }  // namespace
 
 ManifestPointer RecoverBackupCopy(EngineContext& engine, const StoredManifest& stored) {
-  if (stored.manifest.owner().id() != kBackupOwnerId) return nullptr;
+  if (stored.manifest.owner().id() != kBackupOwnerId && !IsNewNameInBackup(engine, stored.manifest)) {
+ return nullptr;
+}
   auto recovered = std::make_shared<StoredManifest>(stored);
   StartRecovery(recovered->manifest, ReadClocks(engine.scheduler).store_time,
                 engine.runtime.GenerateRandom());

@@ -14,7 +14,8 @@
 
 namespace coldpage {
 
-// Returns the base of the write that replaces `stored`, or null unless that is a backup's copy.
+// Returns the base of the write that replaces `stored`, or null unless that is a backup's copy,
+// or a name that a backup lacks. Can block.
 ManifestPointer RecoverBackupCopy(EngineContext& engine, const StoredManifest& stored);
 
 // Replaces `base` by a barrier, which has the manifest version of the store's features. Makes one

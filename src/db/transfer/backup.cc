@@ -19,7 +19,6 @@
 namespace coldpage {
 namespace {
 
-constexpr const char* kSourceIdKey = "backup-source-id";
 constexpr int kMaxBackupAttemptCount = 6;
 constexpr Duration kPendingDeletionRetryDelay = std::chrono::seconds(2);
 
@@ -32,7 +31,7 @@ Status MakeOtherSourceError() {
           "use another destination, or --force to replace the databases of the same names"};
 }
 
-// A backup writes kSourceIdKey before any database, so the listing comes first.
+// A backup writes kBackupSourceIdKey before any database, so the listing comes first.
 Status CheckIsUnusedOrBackup(FetchScheduler& destination) {
   Status status = destination.ListAll(
       {.delimiter = "/"}, MakeBackupFetchOptions(), [](const StoreResponse& page) -> Status {
@@ -46,7 +45,7 @@ Status CheckIsUnusedOrBackup(FetchScheduler& destination) {
       });
   if (status.code() != StatusCode::kAlreadyExists) return status;
   const Status id_status =
-      destination.Execute({.key = kSourceIdKey}, MakeBackupFetchOptions()).status();
+      destination.Execute({.key = kBackupSourceIdKey}, MakeBackupFetchOptions()).status();
   return id_status.code() == StatusCode::kNotFound ? status : id_status;
 }
 
@@ -230,7 +229,7 @@ Status CheckIsOwnDestination(FetchScheduler& source, FetchScheduler& destination
   RETURN_IF_ERROR(CheckIsUnusedOrBackup(destination));
   ASSIGN_OR_RETURN(const std::string id, ReadOrCreateStoreId(source));
   const Result<StoreResponse> recorded =
-      ReadConfirmedObject(destination, kSourceIdKey, MakeBackupFetchOptions(),
+      ReadConfirmedObject(destination, kBackupSourceIdKey, MakeBackupFetchOptions(),
                           [&](std::string_view recorded_id) { return recorded_id == id; });
   if (recorded.status().code() == StatusCode::kNotFound) return {};
   RETURN_IF_ERROR(recorded);
@@ -258,12 +257,12 @@ Status Backup::CheckSourceIdentity() {
   }
   if (stores_.options.is_forced) {
     return stores_.destination
-        .Execute({.method = StoreMethod::kPut, .key = kSourceIdKey, .body = Bytes(id)},
+        .Execute({.method = StoreMethod::kPut, .key = kBackupSourceIdKey, .body = Bytes(id)},
                  MakeBackupFetchOptions())
         .status();
   }
   ASSIGN_OR_RETURN(const std::string recorded_id,
-                   ReadOrCreateValue(stores_.destination, kSourceIdKey, id));
+                   ReadOrCreateValue(stores_.destination, kBackupSourceIdKey, id));
   if (recorded_id == id) return {};
   return MakeOtherSourceError();
 }

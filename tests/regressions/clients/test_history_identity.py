@@ -107,6 +107,28 @@ def test_row_feed_continues_after_plain_creation_of_lost_name(deployment: Deploy
     assert completed.returncode != 0 or '"reset"' in completed.stdout
 
 
+@pytest.mark.parametrize("creation", ["node", "import"])
+def test_name_that_backup_lacks_skips_lost_versions(deployment: Deployment, creation: str) -> None:
+    node = deployment.start_node()
+    node.create_database("other")
+    deployment.run_command("backup", BACKUP_URL)
+    node.create_database("acme", NOTES_SCHEMA)
+    node.run_sql("acme", "INSERT INTO notes(body) VALUES ('lost')")
+    lost_version = get_feed_version(node)
+    assert lost_version < 10
+    recover_store(deployment, f"{BACKUP_URL}-recovered")
+    node = deployment.start_node()
+    if creation == "node":
+        node.create_database("acme", NOTES_SCHEMA)
+    else:
+        deployment.import_database("acme", NOTES_SCHEMA)
+    for _ in range(4):
+        node.run_sql("acme", "INSERT INTO notes(body) VALUES ('kept')")
+    assert read_changes(node, "acme", "since=0")
+    response = node.send_request("GET", f"/db/acme/changes?since={lost_version}")
+    assert response.status == 410 or b'"reset"' in response.body
+
+
 @pytest.mark.parametrize("first_write", ["commit", "barrier"])
 def test_lost_version_selects_nothing(deployment: Deployment, first_write: str) -> None:
     node = deployment.start_node()
