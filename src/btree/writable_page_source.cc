@@ -5,7 +5,8 @@
 namespace coldpage {
 
 uint32_t WritablePageSource::GetPageCount() const {
-  return std::max(base_.GetPageCount(), written_pages_.empty() ? 0 : written_pages_.rbegin()->first);
+  return std::max(base_.GetPageCount(),
+                  written_pages_.empty() ? 0 : written_pages_.rbegin()->first);
 }
 
 Result<Bytes> WritablePageSource::ReadPage(PageNumber page_number) {

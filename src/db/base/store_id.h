@@ -14,8 +14,8 @@ Result<std::string> ReadOrCreateValue(FetchScheduler& scheduler, const std::stri
 Result<std::string> ReadOrCreateStoreId(FetchScheduler& scheduler);
 // Returns whether a node or a backup has used the store. Blocks.
 Result<bool> HasStoreId(FetchScheduler& scheduler);
-// Returns whether `store`, which `scheduler` uses, is a backup, or was one before a recovery. Blocks
-// until one call for `store` has succeeded.
+// Returns whether `store`, which `scheduler` uses, is a backup, or was one before a recovery.
+// Blocks until one call for `store` has succeeded.
 Result<bool> HasBeenBackup(FetchScheduler& scheduler, const std::shared_ptr<ObjectStore>& store);
 
 }  // namespace coldpage

@@ -36,9 +36,10 @@ bool IsNewNameInBackup(EngineContext& engine, const Manifest& manifest) {
 }  // namespace
 
 ManifestPointer RecoverBackupCopy(EngineContext& engine, const StoredManifest& stored) {
-  if (stored.manifest.owner().id() != kBackupOwnerId && !IsNewNameInBackup(engine, stored.manifest)) {
- return nullptr;
-}
+  if (stored.manifest.owner().id() != kBackupOwnerId &&
+      !IsNewNameInBackup(engine, stored.manifest)) {
+    return nullptr;
+  }
   auto recovered = std::make_shared<StoredManifest>(stored);
   StartRecovery(recovered->manifest, ReadClocks(engine.scheduler).store_time,
                 engine.runtime.GenerateRandom());

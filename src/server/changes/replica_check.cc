@@ -88,7 +88,8 @@ struct ChangedTable {
 
 struct SchemaDifference {
   std::vector<ChangedTable> tables;
-  // The least number of statements that make the difference, each of which raises the schema cookie.
+  // The least number of statements that make the difference, each of which raises the schema
+  // cookie.
   uint32_t min_statement_count = 0;
 };
 

@@ -133,8 +133,9 @@ Status MergePushRecordsIfReplaced(const HistoryRequest& request, std::string_vie
     return {};
   }
   const Status status = MergePushRecords(manifest.push_records(), pages);
-  return status.ok() ? status
-                     : status.AddContext(fmt::format("restore the rows of table {}", kPushTableName));
+  return status.ok()
+             ? status
+             : status.AddContext(fmt::format("restore the rows of table {}", kPushTableName));
 }
 
 // Succeeds if the version of `revision` is no longer readable, since nothing is known of it.

@@ -280,7 +280,8 @@ def test_push_stays_undone_by_release_0_4_0(deployment: Deployment,
                        program=str(release_0_4_0.executable))
 
 
-@pytest.mark.parametrize("settings", ["blocks_writes=false", "blocks_writes=true", "max_bytes=8192"])
+@pytest.mark.parametrize("settings",
+                         ["blocks_writes=false", "blocks_writes=true", "max_bytes=8192"])
 @pytest.mark.parametrize("pull_token", ["rw", "ro"])
 def test_pull_after_restore_commits_nothing(deployment: Deployment, settings: str,
                                             pull_token: str) -> None:
