@@ -50,10 +50,12 @@ upsert, which removes nothing. An update that the trigger merely overwrites, as 
 |---|---|
 | Write the rows into the replacing content | Not built. Restore, import, fork, creation and undelete would each have to run SQL before they publish, and a restore by 0.4.0 would not. |
 | Only in the manifest | The client reads the row from the pages of a pull, and the pull names no client. |
-| In the manifest too, and back into the table when it is needed | Chosen. The push's own manifest write carries the record, so a commit gains no request. 0.4.0 keeps the fields, and changes `lineage_id`, which is the signal. |
+| In the manifest too, and back into the table by the next push or pull | Built and discarded: [a pull must not commit](bugs/pull-committed-push-positions.md). |
+| In the manifest too, and into the pages that a pull serves | Chosen. The push's own manifest write carries the record, so a commit gains no request. 0.4.0 keeps the fields. |
 
-The first push, or pull of an existing replica with a token that can write, merges the records. Until then the node answers the query from the manifest.
-The records are limited to 32 KiB, about 570 clients. They outlast a purge, and hold only the client's name, its random id and two numbers.
+The query and the batch use the higher of the row and the record. The client numbers its changes again during each pull, so only its first pull after a replacement needs its row. For that pull,
+SQLite writes the records to a `WritablePageSource`, in memory. The revision lists the changed pages, and the next pull sends their stored images.
+The records are limited to 32 KiB, about 570 clients, and hold only the client's name, its random id and two numbers.
 
 A batch names only its last change id. So a push that timed out can commit between the query and the batch of the next one, which still advances the id.
 `PushTracker` remembers each query's answer and a hash of the last batch. A false positive, as for equal batches under `pushOperationsThreshold`, fails one `push()`.
@@ -64,4 +66,4 @@ If the database moves between the two requests, only the count of changes is com
 A pull that was downloaded before a push, and is applied after it, makes the client renumber the pushed changes as new ones. The next batch equals that of a program which
 has made the same changes twice, so dropping it would lose valid rows. Serving a `turso_cdc` table whose ids encode the version would reveal the case, but the client
 repeats an upsert as `DELETE` and `INSERT`, so a node could only refuse the replica for good. A long poll causes the overlap in normal use, so a pull that waits is refused for a token that can write, once the
-database has had a push. The pull names no client, so that also refuses such a replica that never pushes.
+database has had a push since its last replacement. The pull names no client, so that also refuses such a replica that never pushes.

@@ -20,8 +20,7 @@ A refused change blocks the replica's later ones, so each error names a way forw
 counts. The triggers of a cascade were not analyzed, and wrote their rows twice. `REPLACE` still fired `DELETE` triggers.
 
 **Cost.** The median `push()` of one row on a store without latency took 6 ms as before with 6 tables, and 10.6 ms instead of 6.1 to 7.3 ms with 301 (two runs of 60). A trigger that inserts a time, or counts beside other writers, needs a `transform`. A table without a primary key accepts only inserts, also from its only
-writer. Each push parses the schema twice more, and closes its connection. The manifest grows by about 57 bytes for each replica that has pushed. After a
-replacement, the first pull that can write takes the database over for one commit.
+writer. Each push parses the schema twice more, and closes its connection. The manifest grows by about 57 bytes for each replica that has pushed.
 
 **Still failing.** `turso_push_refuses_cascaded_update` gets the refusal of a changed key, because the client never sends the old key. It could be guessed from the child rows that
 precede it, but `UPDATE posts SET author = 'b' WHERE author = 'a'; UPDATE users SET name = 'b' WHERE name = 'c'` sends the same batch, and would rename the wrong user.
