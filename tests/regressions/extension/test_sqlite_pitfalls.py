@@ -1,0 +1,90 @@
+"""Defects of SQLite that reach users of the extension, where a VFS gets no call."""
+
+import textwrap
+
+from support.deployment import Deployment
+
+NOTES_SCHEMA = "CREATE TABLE notes(body UNIQUE); INSERT INTO notes VALUES ('a')"
+PRELUDE = """
+import json, threading, time, urllib.request
+connection = connect("acme", "&hydration=off&prefetch=off", timeout=0)
+def try_sql(sql):
+    try:
+        return connection.execute(sql).fetchall()
+    except sqlite3.Error as error:
+        return error.sqlite_errorname
+def add_fault(**rule):
+    urllib.request.urlopen(FAULT_URL, json.dumps(rule).encode()).close()
+"""
+
+
+def run_program(deployment: Deployment, schema: str, program: str) -> str:
+    deployment.import_database("acme", schema)
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    return deployment.run_python(
+        f"FAULT_URL = '{deployment.rig.url}/_rig/faults'{PRELUDE}{textwrap.dedent(program)}\n"
+        "sys.stdout.flush(); os._exit(0)").stdout.strip()
+
+
+def test_rtree_write_after_denied_statistics_is_saved(deployment: Deployment) -> None:
+    output = run_program(deployment, """CREATE VIRTUAL TABLE sites USING rtree(id, low, high, +name);
+        INSERT INTO sites VALUES (1, 1, 2, 'a'); ANALYZE""", """
+        try_sql("SELECT * FROM sqlite_schema")
+        connection.set_authorizer(lambda action, table_name, *_: (
+            sqlite3.SQLITE_DENY if table_name == "sqlite_stat1" else sqlite3.SQLITE_OK))
+        print(try_sql("INSERT INTO sites(id, low, high) VALUES (2, 1, 2)"))""")
+    assert output != "[]" or deployment.run_sql("acme", "SELECT count(*) FROM sites") == "2"
+
+
+def test_failed_statement_keeps_earlier_write(deployment: Deployment) -> None:
+    run_program(deployment, NOTES_SCHEMA, """
+        try_sql("CREATE TABLE added(id)")
+        cursor = connection.execute("SELECT * FROM notes UNION ALL SELECT * FROM notes")
+        for sql in ("CREATE TABLE added(id)", "BEGIN", "INSERT INTO notes VALUES ('b')",
+                    "INSERT INTO notes VALUES ('c'), ('a')", "COMMIT"):
+            try_sql(sql)""")
+    assert deployment.run_sql("acme", "SELECT count(*) FROM notes") == "2"
+
+
+def test_read_after_rtree_error_is_current(deployment: Deployment) -> None:
+    assert run_program(deployment, f"{NOTES_SCHEMA}, ('b')", """
+        try_sql("CREATE VIRTUAL TABLE temp.boxes USING rtree(id, low, high)")
+        try_sql("INSERT INTO boxes SELECT 1, 0, 1 FROM notes")
+        connect("acme").execute("DELETE FROM notes")
+        print(try_sql("SELECT * FROM notes"))""") == "[]"
+
+
+def test_failed_release_restores_autocommit(deployment: Deployment) -> None:
+    assert run_program(deployment, NOTES_SCHEMA, """
+        connection.executescript("SAVEPOINT removal; DELETE FROM notes")
+        add_fault(action="error", status=403, method="PUT", key="*/manifest")
+        try_sql("RELEASE removal")
+        print(connection.in_transaction)""") == "False"
+
+
+def test_table_list_reports_read_error(deployment: Deployment) -> None:
+    assert run_program(deployment, f"""{NOTES_SCHEMA}; CREATE VIRTUAL TABLE search USING fts5(body);
+        CREATE VIEW matches AS SELECT * FROM search;
+        CREATE TABLE padding AS SELECT randomblob(24000000);
+        INSERT INTO search(search, rank) VALUES ('rank', printf('bm25(1.0%900000s)', ''))""", """
+        connection.executescript("BEGIN; SELECT * FROM notes")
+        add_fault(action="error", status=403, method="GET")
+        print(try_sql("SELECT ncol FROM pragma_table_list WHERE name = 'matches'"))""") != "[(0,)]"
+
+
+def test_interrupt_ends_stalled_read(deployment: Deployment) -> None:
+    assert float(run_program(deployment, NOTES_SCHEMA, """
+        try_sql("SELECT * FROM notes")
+        add_fault(action="delay", delay_ms=2000, method="GET")
+        start_time = time.monotonic()
+        threading.Timer(0.1, connection.interrupt).start()
+        try_sql("SELECT * FROM notes")
+        print(time.monotonic() - start_time)""")) < 1.5
+
+
+def test_rollback_in_exclusive_mode_releases_writer_lock(deployment: Deployment) -> None:
+    assert run_program(deployment, NOTES_SCHEMA, """
+        holder = sqlite3.connect("file::memory:", uri=True)
+        holder.executescript("ATTACH 'file:acme?vfs=coldpage' AS tenant; BEGIN IMMEDIATE;"
+                             "PRAGMA locking_mode=EXCLUSIVE; ROLLBACK")
+        print(try_sql("DELETE FROM notes"))""") == "[]"

@@ -1,0 +1,88 @@
+"""A tenant's limits and a node's caches apply as documented."""
+
+import socket
+import time
+
+import pytest
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.node_limits import make_series, read_cpu_seconds, run_concurrently
+from support.sockets import encode_request, start_request
+from support.streams import CLOSE_REQUEST, Reply, encode_pipeline, make_store_request
+
+
+def test_stored_sql_obeys_request_rate(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme")
+    node.call_admin("POST", "acme/settings?max_request_rate=1")
+    node.send_sql("acme", "SELECT 1")
+
+    def send_query(_: int) -> bool:
+        stream = node.open_stream("acme")
+        return not (stream.send_sql(make_store_request("SELECT 1")).error
+                    or stream.send_sql("SELECT 1", CLOSE_REQUEST).error)
+
+    start_time = time.monotonic()
+    answered_count = sum(run_concurrently(send_query, 60))
+    assert answered_count <= 10 + 2 * (time.monotonic() - start_time)
+
+
+def test_write_in_one_function_obeys_query_time(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", "CREATE TABLE results(value)")
+    node.call_admin("POST", "acme/settings?max_query_time_ms=2")
+    for length in (2**exponent for exponent in range(15, 20)):
+        response = node.send_request("POST", "/db/acme/v3/pipeline", encode_pipeline(
+            f"INSERT INTO results SELECT instr(printf('%.*c', {length}, 'a'), "
+            "printf('%.*c', 5000, 'a') || 'b')", CLOSE_REQUEST))
+        if not Reply(response.status, response.parse_json()).error:
+            cpu_ms = float(response.headers["Server-Timing"].split("cpu;dur=")[1].split(",")[0])
+            assert cpu_ms < 8
+
+
+def test_half_closed_request_has_same_status_on_each_node(deployment: Deployment) -> None:
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_items_database(name)
+    deployment.rig.add_fault("delay", delay_ms=100, method="PUT", key=f"*-{name}/manifest")
+
+    def send_write(node: Node) -> bytes:
+        body = encode_pipeline("INSERT INTO items(name) VALUES ('a')", CLOSE_REQUEST)
+        request = encode_request("POST", f"/db/{name}/v3/pipeline", body)
+        with start_request(node, request) as connection, connection.makefile("rb") as response:
+            connection.shutdown(socket.SHUT_WR)
+            return response.readline()
+
+    assert send_write(entry_node) == send_write(owner)
+
+
+@pytest.mark.slow
+def test_warm_lookup_parses_no_large_schema(deployment: Deployment) -> None:
+    columns = ", ".join(f"column_{index} TEXT DEFAULT ''" for index in range(50))
+    for name, table_count in (("small", 1), ("large", 1000)):
+        deployment.import_database(name, "BEGIN;" + "".join(
+            f"CREATE TABLE t{index}({columns});" for index in range(table_count)) + "COMMIT")
+    node = deployment.start_node()
+
+    def measure_cpu_seconds(name: str) -> float:
+        node.run_sql(name, "SELECT column_0 FROM t0")
+        initial_seconds = read_cpu_seconds(node)
+        for _ in range(50):
+            node.run_sql(name, "SELECT column_0 FROM t0")
+        return read_cpu_seconds(node) - initial_seconds
+
+    assert measure_cpu_seconds("large") < 2 * measure_cpu_seconds("small") + 0.2
+
+
+@pytest.mark.slow
+def test_incompressible_database_is_hydrated(deployment: Deployment) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE files AS {make_series(110000)} SELECT randomblob(1300) FROM series""").unlink()
+    deployment.rig.set_profile("reference")
+    client = deployment.start_node().connect("acme")
+    client.execute("SELECT 1 FROM files WHERE rowid = 1")
+    time.sleep(6)
+    for row_id in range(5000, 110000, 20011):
+        client.execute("SELECT * FROM files WHERE rowid = ?", [row_id])
+        assert "rounds;desc=0" in client.last_headers["Server-Timing"]

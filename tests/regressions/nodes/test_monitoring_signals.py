@@ -1,0 +1,104 @@
+"""Logs, audit records, metrics and /health report what happened, and no value of a tenant."""
+
+import re
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.node_limits import make_series, send_statement, start_statement
+from support.processes import poll_until, wait_until
+from support.sockets import encode_request, start_request
+
+ALERTS_PATH = Path(__file__).parents[3] / "packaging" / "alerts.yml"
+ENDLESS_SQL = f"{make_series(10**15)} SELECT max(n) FROM series"
+
+
+def read_alert_inputs(node: Node, alert_name: str) -> float:
+    """Returns the sum of the labelled series that the rule `alert_name` selects."""
+    expression = ALERTS_PATH.read_text().split(f"alert: {alert_name}\n")[1].split("labels:")[0]
+    return sum(map(node.read_metric, set(re.findall(r"coldpage_\w+\{.*?\}", expression))))
+
+
+def test_slow_log_omits_value_of_malformed_statement(deployment: Deployment) -> None:
+    node = deployment.start_node("--slow-query-time", "0ms")
+    node.create_database("acme", "CREATE TABLE notes(body)")
+    node.send_sql("acme", "INSERT INTO notes VALUES ('it's confidential')")
+    node.terminate()
+    assert "confidential" not in node.read_log()
+
+
+def test_slow_log_has_failed_request(deployment: Deployment) -> None:
+    node = deployment.start_node("--slow-query-time", "100ms")
+    node.create_database("acme", "CREATE TABLE notes(body)")
+    node.call_admin("POST", "acme/settings?max_query_time_ms=300")
+    node.open_stream("acme").run_each("BEGIN IMMEDIATE", ENDLESS_SQL)  # It gets an HTTP error.
+    assert poll_until(lambda: "series" in node.read_log(), 2)
+
+
+@pytest.mark.slow
+def test_audit_log_has_schema_change_with_unknown_outcome(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE invoices(total); CREATE TABLE notes(body)")
+    node = deployment.start_node()
+    node.run_sql("acme", "INSERT INTO notes VALUES (1)")
+    with deployment.rig.inject_fault("error_after_write", status=500, method="PUT", key="*-acme/manifest"), \
+            deployment.rig.inject_fault("error", status=500, method="GET", key="*-acme/manifest"):
+        node.send_sql("acme", "DROP TABLE invoices", "INSERT INTO notes VALUES (2)")
+    is_dropped = "invoices" not in deployment.run_sql("acme", "SELECT name FROM sqlite_schema")
+    assert not is_dropped or poll_until(lambda: "schema change" in node.read_log(), 2)
+
+
+def test_audit_record_precedes_rows_of_dump(deployment: Deployment) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE files AS {make_series(8000)} SELECT zeroblob(3000) AS content FROM series""")
+    node = deployment.start_node()
+    with start_request(node, encode_request("GET", "/db/acme/dump")) as connection:
+        with connection.makefile("rb") as response:
+            response.read(20000)
+        assert poll_until(lambda: '"message":"dump"' in node.read_log(), 1)
+
+
+def test_missing_objects_raise_alert(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE files AS SELECT randomblob(2000000)")
+    for path in deployment.rig.list_objects("-acme/"):
+        if not path.endswith("/manifest"):
+            deployment.rig.send_request("DELETE", path)
+    node = deployment.start_node()
+    error_code = node.send_sql("acme", "SELECT count(*) FROM files").error_code
+    assert error_code != "CORRUPT_OBJECT" or read_alert_inputs(node, "ColdpageCorruptObject") > 0
+
+
+def test_failed_health_check_is_no_overload(deployment: Deployment) -> None:
+    node = deployment.start_node("--drain-time", "600s", "--drain-timeout", "700s")
+    initial_count = read_alert_inputs(node, "ColdpageOverloaded")
+    node.process.terminate()
+    wait_until(lambda: not node.is_healthy())
+    assert not poll_until(lambda: read_alert_inputs(node, "ColdpageOverloaded") > initial_count, 1)
+
+
+def test_top_counts_running_function(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme")
+    sql = "SELECT instr(printf('%.*c', 8000000, 'a'), printf('%.*c', 2000000, 'a') || 'b')"
+    with closing(start_statement(node, node, "acme", sql)):
+        assert poll_until(lambda: node.send_request("GET", "/admin/top").parse_json()[
+            "total"]["cpu_ms"] > 250, 2)
+
+
+@pytest.mark.slow
+def test_shared_write_outage_fails_no_health_check(deployment: Deployment) -> None:
+    """Only the last node has no write."""
+    nodes = deployment.start_nodes(3)
+    names = [node.find_placed_name() for node in nodes[:-1]]
+    for node, name in zip(nodes, names):
+        node.create_items_database(name)
+    time.sleep(3)
+    deployment.rig.add_fault("error", status=500, method="PUT")
+    for node, name in zip(nodes, names):
+        deployment.exit_stack.enter_context(
+            closing(send_statement(node, name, "DELETE FROM items")))
+    time.sleep(8)
+    assert poll_until(lambda: all(node.is_healthy() for node in nodes), 5)

@@ -1,0 +1,87 @@
+"""Writes resume within the documented times after a fault of a node or the store."""
+
+import select
+import time
+from contextlib import closing
+
+import pytest
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.node_limits import count_running_requests, send_statement
+from support.processes import poll_until, repeat_for
+from support.sockets import encode_request, start_request
+from support.streams import encode_pipeline
+
+pytestmark = pytest.mark.slow
+
+INSERT_SQL = "INSERT INTO items(name) VALUES ('a')"
+
+
+def is_write_saved(node: Node, database_name: str, timeout_seconds: float) -> bool:
+    """Repeats a write until it succeeds, or `timeout_seconds` have elapsed."""
+    deadline = time.monotonic() + timeout_seconds
+    try:
+        return poll_until(lambda: not node.send_sql(
+            database_name, INSERT_SQL,
+            timeout_seconds=max(0.01, deadline - time.monotonic())).error, timeout_seconds)
+    except TimeoutError:
+        return False
+
+
+def test_paused_entry_node_blocks_no_write(deployment: Deployment) -> None:
+    owner, entry_node, _ = deployment.start_nodes(3)
+    name = owner.find_placed_name()
+    owner.create_items_database(name)
+    lock_holder = owner.open_stream(name)
+    lock_holder.send_sql("BEGIN IMMEDIATE")
+    request = encode_request("POST", f"/db/{name}/v3/pipeline", encode_pipeline("BEGIN IMMEDIATE"))
+    for _ in range(10):
+        deployment.exit_stack.enter_context(start_request(entry_node, request))
+    poll_until(lambda: count_running_requests(owner) >= 10, 1)
+    entry_node.pause()
+    lock_holder.send_sql("ROLLBACK")
+    assert is_write_saved(owner, name, 6)
+
+
+def test_failover_on_slow_store(deployment: Deployment) -> None:
+    owner, entry_node, _ = deployment.start_nodes(3)
+    name = owner.find_placed_name()
+    owner.create_items_database(name)
+    deployment.rig.add_fault("delay", delay_ms=1000)
+    time.sleep(8)
+    entry_node.send_sql(name, INSERT_SQL)
+    owner.kill()
+    # 4 s for the detection and the revocation delay, and eight store requests.
+    assert is_write_saved(entry_node, name, 4 + 8)
+
+
+def test_write_resumes_after_unanswered_manifest_writes(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_items_database("acme")
+    with deployment.rig.inject_fault("delay", delay_ms=600_000, method="PUT", key="*/manifest"):
+        deployment.exit_stack.enter_context(closing(send_statement(node, "acme", INSERT_SQL)))
+        time.sleep(17)
+    assert is_write_saved(node, "acme", 10)
+
+
+def test_resent_write_keeps_its_deadline(deployment: Deployment) -> None:
+    """Without the pause, the write gets SQLITE_BUSY after 30 s."""
+    owner, entry_node, _ = deployment.start_nodes(3)
+    name = owner.find_placed_name()
+    owner.create_items_database(name)
+    lock_holder = owner.open_stream(name)
+    lock_holder.send_sql("BEGIN", "SELECT * FROM items")
+    lock_holder.send_sql(INSERT_SQL)
+
+    def keep_lock(duration_seconds: float) -> None:
+        for _ in repeat_for(duration_seconds, interval_seconds=0.2):
+            lock_holder.send_sql("SELECT 1")
+
+    with closing(send_statement(entry_node, name, INSERT_SQL)) as connection:
+        keep_lock(5)
+        owner.pause()
+        time.sleep(0.35)
+        owner.resume()
+        keep_lock(35)
+        assert select.select([connection.sock], [], [], 0)[0]
