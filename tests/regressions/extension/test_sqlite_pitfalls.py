@@ -27,7 +27,8 @@ def run_program(deployment: Deployment, schema: str, program: str) -> str:
 
 
 def test_rtree_write_after_denied_statistics_is_saved(deployment: Deployment) -> None:
-    output = run_program(deployment, """CREATE VIRTUAL TABLE sites USING rtree(id, low, high, +name);
+    output = run_program(deployment, """
+        CREATE VIRTUAL TABLE sites USING rtree(id, low, high, +name);
         INSERT INTO sites VALUES (1, 1, 2, 'a'); ANALYZE""", """
         try_sql("SELECT * FROM sqlite_schema")
         connection.set_authorizer(lambda action, table_name, *_: (

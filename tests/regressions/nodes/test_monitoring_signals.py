@@ -44,9 +44,10 @@ def test_audit_log_has_schema_change_with_unknown_outcome(deployment: Deployment
     deployment.import_database("acme", "CREATE TABLE invoices(total); CREATE TABLE notes(body)")
     node = deployment.start_node()
     node.run_sql("acme", "INSERT INTO notes VALUES (1)")
-    with deployment.rig.inject_fault("error_after_write", status=500, method="PUT", key="*-acme/manifest"), \
-            deployment.rig.inject_fault("error", status=500, method="GET", key="*-acme/manifest"):
-        node.send_sql("acme", "DROP TABLE invoices", "INSERT INTO notes VALUES (2)")
+    deployment.rig.add_fault("error_after_write", status=500, method="PUT", key="*-acme/manifest")
+    deployment.rig.add_fault("error", status=500, method="GET", key="*-acme/manifest")
+    node.send_sql("acme", "DROP TABLE invoices", "INSERT INTO notes VALUES (2)")
+    deployment.rig.clear_faults()
     is_dropped = "invoices" not in deployment.run_sql("acme", "SELECT name FROM sqlite_schema")
     assert not is_dropped or poll_until(lambda: "schema change" in node.read_log(), 2)
 
