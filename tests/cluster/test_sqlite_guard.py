@@ -52,7 +52,8 @@ def test_imported_deep_schema_crashes_no_node(node: Node, tmp_path: Path) -> Non
 def test_command_refuses_deep_statement(programs: Programs, tmp_path: Path, schema: str,
                                         sql: str) -> None:
     path = create_sqlite_file(tmp_path / "deep.db", f"BEGIN; CREATE TABLE u(x); {schema} COMMIT")
-    programs.run_command("import", path, "tenant")
+    options = ["--keep-full-text", "search"] if "VIRTUAL TABLE search" in schema else []
+    programs.run_command("import", path, "tenant", *options)
     completed = programs.run_command("sql", "tenant", "-", input_text=f"BEGIN; {sql}", exit_code=1)
     assert re.search(STACK_ERROR_PATTERN, completed.stderr)
     if schema:  # The other statements exceed the size of a command-line argument.

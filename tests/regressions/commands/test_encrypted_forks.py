@@ -66,8 +66,8 @@ def test_replacement_of_plain_database_is_encrypted(deployment: Deployment, comm
 def test_encrypted_fork_outlasts_timeout_of_store_copy(deployment: Deployment) -> None:
     """An object takes about 20 s in each direction. A copy inside the store has at most 16 s."""
     deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
-    deployment.import_database("template", "CREATE TABLE notes AS SELECT randomblob(5000000) body")
-    deployment.rig.call_api("POST", "profile", {"name": "instant", "connection_mb_per_s": 0.25})
+    deployment.import_database("template", "CREATE TABLE notes AS SELECT randomblob(1e7) body")
+    deployment.rig.call_api("POST", "profile", {"name": "instant", "connection_mb_per_s": 0.5})
     deployment.run_command("fork", "template", "acme")
     deployment.rig.set_profile("instant")
     deployment.run_command("verify", "acme")
