@@ -6,7 +6,8 @@ Found by a model that tested the fix of [position-meant-two-states.md](position-
 
 **Cause.** Only the takeover of a backup's copy, and `import --force`, skipped version numbers.
 
-**Fix.** A recovered store still has the object `backup-source-id`. There, the first manifest of each name starts as a recovery does. It does so too if that object cannot be read.
+**Fix.** A recovered store still has the object `backup-source-id`. There, the first manifest of each name starts as a recovery does. If that object cannot be read, the creation fails.
+The first attempt skipped the numbers then, so one failed request gave a database of an ordinary store versions of 16 digits.
 
 **Cost.** The first creation of each process makes one more store request. In a recovered store, every new database has versions of 16 digits.
 

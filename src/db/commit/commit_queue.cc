@@ -357,7 +357,8 @@ Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t c
   RETURN_IF_ERROR(CatchExceptions([&]() -> Status {
     RETURN_IF_ERROR(engine_.clock_calibrator.CalibrateIfNeeded());
     for (const auto& uploads : group.uploads) uploads->Close();
-    if (ManifestPointer recovered = RecoverBackupCopy(engine_, *base)) base = std::move(recovered);
+    ASSIGN_OR_RETURN(ManifestPointer recovered, RecoverBackupCopy(engine_, *base));
+    if (recovered) base = std::move(recovered);
     next = BuildManifest(*base, group, commit_id);
     return {};
   }));

@@ -25,21 +25,15 @@ Status CheckIsNoBackup(FetchScheduler& scheduler, const Manifest& manifest) {
   return {StatusCode::kNotFound, "the store is a backup, whose source can have later commits"};
 }
 
-// The source of a backup can have created the name after the last run. If the store does not
-// answer, skipping version numbers is safe.
-bool IsNewNameInBackup(EngineContext& engine, const Manifest& manifest) {
-  if (manifest.state() != Manifest::ABSENT || manifest.version() != 0) return false;
-  const Result<bool> has_been_backup = HasBeenBackup(engine.scheduler, engine.options.store);
-  return !has_been_backup.ok() || *has_been_backup;
-}
-
 }  // namespace
 
-ManifestPointer RecoverBackupCopy(EngineContext& engine, const StoredManifest& stored) {
-  if (stored.manifest.owner().id() != kBackupOwnerId &&
-      !IsNewNameInBackup(engine, stored.manifest)) {
-    return nullptr;
+Result<ManifestPointer> RecoverBackupCopy(EngineContext& engine, const StoredManifest& stored) {
+  bool is_recovery = stored.manifest.owner().id() == kBackupOwnerId;
+  // The source of a backup can have created the name after the last run.
+  if (stored.manifest.state() == Manifest::ABSENT && stored.manifest.version() == 0) {
+    ASSIGN_OR_RETURN(is_recovery, HasBeenBackup(engine.scheduler, engine.options.store));
   }
+  if (!is_recovery) return nullptr;
   auto recovered = std::make_shared<StoredManifest>(stored);
   StartRecovery(recovered->manifest, ReadClocks(engine.scheduler).store_time,
                 engine.runtime.GenerateRandom());
@@ -51,7 +45,7 @@ Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest
   RETURN_IF_ERROR(CheckIsNoBackup(engine.scheduler, base.manifest));
   RETURN_IF_ERROR(engine.probe.WaitForResult());
   RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
-  const ManifestPointer recovered = RecoverBackupCopy(engine, base);
+  ASSIGN_OR_RETURN(const ManifestPointer recovered, RecoverBackupCopy(engine, base));
   const Manifest& previous = recovered ? recovered->manifest : base.manifest;
   const ClockReadings clocks = ReadClocks(engine.scheduler);
   Manifest next = previous;

@@ -16,7 +16,7 @@ namespace coldpage {
 
 // Returns the base of the write that replaces `stored`, or null unless that is a backup's copy,
 // or a name that a backup lacks. Can block.
-ManifestPointer RecoverBackupCopy(EngineContext& engine, const StoredManifest& stored);
+Result<ManifestPointer> RecoverBackupCopy(EngineContext& engine, const StoredManifest& stored);
 
 // Replaces `base` by a barrier, which has the manifest version of the store's features. Makes one
 // attempt. An unknown outcome needs no resolution, since a barrier changes no pages. Blocks.
