@@ -58,7 +58,11 @@ Status TransactionManager::BeginRequest(const RequestOptions& options) {
   statement_index_ = 0;
   failed_commit_count_ = 0;
   request_version_.reset();
-  if (version_) return CheckToken(*version_);
+  if (version_) {
+    // A transaction on a past version ends with that version or its database.
+    if (!options_.version_selector.empty()) RETURN_IF_ERROR(ReadCurrentVersion());
+    return CheckToken(*version_);
+  }
   ASSIGN_OR_RETURN(request_version_, ReadCurrentVersion());
   version_number_ = request_version_->version;
   version_time_ = request_version_->time;

@@ -15,6 +15,7 @@
 #include "server/admission/limits.h"
 #include "server/api/websocket_message.h"
 #include "server/audit/audit_log.h"
+#include "server/auth/token_validity.h"
 #include "server/hrana/go_driver.h"
 #include "server/hrana/hrana_endpoint.h"
 #include "server/hrana/single_request.h"
@@ -41,6 +42,13 @@ std::string EncodeApiError(const ApiError& error) {
   std::string json;
   AppendApiError(json, error);
   return json;
+}
+
+// Only the step of a write has a last_insert_rowid, and a failed step can have committed too. No
+// value can contain these texts, because its quotation marks are escaped.
+bool MayHaveWritingStep(std::string_view cursor_lines) {
+  return cursor_lines.find(R"("last_insert_rowid":")") != std::string_view::npos ||
+         cursor_lines.find(R"("type":"step_error")") != std::string_view::npos;
 }
 
 class WebSocketSession final : public WebSocketHandler {
@@ -145,6 +153,8 @@ class WebSocketSession final : public WebSocketHandler {
     MemoryCharge charge;
     std::shared_ptr<InternalRequest> request;  // Null unless the batch has run.
     std::string_view remaining_lines;          // In the response of `request`.
+    bool may_have_committed = false;
+    TimePoint reply_time;  // Of the batch, which has checked the token.
   };
 
   enum class Action { kRunPipeline, kOpenCursor, kFetchCursor, kCloseStream };
@@ -426,9 +436,16 @@ class WebSocketSession final : public WebSocketHandler {
       SendEmptyResponse(request.request_id, "close_stream");
     } else if (request.action == Action::kFetchCursor) {
       if (stream->is_held) service_.handle_partial_body(stream->baton);
+      // As with any other write, no further check may delay or replace a prompt reply.
+      const Cursor& cursor = *request.cursor;
+      if (cursor.may_have_committed &&
+          GetSystemRuntime().GetTime() < cursor.reply_time + kTokenCheckInterval) {
+        SendCursorEntries(request);
+        return false;
+      }
       const Status status = StartFetch(stream);
       if (status.ok()) return true;
-      SendError(request.request_id, ToApiError(status));
+      SendFetchError(request, status);
     } else if (stream->is_expired || is_disconnected_) {
       SendError(request.request_id,
                 {"STREAM_EXPIRED", "an earlier error closed the stream; this request did not run"});
@@ -478,6 +495,7 @@ class WebSocketSession final : public WebSocketHandler {
       return SendEmptyResponse(request.request_id, "close_stream");
     }
     HttpResponse& response = pipeline->GetResponse();
+    const bool held_writer_lock = IsWriterBaton(stream.baton);
     const SingleResult result =
         (request.cursor ? DecodeCursorResult : DecodeSingleResult)(response);
     if (response.status_code == 200) {
@@ -491,6 +509,8 @@ class WebSocketSession final : public WebSocketHandler {
     if (request.cursor && !result.is_error) {
       request.cursor->request = pipeline;
       request.cursor->remaining_lines = result.json;
+      request.cursor->may_have_committed = held_writer_lock || MayHaveWritingStep(result.json);
+      request.cursor->reply_time = GetSystemRuntime().GetTime();
       return SendEmptyResponse(request.request_id, "open_cursor");
     }
     SendResult(request.request_id, result, pipeline);
@@ -514,12 +534,24 @@ class WebSocketSession final : public WebSocketHandler {
       if (status->ok()) {
         SendCursorEntries(request);
       } else {
-        SendError(request.request_id, ToApiError(*status));
+        SendFetchError(request, *status);
       }
       RemoveFirstRequest(*stream);
       RunQueuedRequests(stream);
     };
     return socket_.StartTask(check_token, send_reply, IsWriterBaton(stream->baton));
+  }
+
+  // The code of `error` would state that the batch has saved nothing.
+  void SendFetchError(const QueuedRequest& request, const Status& error) {
+    if (!request.cursor->may_have_committed) {
+      return SendError(request.request_id, ToApiError(error));
+    }
+    SendError(request.request_id,
+              ToApiError(MakeError(StatusCode::kCommitUnknown,
+                                   "the cursor's batch has run and can have committed, but its "
+                                   "results cannot be returned: {}",
+                                   error.message())));
   }
 
   void SendCursorEntries(const QueuedRequest& request) {

@@ -17,6 +17,8 @@ from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
 
 SCHEMA = "CREATE TABLE notes AS SELECT 'private' AS body"
 QUERY = "SELECT body FROM notes"
+INSERT = "INSERT INTO notes VALUES ('new')"
+FETCH_REQUEST = {"type": "fetch_cursor", "cursor_id": 1, "max_count": 100}
 
 
 @pytest.fixture
@@ -78,9 +80,41 @@ def test_cursor_checks_each_fetch(node: Node, event: str) -> None:
         assert fetch_entries(100)["type"] == "response_error"
 
 
-def test_past_version_ends_with_its_database(node: Node) -> None:
+def open_cursor(stream: WebSocketStream, sql: str) -> None:
+    reply = stream.run_request({"type": "open_cursor", "cursor_id": 1,
+                                "batch": {"steps": [{"stmt": {"sql": sql}}]}})
+    assert reply["type"] == "response_ok"
+
+
+@pytest.mark.parametrize("statements, expected_code", [
+    ([QUERY], "UNAUTHORIZED"), ([INSERT], "COMMIT_OUTCOME_UNKNOWN"),
+    (["BEGIN", INSERT, "COMMIT"], "COMMIT_OUTCOME_UNKNOWN")], ids=["read", "write", "commit"])
+def test_refused_fetch_does_not_deny_commit(node: Node, statements: list[str],
+                                            expected_code: str) -> None:
+    with closing(WebSocketStream(node, "acme", sign_database_token("acme"))) as stream:
+        for sql in statements[:-1]:
+            stream.run_request({"type": "execute", "stmt": {"sql": sql}})
+        open_cursor(stream, statements[-1])
+        node.call_admin("DELETE", "acme")
+        time.sleep(1.1)
+        assert stream.run_request(FETCH_REQUEST)["error"]["code"] == expected_code
+
+
+def test_prompt_fetch_of_write_needs_no_store(deployment: Deployment, node: Node) -> None:
+    nodes = [node, deployment.start_node()]
+    owner = deployment.find_placement_node("acme", node)
+    nodes.remove(owner)
+    owner.run_sql("acme", INSERT)
+    with closing(WebSocketStream(nodes[0], "acme", node.token)) as stream, \
+            deployment.rig.inject_fault("error", status=403, method="GET", key="*-acme/manifest"):
+        open_cursor(stream, INSERT)
+        assert stream.run_request(FETCH_REQUEST)["type"] == "response_ok"
+
+
+@pytest.mark.parametrize("prefix", [[], ["BEGIN"]], ids=["autocommit", "transaction"])
+def test_past_version_ends_with_its_database(node: Node, prefix: list[str]) -> None:
     stream = open_past_stream(node)
-    assert stream.run_sql(QUERY) == [("private",)]
+    assert stream.run_sql(*prefix, QUERY) == [("private",)]
     node.call_admin("DELETE", "acme")
     time.sleep(1.1)
     assert stream.send_sql(QUERY).error_code == "NO_SUCH_DATABASE"
