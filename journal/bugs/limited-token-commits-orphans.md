@@ -11,6 +11,6 @@ broke tables that it could not even read.
 commit is refused if it adds any. A statement outside a transaction gets one. Refusing the pragma would have broken a
 `REPLACE` of a parent row, and ignoring it would have cascaded.
 
-**Cost.** Such a transaction reads every child table twice. Outside a transaction, `OR FAIL` keeps no row.
+**Cost.** Such a transaction reads every child table twice. The fix caused [two regressions](orphan-check-reveals-keys.md).
 
 **Tests.** `tests/regressions/clients/test_limited_token_orphans.py`.

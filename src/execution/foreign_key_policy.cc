@@ -115,6 +115,25 @@ bool CanCreateOrphans(SqlTokenizer tokenizer) {
   return false;
 }
 
+// Returns whether a `statement` that made changes and then failed can have kept them, as with OR
+// FAIL or RAISE(FAIL). sqlite3_changes omits the changes of triggers, so the bytecode must tell.
+bool MayHaveKeptChanges(sqlite3_stmt* statement) {
+  enum { kOpcode = 1, kP2 = 3 };
+  constexpr int kFailResolution = 3;  // OE_Fail.
+  sqlite3* const connection = sqlite3_db_handle(statement);
+  if (sqlite3_changes64(connection) != 0) return true;
+  std::string_view sql = sqlite3_sql(statement);
+  sql.remove_prefix(TokenizeFirstStatement(sql).ReadToken().text.data() - sql.data());
+  bool has_fail_resolution = false;
+  const Status status =
+      VisitQueryRows(connection, fmt::format("EXPLAIN {}", sql), [&](sqlite3_stmt* row) {
+        has_fail_resolution |= GetColumnString(row, kOpcode).starts_with("Halt") &&
+                               sqlite3_column_int(row, kP2) == kFailResolution;
+        return Status();
+      });
+  return status.ok() && has_fail_resolution;
+}
+
 bool HasDeferredViolations(sqlite3* connection) {
   int has_violations = 0;
   int maximum = 0;
@@ -215,8 +234,7 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
                          callbacks)) {
     return;
   }
-  if (refuses_new_orphans_ && is_on_by_default_ && IsRowChange(keyword) &&
-      sqlite3_stmt_readonly(statement) == 0 && !IsEnforced()) {
+  if (ChecksUnenforcedChanges() && IsRowChange(keyword) && sqlite3_stmt_readonly(statement) == 0) {
     RunCheckedChange(statement, callbacks);
   } else if (dropped_table && is_autocommit) {
     RunDropInAutocommit(statement, *dropped_table, remaining_sql, callbacks);
@@ -292,9 +310,14 @@ void ForeignKeyPolicy::RunCheckedChange(sqlite3_stmt* statement,
       change_check_.emplace(std::move(check));
     }
   }
+  const int64_t earlier_change_count = sqlite3_total_changes64(connection_);
   const bool has_succeeded = change_check_ && callbacks.step_statement(statement);
   if (!is_autocommit) return;
-  if (has_succeeded && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
+  const bool needs_commit =
+      has_succeeded || (sqlite3_get_autocommit(connection_) == 0 &&
+                        sqlite3_total_changes64(connection_) != earlier_change_count &&
+                        MayHaveKeptChanges(statement));
+  if (needs_commit && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
   if (sqlite3_get_autocommit(connection_) == 0) {
     sqlite3_exec(connection_, "ROLLBACK", nullptr, nullptr, nullptr);
   }

@@ -59,6 +59,10 @@ class ForeignKeyPolicy {
   void SetRefusesNewOrphans(bool refuses_new_orphans) {
     refuses_new_orphans_ = refuses_new_orphans;
   }
+  // Returns whether that applies to the next change of rows.
+  bool ChecksUnenforcedChanges() const {
+    return refuses_new_orphans_ && is_on_by_default_ && !IsEnforced();
+  }
 
   // Runs `statement`, or refuses it. A later recorded error replaces an earlier one.
   // `remaining_sql` is the rest of the script, if any, and is followed by a NUL character. Outside

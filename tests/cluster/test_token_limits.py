@@ -119,7 +119,9 @@ def test_schema_change_while_write_waits(nodes: list[Node], is_in_transaction: b
 def test_cached_statement_is_checked_again(nodes: list[Node]) -> None:
     """Each DELETE can use the tables that the connection has stored for the previous one."""
     nodes[0].create_database("settings", SCHEMA_SQL)
-    stream = nodes[0].open_stream("settings", sign_table_token("settings", "parents"))
+    stream = nodes[0].open_stream("settings", sign_token(
+        {"db": "settings", "iat": time.time(), "exp": time.time() + 3600, "access": "tables",
+         "tables": {"parents": "rw", "children": "ro"}}))
     stream.run_sql("BEGIN", "PRAGMA foreign_keys = OFF", "DELETE FROM parents", "ROLLBACK")
     with expect_error("SQLITE_AUTH"):
         stream.run_sql("DELETE FROM parents")

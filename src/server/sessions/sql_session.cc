@@ -689,14 +689,30 @@ Status SqlSession::UpdateColumns(PreparedStatement& prepared, const SizeReserver
 
 std::optional<ApiError> SqlSession::CheckTableLimits(PreparedStatement& prepared) {
   if (GetSqlLimits() == nullptr) return std::nullopt;
-  const Status status =
-      table_checker_.CheckStatement(prepared.handle.get(), *GetSqlLimits(), prepared.tables);
-  if (status.ok()) return std::nullopt;
-  ApiError error = status.code() == StatusCode::kIoError || HasStatementFailed()
-                       ? MakeSqliteError(sqlite3_errcode(handle_))
-                       : ApiError{"SQLITE_AUTH", status.message()};
-  table_checker_.ReleaseVersion();
-  return error;
+  const auto check_limits = [&](const SqlLimits& limits,
+                                StatementTables& tables) -> std::optional<ApiError> {
+    const Status status = table_checker_.CheckStatement(prepared.handle.get(), limits, tables);
+    if (status.ok()) return std::nullopt;
+    ApiError error = status.code() == StatusCode::kIoError || HasStatementFailed()
+                         ? MakeSqliteError(sqlite3_errcode(handle_))
+                         : ApiError{"SQLITE_AUTH", status.message()};
+    table_checker_.ReleaseVersion();
+    return error;
+  };
+  // The outcome of the check for new orphans depends on rows of the related tables. So the token
+  // must be able to read each table that the statement would use with foreign keys on.
+  if (GetSqlLimits()->tables && prepared.is_dml && !IsAutocommit() &&
+      foreign_keys_.ChecksUnenforcedChanges()) {
+    std::map<std::string, bool> readable_tables = *GetSqlLimits()->tables;
+    for (auto& [name, allows_writes] : readable_tables) allows_writes = true;
+    StatementTables enforced_tables;
+    sqlite3_db_config(handle_, SQLITE_DBCONFIG_ENABLE_FKEY, 1, nullptr);
+    std::optional<ApiError> error = check_limits({std::move(readable_tables)}, enforced_tables);
+    table_checker_.ReleaseVersion();
+    sqlite3_db_config(handle_, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
+    if (error) return error;
+  }
+  return check_limits(*GetSqlLimits(), prepared.tables);
 }
 
 StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
@@ -711,8 +727,14 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
         if (tracked && remaining_sql.size() != remaining_size) {
           tracked->position.statement_count = next_number;
         }
-        result = {CheckTableLimits(prepared)};
+        // After an error, this is the COMMIT of the changes that OR FAIL or RAISE(FAIL) keeps.
+        if (result.error && !result.error->code.starts_with("SQLITE_CONSTRAINT")) return false;
+        std::optional<ApiError> constraint_error = std::move(result.error);
+        // Another check before the policy's own COMMIT could reset sqlite3_changes.
+        const bool needs_check = statement == prepared.handle.get() || IsAutocommit();
+        result = {needs_check ? CheckTableLimits(prepared) : std::nullopt};
         if (!result.error) result = StepToEnd(statement, prepared.row_count_plan, call.consume_row);
+        if (!result.error) result.error = std::move(constraint_error);
         return !result.error;
       },
       [&] { result.error = MakeSqliteError(sqlite3_errcode(handle_)); },

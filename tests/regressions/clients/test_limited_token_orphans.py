@@ -6,6 +6,7 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
+from support.hrana import Json
 from support.streams import Stream
 from support.tokens import TOKEN_ENVIRONMENT, sign_token
 
@@ -14,7 +15,9 @@ SCHEMA = """PRAGMA foreign_keys = OFF; CREATE TABLE parents(id INTEGER PRIMARY K
     INSERT INTO parents VALUES (1, 'old'); INSERT INTO children VALUES (1), (404)"""
 OFF = "PRAGMA foreign_keys = OFF"
 DELETE = "DELETE FROM parents"
-CLAIMS = {"data": {"access": "data"}, "tables": {"access": "tables", "tables": {"parents": "rw"}}}
+CLAIMS: dict[str, Json] = {
+    "data": {"access": "data"},
+    "tables": {"access": "tables", "tables": {"parents": "rw", "children": "ro"}}}
 
 
 @pytest.fixture
@@ -25,9 +28,9 @@ def node(deployment: Deployment) -> Node:
     return started_node
 
 
-def open_limited_stream(node: Node, kind: str) -> Stream:
+def open_limited_stream(node: Node, claims: Json) -> Stream:
     return node.open_stream("acme", sign_token(
-        {"db": "acme", "iat": time.time(), "exp": time.time() + 3600, **CLAIMS[kind]}))
+        {"db": "acme", "iat": time.time(), "exp": time.time() + 3600, **claims}))
 
 
 @pytest.mark.parametrize("kind", CLAIMS)
@@ -36,7 +39,7 @@ def test_limited_token_commits_no_orphan(node: Node, kind: str) -> None:
                        [OFF, "BEGIN", DELETE, "COMMIT"], [OFF, "SAVEPOINT s", DELETE, "RELEASE s"],
                        ["BEGIN", OFF, DELETE, "PRAGMA foreign_keys = ON", "COMMIT"],
                        [OFF, "BEGIN", DELETE, "SAVEPOINT s", "ROLLBACK TO s", "END"]):
-        stream = open_limited_stream(node, kind)
+        stream = open_limited_stream(node, CLAIMS[kind])
         assert stream.run_each(*statements) == "SQLITE_CONSTRAINT", statements
         stream.send_sql("ROLLBACK")
         assert node.run_sql("acme", "SELECT count(*) FROM parents") == [(1,)]
@@ -44,10 +47,59 @@ def test_limited_token_commits_no_orphan(node: Node, kind: str) -> None:
 
 @pytest.mark.parametrize("kind", CLAIMS)
 def test_limited_token_replaces_parent_without_cascade(node: Node, kind: str) -> None:
-    stream = open_limited_stream(node, kind)
+    stream = open_limited_stream(node, CLAIMS[kind])
     reply = stream.send_sql(OFF, "REPLACE INTO parents VALUES (1, 'new') RETURNING name")
     assert reply.get_rows() == [("new",)]
     assert reply.body["results"][1]["response"]["result"]["affected_row_count"] == 1
     stream.run_sql("BEGIN", DELETE, "INSERT INTO parents VALUES (1, 'last')", "COMMIT")
     assert node.run_sql("acme", "SELECT name, (SELECT count(*) FROM children) FROM parents") == [
         ("last", 2)]
+
+
+@pytest.mark.parametrize("table_name, statements", [
+    ("children", ["INSERT INTO children VALUES (1)", "INSERT INTO children VALUES (2)"]),
+    ("parents", [f"{DELETE} WHERE id = 1", f"{DELETE} WHERE id = 2", "UPDATE parents SET id = 2"])])
+def test_outcome_reveals_no_unlisted_key(node: Node, table_name: str,
+                                         statements: list[str]) -> None:
+    claims = {"access": "tables", "tables": {table_name: "rw"}}
+    for sql in statements:
+        for prefix in ([OFF], [OFF, "BEGIN"], ["BEGIN", OFF]):
+            stream = open_limited_stream(node, claims)
+            assert stream.run_each(*prefix, sql) == "SQLITE_AUTH", (prefix, sql)
+            stream.send_sql("ROLLBACK")
+
+
+def test_change_without_key_needs_no_related_table(node: Node) -> None:
+    stream = open_limited_stream(node, {"access": "tables", "tables": {"parents": "rw"}})
+    stream.run_sql(OFF, "UPDATE parents SET name = 'new'")
+    assert stream.run_sql("PRAGMA foreign_keys") == [(0,)]
+
+
+@pytest.mark.parametrize("kind", CLAIMS)
+@pytest.mark.parametrize("resolution, expected_count", [("FAIL", 2), ("ABORT", 1), ("ROLLBACK", 1)])
+def test_conflict_keeps_same_rows_as_sqlite(node: Node, kind: str, resolution: str,
+                                            expected_count: int) -> None:
+    stream = open_limited_stream(node, CLAIMS[kind])
+    reply = stream.send_sql(OFF, f"INSERT OR {resolution} INTO parents(id) VALUES (2), (1)")
+    assert reply.error_code == "SQLITE_CONSTRAINT"
+    assert ("saved" in reply.body["results"][1]["error"]) == (resolution == "FAIL")
+    assert node.run_sql("acme", "SELECT count(*) FROM parents") == [(expected_count,)]
+
+
+@pytest.mark.parametrize("resolution, expected_count", [("FAIL", 1), ("ABORT", 0)])
+def test_raise_keeps_same_rows_as_sqlite(node: Node, resolution: str, expected_count: int) -> None:
+    node.run_sql("acme", "CREATE TABLE attempts(id)",
+                 "CREATE TRIGGER refuse BEFORE INSERT ON parents BEGIN INSERT INTO attempts "
+                 f"VALUES (new.id); SELECT RAISE({resolution}, 'refused'); END")
+    reply = open_limited_stream(node, CLAIMS["data"]).send_sql(
+        OFF, "INSERT INTO parents(id) VALUES (2)")
+    assert ("saved" in reply.body["results"][1]["error"]) == (resolution == "FAIL")
+    assert node.run_sql("acme", "SELECT count(*) FROM attempts") == [(expected_count,)]
+
+
+def test_failed_statement_commits_no_orphan(node: Node) -> None:
+    node.run_sql("acme", "CREATE TABLE notes(id UNIQUE, parent REFERENCES parents)")
+    reply = open_limited_stream(node, CLAIMS["data"]).send_sql(
+        OFF, "INSERT OR FAIL INTO notes VALUES (1, 2), (1, 1)")
+    assert reply.error_code == "SQLITE_CONSTRAINT"
+    assert node.run_sql("acme", "SELECT count(*) FROM notes") == [(0,)]
