@@ -62,9 +62,11 @@ Status StreamRowFeed(HistoryRequest& request, std::optional<TableNames> table_na
     RETURN_IF_ERROR(request.RefreshManifest());
   }
   const uint64_t version = request.GetManifest().state_version();
-  RowFeed feed(request.GetDatabase(), {since_version.value_or(version), std::move(table_names),
-                                       std::bind_front(&HistoryRequest::CheckProgress, &request),
-                                       std::bind_front(&HistoryRequest::ReserveMemory, &request)});
+  RowFeed feed(request.GetDatabase(),
+               {since_version.value_or(version), std::move(table_names),
+                std::bind_front(&HistoryRequest::CheckProgress, &request),
+                std::bind_front(&HistoryRequest::ReserveMemory, &request),
+                std::bind_front(&HistoryRequest::SetHeldPageBytes, &request)});
   if (follows || since_version < version) record_export();
   HttpFields fields;
   fields.Add("Coldpage-Version", std::to_string(version));

@@ -53,7 +53,24 @@ bool HistoryRequest::WaitForChange(TimePoint deadline) {
 Status HistoryRequest::StreamResponse(const std::string& content_type,
                                       const std::function<Status(const BodyConsumer&)>& produce,
                                       const HttpFields& fields) {
-  return exchange_.StreamResponse(content_type, produce, fields, &RequestScope::RunSend);
+  return exchange_.StreamResponse(content_type, produce, fields,
+                                  std::bind_front(&HistoryRequest::RunSend, this));
+}
+
+// A client that does not read must not delay other followers. So during a send, its follower is
+// outside `follower_buffers`, and is charged only for the pages of its current commit.
+Status HistoryRequest::RunSend(const std::function<Status()>& send) {
+  if (follower_buffer_bytes_ == 0) return RequestScope::RunSend(send);
+  MemoryAccount& account = exchange_.GetAccount();
+  const auto used_bytes = static_cast<uint64_t>(account.GetUsedBytes());
+  RETURN_IF_ERROR(RequestScope::RunSend([&] {
+    account.Subtract(GetBufferBytes() - std::min(GetBufferBytes(), held_page_bytes_));
+    buffers_.ForceResize(0);
+    Status status = send();
+    buffers_.ForceResize(follower_buffer_bytes_);
+    return status;
+  }));
+  return scope_->ReserveMemory(used_bytes, kFollowerMemoryTimeout);
 }
 
 Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history) {
@@ -69,14 +86,17 @@ Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history) 
                                        .start_time = runtime_.GetTime(),
                                        .token_issue_time = GetTokenIssueTime(),
                                        .check_cancellation = check_cancellation});
-  const std::shared_ptr<void> scope_owner(this, [](HistoryRequest* self) { self->scope_.reset(); });
+  const std::shared_ptr<void> scope_owner(this, [](HistoryRequest* self) {
+    self->scope_.reset();
+    self->follower_buffer_bytes_ = 0;
+    self->buffers_.ForceResize(0);
+  });
   // A commit wakes all followers. Together, they would leave each other and queries no memory.
-  ResourceReservation buffers(&node_.follower_buffers, name);
   if (!can_be_refused) {
-    const int64_t byte_count =
+    follower_buffer_bytes_ =
         std::min(static_cast<int64_t>(GetBufferBytes()), node_.follower_buffers.GetShare());
-    RETURN_IF_ERROR(
-        scope_->WaitUntil([&] { return buffers.TryResize(byte_count); }, kFollowerMemoryTimeout));
+    RETURN_IF_ERROR(scope_->WaitUntil([&] { return buffers_.TryResize(follower_buffer_bytes_); },
+                                      kFollowerMemoryTimeout));
   }
   RETURN_IF_ERROR(scope_->Admit({.tenant_name = name,
                                  .can_be_refused = can_be_refused,

@@ -22,7 +22,8 @@ class HistoryRequest {
         exchange_(exchange),
         access_(access),
         database_(std::move(database)),
-        follower_(&node.followers, database_->GetName()) {}
+        follower_(&node.followers, database_->GetName()),
+        buffers_(&node.follower_buffers, database_->GetName()) {}
 
   HttpExchange& GetExchange() const { return exchange_; }
   const std::shared_ptr<DatabaseHandle>& GetDatabase() const { return database_; }
@@ -50,8 +51,11 @@ class HistoryRequest {
   Status ReserveMemory(uint64_t byte_count);
   // As that, for the log of a snapshot, beside `other_bytes`.
   Status ReserveSnapshot(const Snapshot& snapshot, uint64_t other_bytes = 0);
+  // Sets how much of those buffers a follower can be using while it waits for its client.
+  void SetHeldPageBytes(uint64_t byte_count) { held_page_bytes_ = byte_count; }
 
  private:
+  Status RunSend(const std::function<Status()>& send);
   std::optional<uint64_t> GetTokenIssueTime() const;
   uint64_t GetBufferBytes() const;
 
@@ -61,6 +65,9 @@ class HistoryRequest {
   const std::shared_ptr<DatabaseHandle> database_;
   Runtime& runtime_ = GetSystemRuntime();
   ResourceReservation follower_;
+  ResourceReservation buffers_;
+  int64_t follower_buffer_bytes_ = 0;  // Of `buffers_`. Zero unless a follower reads a change.
+  uint64_t held_page_bytes_ = UINT64_MAX;
   ManifestPointer stored_;
   std::optional<RequestScope> scope_;
 };

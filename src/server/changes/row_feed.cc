@@ -131,6 +131,9 @@ Status RowFeed::WriteVersion(const VersionChange& change,
     layout_source = pages;
   }
   CheckedPageSource next(pages, layout_source, options_.check_progress);
+  // Both images of each page.
+  options_.report_page_bytes(
+      has_base ? uint64_t{2} * change.changed_pages.size() * pages->GetPageSize() : UINT64_MAX);
   const bool is_reset = std::exchange(has_reader_copy_, true) && !has_base;
   RETURN_IF_ERROR(differ_->WriteChange(
       {.version = change.version,

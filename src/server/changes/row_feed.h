@@ -14,6 +14,8 @@ struct RowFeedOptions {
   std::function<Status()> check_progress = [] { return Status(); };
   // Called with the size of each large allocation. An error ends the feed.
   std::function<Status(uint64_t)> reserve_memory = [](uint64_t) { return Status(); };
+  // Called before each version's lines, with an upper bound of the bytes of its changed pages.
+  std::function<void(uint64_t)> report_page_bytes = [](uint64_t) {};
 };
 
 // Parses a version number, or returns nullopt for "now". `parameter_name` is for the error.

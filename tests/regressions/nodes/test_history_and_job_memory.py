@@ -144,6 +144,24 @@ def test_followers_wait_for_memory(node: Node) -> None:
                 assert piece
 
 
+def test_stalled_followers_delay_no_other(node: Node) -> None:
+    insert_rows(node, 9000)
+    node.call_admin("POST", "heavy/compact")
+    insert_rows(node, 1)
+    request = encode_request("GET", "/db/heavy/changes?since=now&follow=true")
+    with ExitStack() as exit_stack:
+        follower, *_ = start_unread_requests(exit_stack, node, request, 9)
+        start_time = time.monotonic()
+        insert_rows(node, 800)
+        time.sleep(0.5)
+        node.run_sql("heavy", "INSERT INTO items VALUES ('marker')")
+        received = b""
+        while b"marker" not in received:
+            received = received[-6:] + (piece := follower.recv(1 << 20))
+            assert piece
+        assert time.monotonic() - start_time < 8  # A wait for the stalled ones would take 10 s.
+
+
 def test_feeds_of_large_schema_do_not_deadlock(node: Node) -> None:
     columns = ", ".join(f"column{index} TEXT" for index in range(40))
     node.connect("heavy").execute_script("BEGIN;" + "".join(
