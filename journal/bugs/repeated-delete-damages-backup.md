@@ -20,7 +20,7 @@ the old `DELETE` a second time, and `verify` found the copy corrupt.
 | A forced run after a rollback or failback, if the destination has expired a version that the source needs | A new destination, which the error names. The manual also has steps that keep the destination and erase the database's history |
 | A forced run after a purge in the destination | The same |
 | A run after a rollback was undone | The same |
-| A forced run if either side has had 32 takeovers since they diverged, and the source has objects of those epochs | The same |
+| A forced run if either side has had 32 takeovers since they diverged, and the source has objects of those epochs that are [older than the destination's last write](forced-backup-refuses-new-objects.md) | The same |
 
 **Cost.** Those runs need a full copy, which is the earlier objection: the refusal also applies on a correct store. Each replacement that
 deletes objects leaves one key list, which later runs of that database read with one GET. Ordinary runs send no other new request.

@@ -3,6 +3,7 @@
 #include "db/manifest/archive_reader.h"
 #include "db/manifest/backup_exclusion.h"
 #include "db/manifest/manifest_ancestry.h"
+#include "db/manifest/manifest_times.h"
 #include "db/manifest/references.h"
 #include "db/transfer/backup_history.h"
 #include "fetch/confirmed_read.h"
@@ -35,6 +36,12 @@ uint64_t HashListing(const std::string& database_name, const ObjectListing& obje
     hash = ComputeChecksum(fmt::format("{} {} {}", key, object.size, object.etag), hash);
   }
   return hash;
+}
+
+bool HaveCommonEpochStart(const Manifest& first, const Manifest& second) {
+  return std::ranges::any_of(first.epoch_starts(), [&](const EpochStart& start) {
+    return std::ranges::count(second.epoch_starts(), start.id(), &EpochStart::id) != 0;
+  });
 }
 
 }  // namespace
@@ -148,10 +155,18 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
       stores_.options.is_forced || HashListing(name, copies) != previous_.backup_listing_hash();
   std::vector<std::function<Status()>> tasks;
   std::vector<ObjectName> missing_names;
+  // If the records no longer show where the histories diverged, an object's time must show that the
+  // destination never had it. That is weaker, because copying an object renews its time.
+  const WallTime max_shared_object_time = HaveCommonEpochStart(manifest_, previous_)
+                                              ? WallTime::max()
+                                              : ToWallTime(previous_.write_time());
   for (auto& [key, object] : referenced) {
     if (object.identity() == 0 && originals.contains(key)) object.set_size(originals.at(key).size);
     const bool has_copy = copies.contains(key);
-    if (!has_copy && originals.contains(key)) missing_names.push_back(object.name());
+    if (!has_copy && originals.contains(key) &&
+        originals.at(key).last_modified <= max_shared_object_time) {
+      missing_names.push_back(object.name());
+    }
     if (has_copy && !reads_copies && copies.at(key).size == object.size()) continue;
     tasks.emplace_back(
         std::bind_front(&BackupObjects::CopyObject, this, std::cref(object), has_copy));

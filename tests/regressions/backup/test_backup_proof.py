@@ -12,6 +12,7 @@ from support.rig import BACKUP_URL, STORE_URL
 from support.tokens import TOKEN_ENVIRONMENT, create_token
 
 CREATE_TABLE = "CREATE TABLE t AS SELECT 1 AS x"
+CREATE_LARGE_TABLE = "CREATE TABLE large AS SELECT randomblob(100000)"  # It needs an object.
 # A manifest records the last 32 epochs, and each writing command starts one.
 UNRECORDED_TAKEOVER_COUNT = 33
 
@@ -57,6 +58,11 @@ def roll_back_after_backup(embedded: Deployment, *commands: list[str],
     shutil.rmtree(source)
     snapshot.rename(source)
     take_over(embedded, takeover_count)
+
+
+def make_update_commands(count: int) -> list[list[str]]:
+    """Each changes x, and so starts an epoch. The last one sets it to 100."""
+    return [["sql", "acme", f"UPDATE t SET x = {value}"] for value in range(101 - count, 101)]
 
 
 def delay_object_deletes(deployment: Deployment, status_code: int) -> dict[str, MockRequest]:
@@ -230,12 +236,14 @@ def test_undone_rollback_copies_no_listed_key(embedded: Deployment) -> None:
     assert "BUSY" in backup.stderr
 
 
-def test_rollback_past_expiry_needs_new_destination(embedded: Deployment) -> None:
+@pytest.mark.parametrize("lost_epoch_count", [1, UNRECORDED_TAKEOVER_COUNT + 10])
+def test_rollback_past_expiry_needs_new_destination(embedded: Deployment,
+                                                    lost_epoch_count: int) -> None:
     """The source needs objects that an ordinary run has deleted in the destination."""
     expiry_options = ["--restore-window", "0s", "--reader-grace-period", "0s"]
     embedded.run_command("compact", "acme")
     roll_back_after_backup(
-        embedded, ["sql", "acme", "UPDATE t SET x = 100"], ["backup", BACKUP_URL],
+        embedded, *make_update_commands(lost_epoch_count), ["backup", BACKUP_URL],
         ["compact", "acme"], ["gc", "acme", *expiry_options], takeover_count=1)
     for _ in range(2):
         refusal = embedded.run_command("backup", BACKUP_URL, "--force", exit_code=1)
@@ -243,6 +251,11 @@ def test_rollback_past_expiry_needs_new_destination(embedded: Deployment) -> Non
     assert query_backup(embedded) == "100"
     embedded.run_command("backup", f"{BACKUP_URL}-new")
     embedded.run_command("verify", "acme", "--store", f"{BACKUP_URL}-new")
+    embedded.run_sql("acme", CREATE_LARGE_TABLE)
+    run_commands(embedded, [  # The manual's steps that keep the destination.
+        "export acme FILE --force", "import FILE acme --force",
+        " ".join(["gc acme", *expiry_options]), f"backup {BACKUP_URL} --force"])
+    assert query_backup(embedded) == "2"
 
 
 def record_object_deletes(deployment: Deployment) -> list[MockRequest]:
@@ -294,9 +307,11 @@ def test_undone_rollback_copies_no_deleted_key(embedded: Deployment) -> None:
     assert "use a new destination" in backup.stderr
 
 
-def test_forced_backup_copies_objects_of_repeated_epochs(embedded: Deployment) -> None:
-    roll_back_after_backup(embedded, *[["sql", "acme", "UPDATE t SET x = 100"]] * 6,
-                           takeover_count=1)
+@pytest.mark.parametrize("lost_epoch_count", [6, UNRECORDED_TAKEOVER_COUNT + 10])
+def test_forced_backup_copies_objects_of_repeated_epochs(embedded: Deployment,
+                                                         lost_epoch_count: int) -> None:
+    roll_back_after_backup(embedded, *make_update_commands(lost_epoch_count), takeover_count=1)
+    embedded.run_sql("acme", CREATE_LARGE_TABLE)
     run_commands(embedded, ["compact acme", f"backup {BACKUP_URL} --force"])
     embedded.run_command("verify", "acme", "--store", BACKUP_URL)
     assert query_backup(embedded) == "2"
