@@ -90,7 +90,8 @@ Status CommitPrecheck::CheckWrite() const {
   if (HasAutocommitStatement(host_, IsWritableBlob) && IsPythonOpeningBlob()) {
     return {StatusCode::kUnsupported,
             "outside a transaction, a writable blob commits in its close(), whose error Python "
-            "ignores; open and close the blob between BEGIN and COMMIT"};
+            "ignores; to read it, pass readonly=True to blobopen(); to write it, execute BEGIN, "
+            "open and close the blob, and then COMMIT"};
   }
   if (!HasAutocommitStatement(host_, IsWriteWithResult)) return {};
   const std::string_view caller = FindCaller(reinterpret_cast<const void*>(sqlite3_step)).symbol;
@@ -102,8 +103,10 @@ Status CommitPrecheck::CheckWrite() const {
   if (!has_committed_in_reset_ || caller.starts_with(kBetterSqlite3RunSymbol)) return {};
   return {StatusCode::kUnsupported,
           "this connection has left the rows of an earlier RETURNING unread, so that its commit "
-          "ran in sqlite3_reset or sqlite3_finalize, whose error drivers can ignore; read all rows "
-          "of each statement with RETURNING, or run it between BEGIN and COMMIT"};
+          "ran in sqlite3_reset or sqlite3_finalize, whose error drivers can ignore; run each "
+          "further statement with RETURNING between BEGIN and COMMIT; only a new connection "
+          "accepts them outside a transaction, while it reads all rows of each, which Python's "
+          "executemany() does not"};
 }
 
 void CommitPrecheck::RecordCommit() {
@@ -150,7 +153,8 @@ Status CommitPrecheck::CheckCommitOrder() const {
       "the transaction also writes a local file that SQLite would commit first, and keep if the "
       "commit of database {} fails; open the Coldpage database as main or attach it before that "
       "file, or write them in separate transactions; note that BEGIN IMMEDIATE and BEGIN EXCLUSIVE "
-      "count as a write to every attached database",
+      "count as a write to every attached database, as do ANALYZE and REINDEX without a name; run "
+      "ANALYZE SCHEMA_NAME for each schema, and REINDEX SCHEMA_NAME.TABLE_NAME for each table",
       session_.GetDatabase().GetName());
 }
 

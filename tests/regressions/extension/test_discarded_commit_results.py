@@ -62,7 +62,7 @@ def test_blob_write_needs_transaction(deployment: Deployment) -> None:
     connection = open_database("acme")
     with pytest.raises(sqlite3.OperationalError):
         connection.blobopen("notes", "body", 1)
-    assert "between BEGIN and COMMIT" in get_last_error(connection)
+    assert all(text in get_last_error(connection) for text in ("readonly=True", "execute BEGIN"))
     connection.execute("BEGIN")
     with connection.blobopen("notes", "body", 1) as blob:
         blob.write(b"new")
@@ -82,7 +82,8 @@ def test_unread_rows_refuse_later_returning(deployment: Deployment) -> None:
         assert try_statements(connection, INSERT_SQL) == [(1,), (2,)]
     connection.execute(INSERT_SQL).close()
     assert try_statements(connection, INSERT_SQL) == REFUSAL
-    assert "read all rows" in get_last_error(connection)
+    assert "only a new connection" in get_last_error(connection)
+    assert try_statements(open_database("acme"), "DELETE FROM notes WHERE 0 RETURNING body") == []
     assert try_statements(connection, "BEGIN", INSERT_SQL, "COMMIT") == []
     assert try_statements(connection, "INSERT INTO notes VALUES (3)") == []
     assert deployment.run_sql("acme", COUNT_SQL) == "12"
@@ -151,3 +152,18 @@ def test_local_write_after_spill_saves_earlier_wal_file(deployment: Deployment) 
                               "INSERT INTO notes VALUES (zeroblob(200000))", LOCAL_INSERT_SQL,
                               "COMMIT") != []
     assert count_rows(connection) == (0, 0)
+
+
+@pytest.mark.parametrize("refused_sql, advice, advised_statements", [
+    ("ANALYZE", "ANALYZE SCHEMA_NAME", ["ANALYZE main", "ANALYZE tenant"]),
+    ("REINDEX", "REINDEX SCHEMA_NAME.TABLE_NAME", ["REINDEX main.sent", "REINDEX tenant.notes"])])
+@run_in_host_process
+def test_maintenance_beside_local_main_needs_schema_name(
+        deployment: Deployment, refused_sql: str, advice: str,
+        advised_statements: list[str]) -> None:
+    connection = open_local_file(deployment)
+    connection.execute("CREATE INDEX main.sent_id ON sent(id)")
+    connection.execute("CREATE INDEX tenant.notes_body ON notes(body)")
+    assert try_statements(connection, refused_sql) == REFUSAL
+    assert advice in get_last_error(connection)
+    assert try_statements(connection, *advised_statements) == []
