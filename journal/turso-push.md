@@ -19,30 +19,36 @@ In the table `turso_cdc`, a statement's own records take the ids of records that
 
 A cascading `DELETE` of a parent with one child sends only the parent. So that design lost audit rows, and refused the commonest delete. The database must compute both effects itself.
 
+The omissions have an order. A statement arrives as the indirect changes (of triggers and actions) that precede its first row, all its direct changes, and the last of its other indirect ones.
+
 ## Foreign keys
 
 | Option | Assessment |
 |---|---|
 | No actions | Built and discarded, as above. |
 | Keys off, and `OrphanCheck` at the commit | Not built. It scans every child table twice, for each push. |
-| Omit a `DELETE` whose row the next statement inserts | Not built. It still cascades if the replica gives the children another parent later in the push. |
-| Defer the keys, and run the actions at the commit for the rows that are orphans by then | Chosen: `DeferredKeyActions`. |
+| Run the actions at the commit, in the node's own SQL, for the rows that are orphans by then | Built and discarded: [six bugs](bugs/turso-push-misjudges-effects.md), from the delay and from differences to SQLite. |
+| SQLite runs the actions at once, unless the batch shows that the replica did not | Chosen: `PushedChangeRunner`. |
 
-`defer_foreign_keys` does not defer actions. The flag of `SQLITE_CHANGESETAPPLY_FKNOACTION` disables them, and only `sqlite3_test_control` sets it outside a changeset. SQLite uses a cached
-action whatever the flag says, so the push reloads the schema, and its connection is not reused. Temporary triggers record the removed keys, so older orphans stay, and a pushed child
-of a parent that another client has deleted is refused.
+A `DELETE` keeps its children if the push inserts the referenced values again, or later gives another parent to a row that the cascade would delete. Temporary triggers on the child tables then run
+`RAISE(IGNORE)`, and SQLite counts the children as deferred violations. The flag of `SQLITE_CHANGESETAPPLY_FKNOACTION` would need a reload of the schema at each switch.
 
 ## Triggers
 
 | Option | Assessment |
 |---|---|
 | No triggers | Built and discarded, as above. Any `data` token could also have bypassed a trigger with this batch. |
-| Drop each change that a trigger can have made | Not built. It would lose a direct write of the same table. |
-| Refuse each such change | Not built. Every writing trigger would need a `transform`. |
-| Drop it if the database's trigger writes the same values, and otherwise refuse | Chosen: `TriggerRowFilter`. |
+| Refuse each change that a trigger can have made | Not built. Every writing trigger would need a `transform`. |
+| Skip each such change, if a trigger writes its values at some time | Built and discarded. It lost direct writes, and skipped the causes of triggers. |
+| Compare each row with its last pushed value at the commit | Not built. After an insert of two orders, the last pushed stock is that of the first. |
+| Skip a change only for one adjacent write of the database's own trigger | Chosen: `TriggerRowFilter`. |
 
-`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. If a `DELETE` trigger or an `ON UPDATE` action exists, the node runs the
-upsert, which removes nothing. An update that the trigger merely overwrites, as of `updated_at`, is applied as before. So are deletes. The analysis is lexical, because a push can change the schema before its rows.
+A change that precedes its cause is identified by a trial run of that cause in a savepoint. One that follows is compared with the writes of the preceding changes. Other values in an insert, or in a counter before its
+cause, are refused. So is a row that the batch has once more than the trigger writes it, because a pull repeats both the unpushed row and its trigger.
+The lexical analysis, which is repeated after each DDL statement, only selects the tables to watch and the changes to compare.
+
+`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node runs a `REPLACE`. With an integer key and a `DELETE` trigger
+or an `ON UPDATE` action, it runs the upsert, which removes nothing.
 
 ## The position
 

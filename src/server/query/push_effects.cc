@@ -12,16 +12,16 @@ using TableEvent = std::pair<std::string, std::string>;
 struct StoredTrigger {
   std::string name;
   std::string body;
+  bool is_before = false;
 };
 
 // One row for each column of each key that has an action.
 constexpr const char* kListKeyColumnsSql = R"(
   SELECT k.seq, lower(k."table"), lower(t.name),
     nullif(nullif(k.on_delete, 'NO ACTION'), 'RESTRICT') AS delete_action,
-    nullif(nullif(k.on_update, 'NO ACTION'), 'RESTRICT') AS update_action, k."from",
-    coalesce(k."to", (SELECT name FROM pragma_table_info(k."table", 'main') WHERE pk = k.seq + 1)),
-    (SELECT coalesce(dflt_value, 'NULL') FROM pragma_table_xinfo(t.name, 'main')
-     WHERE name = k."from")
+    nullif(nullif(k.on_update, 'NO ACTION'), 'RESTRICT') AS update_action, lower(k."from"),
+    lower(coalesce(k."to",
+                   (SELECT name FROM pragma_table_info(k."table", 'main') WHERE pk = k.seq + 1)))
   FROM main.sqlite_schema AS t, pragma_foreign_key_list(t.name, 'main') AS k
   WHERE t.type = 'table' AND t.sql LIKE '%REFERENCES%'
     AND coalesce(delete_action, update_action) IS NOT NULL
@@ -34,8 +34,8 @@ Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection) {
       keys.push_back({GetColumnString(row, 1), GetColumnString(row, 2), GetColumnString(row, 3),
                       GetColumnString(row, 4)});
     }
-    keys.back().columns.push_back(
-        {GetColumnString(row, 5), GetColumnString(row, 6), GetColumnString(row, 7)});
+    keys.back().child_columns.push_back(GetColumnString(row, 5));
+    keys.back().parent_columns.push_back(GetColumnString(row, 6));
     return Status();
   }));
   return keys;
@@ -56,8 +56,7 @@ std::string ReadWrittenName(SqlTokenizer& tokenizer) {
 }
 
 // `tokenizer` is behind the keyword SET.
-void RecordAssignments(SqlTokenizer tokenizer, const std::string& trigger_name,
-                       TableEffects& table) {
+void RecordAssignments(SqlTokenizer tokenizer, TableEffects& table) {
   std::string column_name;
   int depth = 0;
   while (const SqlToken token = tokenizer.ReadToken()) {
@@ -69,24 +68,33 @@ void RecordAssignments(SqlTokenizer tokenizer, const std::string& trigger_name,
     if (column_name.empty()) {
       table.assigned_columns.insert(column_name = name);
     } else if (name == column_name) {
-      table.accumulated_columns.try_emplace(name, trigger_name);
+      table.accumulated_columns.insert(name);
     }
   }
+}
+
+bool IsVolatileToken(const SqlToken& token) {
+  return token.MatchesAny({"RANDOM", "RANDOMBLOB", "CURRENT_TIME", "CURRENT_DATE",
+                           "CURRENT_TIMESTAMP", "TIME", "DATE", "DATETIME", "JULIANDAY", "STRFTIME",
+                           "UNIXEPOCH"});
 }
 
 // `trigger_name` is empty unless `sql` is the body of a trigger.
 void RecordWrites(std::string_view sql, const std::string& trigger_name, PushEffects& effects,
                   std::vector<TableEvent>& new_events) {
   const auto add_event = [&](const std::string& table_name, const char* event) -> TableEffects& {
-    return AddTableEvent({table_name, event}, effects, new_events);
+    TableEffects& table = AddTableEvent({table_name, event}, effects, new_events);
+    if (trigger_name.empty()) return table;
+    table.indirect_events.insert(event);
+    table.trigger_name = trigger_name;
+    return table;
   };
   SqlTokenizer tokenizer(sql);
   std::string table_name;
   while (const SqlToken token = tokenizer.ReadToken()) {
     if (token.Matches("INTO")) {
       table_name = ReadWrittenName(tokenizer);
-      TableEffects& table = add_event(table_name, "insert");
-      if (!trigger_name.empty()) table.inserting_trigger_name = trigger_name;
+      add_event(table_name, "insert");
     } else if (token.Matches("DELETE") && tokenizer.SkipToken("FROM")) {
       add_event(ReadWrittenName(tokenizer), "delete");
     } else if (token.Matches("UPDATE") && !tokenizer.PeekToken().Matches("SET")) {
@@ -94,7 +102,9 @@ void RecordWrites(std::string_view sql, const std::string& trigger_name, PushEff
       table_name = ReadWrittenName(tokenizer);
     } else if (token.Matches("SET")) {
       TableEffects& table = add_event(table_name, "update");
-      if (!trigger_name.empty()) RecordAssignments(tokenizer, trigger_name, table);
+      if (!trigger_name.empty()) RecordAssignments(tokenizer, table);
+    } else if (!trigger_name.empty() && !table_name.empty() && IsVolatileToken(token)) {
+      effects.tables[table_name].gets_volatile_values = true;
     }
   }
 }
@@ -105,12 +115,16 @@ Result<std::multimap<TableEvent, StoredTrigger>> ListStoredTriggers(sqlite3* con
     const std::string sql = GetColumnString(row, 2);
     SqlTokenizer tokenizer(sql);
     SqlToken token = tokenizer.ReadToken();
-    while (token && !token.MatchesAny({"INSERT", "UPDATE", "DELETE"}))
+    bool is_before = true;  // The default.
+    while (token && !token.MatchesAny({"INSERT", "UPDATE", "DELETE"})) {
+      is_before = !token.Matches("AFTER");
       token = tokenizer.ReadToken();
+    }
     TableEvent event(ConvertToLowerCase(GetColumnString(row, 1)), ConvertToLowerCase(token.text));
     while (token && !token.Matches("BEGIN")) token = tokenizer.ReadToken();
-    triggers.emplace(std::move(event), StoredTrigger{GetColumnString(row, 0),
-                                                     std::string(tokenizer.GetRemainingText())});
+    triggers.emplace(std::move(event),
+                     StoredTrigger{GetColumnString(row, 0),
+                                   std::string(tokenizer.GetRemainingText()), is_before});
     return Status();
   };
   RETURN_IF_ERROR(VisitQueryRows(
@@ -128,38 +142,40 @@ Result<PushEffects> AnalyzePushEffects(sqlite3* connection,
   for (const BoundStatement& change : changes) RecordWrites(change.sql, "", effects, events);
   ASSIGN_OR_RETURN(auto triggers, ListStoredTriggers(connection));
   ASSIGN_OR_RETURN(std::vector<KeyWithAction> keys, ListKeysWithActions(connection));
-  std::multimap<TableEvent, TableEvent> child_events;
+  std::multimap<TableEvent, const KeyWithAction*> actions;
   for (const KeyWithAction& key : keys) {
-    if (!key.delete_action.empty()) {
-      child_events.insert(
-          {{key.parent_table_name, "delete"},
-           {key.child_table_name, key.delete_action == "CASCADE" ? "delete" : "update"}});
-    }
-    if (!key.update_action.empty()) {
-      child_events.insert({{key.parent_table_name, "update"}, {key.child_table_name, "update"}});
-    }
+    if (!key.delete_action.empty()) actions.insert({{key.parent_table_name, "delete"}, &key});
+    if (!key.update_action.empty()) actions.insert({{key.parent_table_name, "update"}, &key});
   }
+  std::set<std::string> parent_table_names;
   while (!events.empty()) {
     const TableEvent event = std::move(events.back());
     events.pop_back();
     TableEffects& table = effects.tables[event.first];
     while (const auto fired = triggers.extract(event)) {
-      table.distinguishes_replacement |= event.second == "delete";
+      table.trigger_events.insert(event.second);
+      table.has_before_trigger |= fired.mapped().is_before;
       RecordWrites(fired.mapped().body, fired.mapped().name, effects, events);
     }
-    while (const auto child_event = child_events.extract(event)) {
-      table.distinguishes_replacement |= event.second == "update";
-      AddTableEvent(child_event.mapped(), effects, events);
+    while (const auto action = actions.extract(event)) {
+      const KeyWithAction& key = *action.mapped();
+      const bool is_delete = event.second == "delete";
+      const bool deletes_child = is_delete && key.delete_action == "CASCADE";
+      const TableEvent child_event(key.child_table_name, deletes_child ? "delete" : "update");
+      TableEffects& child = AddTableEvent(child_event, effects, events);
+      child.indirect_events.insert(child_event.second);
+      if (!deletes_child) {
+        child.assigned_columns.insert(key.child_columns.begin(), key.child_columns.end());
+      }
+      table.has_update_action |= !is_delete;
+      if (is_delete) effects.keys.push_back(key);
+      parent_table_names.insert(event.first);
     }
   }
-  for (KeyWithAction& key : keys) {
-    const auto parent = effects.tables.find(key.parent_table_name);
-    if (parent == effects.tables.end()) continue;
-    if ((!key.delete_action.empty() && parent->second.events.contains("delete")) ||
-        (!key.update_action.empty() && parent->second.events.contains("update"))) {
-      effects.keys.push_back(std::move(key));
-    }
-  }
+  std::erase_if(effects.tables, [&](const auto& entry) {
+    return entry.second.indirect_events.empty() && entry.second.trigger_events.empty() &&
+           !parent_table_names.contains(entry.first);
+  });
   return effects;
 }
 

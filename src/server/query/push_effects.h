@@ -14,33 +14,31 @@ namespace coldpage {
 
 // All names of tables and columns are in lower case.
 struct TableEffects {
-  std::set<std::string> events;  // "insert", "update" and "delete".
-  // A DELETE trigger or an ON UPDATE action tells an update from a DELETE and an INSERT.
-  bool distinguishes_replacement = false;
-  // The other members describe only the writes of triggers.
-  std::string inserting_trigger_name;
+  std::set<std::string> events;           // "insert", "update" and "delete".
+  std::set<std::string> indirect_events;  // Those that a trigger or an action causes.
+  std::set<std::string> trigger_events;   // Those that fire a trigger.
+  bool has_before_trigger = false;
+  bool has_update_action = false;  // As a parent table.
+  // The other members describe how triggers and actions write this table.
+  std::string trigger_name;
+  bool gets_volatile_values = false;  // A time or a random number.
   std::set<std::string> assigned_columns;
-  // The name of the trigger for each column that one computes from its own value, as in n = n + 1.
-  std::map<std::string, std::string> accumulated_columns;
+  std::set<std::string> accumulated_columns;  // Computed from their own value, as in n = n + 1.
 };
 
 struct KeyWithAction {
-  struct Column {
-    std::string child_name;
-    std::string parent_name;
-    std::string default_sql;
-  };
-
   std::string parent_table_name;
   std::string child_table_name;
   std::string delete_action;  // Each is CASCADE, SET NULL, SET DEFAULT or empty.
   std::string update_action;
-  std::vector<Column> columns;
+  std::vector<std::string> child_columns;
+  std::vector<std::string> parent_columns;
 };
 
 struct PushEffects {
+  // Omits the tables that no trigger or action concerns.
   std::map<std::string, TableEffects> tables;
-  std::vector<KeyWithAction> keys;  // Those whose actions can run.
+  std::vector<KeyWithAction> keys;  // Those whose ON DELETE action can run.
 };
 
 // kIoError means that `connection` holds the error of a SQLite call.

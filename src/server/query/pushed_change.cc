@@ -51,7 +51,9 @@ class PushedChangeParser {
     do {
       if (!ReadColumn(change_.values)) return false;
     } while (tokenizer_.SkipToken(","));
-    return tokenizer_.SkipToken(")") && tokenizer_.SkipToken("VALUES") && arguments_.empty();
+    if (!tokenizer_.SkipToken(")") || !tokenizer_.SkipToken("VALUES")) return false;
+    change_.is_upsert = tokenizer_.GetRemainingText().find("ON CONFLICT") != std::string_view::npos;
+    return arguments_.empty();
   }
 
   bool ReadEqualities(std::string_view separator, PushedChange::ColumnValues& columns) {

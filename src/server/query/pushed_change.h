@@ -25,6 +25,7 @@ struct PushedChange {
   ColumnValues values;
   ColumnValues key;         // Empty for an insert, and with `uses_rowid`.
   bool uses_rowid = false;  // The table has no primary key, so this is the replica's own rowid.
+  bool is_upsert = false;   // An insert into a table with a primary key.
 };
 
 // Returns nullopt for any other statement.

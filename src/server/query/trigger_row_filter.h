@@ -1,47 +1,89 @@
 #pragma once
 
-#include <unordered_map>
+#include <deque>
+#include <unordered_set>
 
-#include "server/query/push_effects.h"
-#include "server/query/pushed_change.h"
+#include "server/query/push_triggers.h"
 
 namespace coldpage {
 
-// Keeps the rows of a trigger from being written twice by a push. Not thread-safe.
+// A statement of a push.
+struct PlannedChange {
+  std::optional<PushedChange> change;  // Empty for DDL, and for SQL from the option transform.
+  bool is_replaced = false;            // A DELETE whose row the next statement inserts.
+  // The other members are the state of TriggerRowFilter.
+  enum class Origin { kUnknown, kDirect, kIndirect };
+  Origin origin = Origin::kUnknown;
+  bool can_be_indirect = false;
+  size_t preceding_write_count = 0;  // Its first writes, which the batch has before it.
+  std::optional<size_t> trial_write_count;
+};
+
+struct StatementWrites {
+  std::optional<RowWrite> direct;
+  std::deque<RowWrite> indirect;  // Those of triggers and actions. The last ones, if too many.
+  size_t preceding_count = 0;     // Those of `indirect` that precede `direct`.
+};
+
+// Finds the changes of a push that the replica's triggers and foreign key actions have made. The
+// database makes those indirect changes itself, so they must not run. Not thread-safe.
 //
-// The client sends some of the rows that its triggers have written, and marks none. So the
-// database's triggers run, and each change that one could repeat is skipped: an insert into a table
-// that it inserts into, or an update of a column that it accumulates. The push may commit only if
-// the triggers have then written those values.
-//
-// The client sends REPLACE and some upserts as DELETE and INSERT. If the table has a DELETE trigger
-// or an ON UPDATE action, that DELETE is skipped too, so the insert updates the row.
-//
-// kIoError means that the connection holds the error of a SQLite call.
+// The client marks none, and omits some. It sends a statement in three parts:
+//  1. The indirect changes that precede its first row: those of BEFORE triggers, and all those of
+//     that row for a plain INSERT or UPDATE. A trial run of the row identifies them.
+//  2. All its direct changes.
+//  3. The last few of its other indirect changes, which the database has made by then.
+// Each write of the database accounts for at most one change. All other changes run.
 class TriggerRowFilter {
  public:
-  // Call it once, before the changes run. It adds a function and temporary triggers to
-  // `connection`, which must run no statement once this object is destroyed.
-  Status SelectChanges(sqlite3* connection, const PushEffects& effects,
-                       std::span<const BoundStatement> changes);
-  bool IsSkipped(size_t change_index) const { return is_skipped_[change_index]; }
-  Status CheckSkippedRowsAreWritten() const;
+  // Runs the change with that index, and rolls it back.
+  using TrialRunner = std::function<StatementWrites(size_t)>;
+
+  // For the `changes` in [begin_index, end_index), between which the schema is constant.
+  TriggerRowFilter(const PushEffects& effects, std::span<PlannedChange> changes, size_t begin_index,
+                   size_t end_index, TrialRunner run_trial);
+
+  // Call it for each change in order. Returns kUnsupported if its origin is ambiguous.
+  Result<bool> IsIndirect(size_t index);
+  // Call it after each change that has run.
+  Status RecordWrites(size_t index, std::deque<RowWrite> indirect_writes);
 
  private:
-  struct WatchedColumns {
-    std::string table_name;
-    std::string trigger_name;
+  struct PendingWrite {
+    RowWrite write;
+    size_t change_index;  // Of its cause.
+    bool is_matched = false;
   };
 
-  Status ExpectRow(sqlite3* connection, PushedChange change, const std::string& trigger_name);
-  // The SQL function. Its arguments are an index of `watched_columns_`, and their values.
-  static void RecordWrittenRow(sqlite3_context* context, int argument_count,
-                               sqlite3_value** arguments);
+  // A change, and the writes of its trial that the changes before it match.
+  struct Cause {
+    size_t index = 0;
+    size_t preceding_write_count = 0;
+    std::map<size_t, RowWrite> matches;  // By the index of the change.
+  };
 
-  std::vector<bool> is_skipped_;
-  std::vector<WatchedColumns> watched_columns_;
-  std::map<std::pair<std::string, std::string>, size_t> watch_indexes_;  // By table and columns.
-  std::unordered_map<uint64_t, size_t> unwritten_rows_;  // The watch index, by a row's hash.
+  const TableEffects* FindTable(const PlannedChange& planned) const;
+  Status MatchEarlierWrites(size_t index, bool needs_equal_values);
+  Status MatchLaterWrites(size_t index);
+  // Returns the writes of that change which the client sends before it.
+  std::deque<RowWrite> FindPrecedingWrites(size_t cause_index, size_t distance);
+  Cause MatchWritesOfCause(size_t index, size_t cause_index);
+  Status AcceptCause(size_t index, const Cause& cause);
+  // Returns whether a trigger can write `change` on the replica, and `write` on the database.
+  bool Resembles(const PushedChange& change, const RowWrite& write) const;
+  bool IsRepeatable(const PushedChange& change) const;
+  Status MarkIndirect(size_t index, const RowWrite& write);
+  Status MakeAmbiguityError(const std::string& table_name) const;
+
+  const PushEffects& effects_;
+  const std::span<PlannedChange> changes_;
+  const TrialRunner run_trial_;
+  size_t next_direct_index_ = 0;  // Of the next change without `can_be_indirect`.
+  std::string last_table_name_;
+  std::deque<PendingWrite> pending_writes_;  // Those that part 3 of a statement can have.
+  // Hashes of the rows that tables without a key have got.
+  std::unordered_set<uint64_t> direct_rows_;
+  std::unordered_set<uint64_t> indirect_rows_;
 };
 
 }  // namespace coldpage

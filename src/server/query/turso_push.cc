@@ -12,9 +12,6 @@ constexpr std::string_view kSavePushPositionPrefix =
 constexpr size_t kCreatePushTableIndex = 1;
 constexpr size_t kFirstChangeIndex = 2;
 constexpr size_t kMaxClientIdBytes = 1024;
-// SQLITE_TESTCTRL_FK_NO_ACTION, which older headers lack. It sets the flag that the session
-// extension sets for SQLITE_CHANGESETAPPLY_FKNOACTION.
-constexpr int kForeignKeyNoActionControl = 7;
 
 constexpr std::string_view kTransformRemedy =
     "rewrite or skip that change with the client's option transform";
@@ -78,12 +75,11 @@ StatementResult TursoPush::Execute(StatementCall call, StatementSummary& summary
   if (!has_changed_session_) return session_.Execute(call, summary);
   if (call.index + 1 == statements_.size()) return CommitChanges(call, summary);
   const size_t change_index = call.index - kFirstChangeIndex;
-  if (is_already_saved_ ||
-      (change_index < GetChanges().size() && trigger_rows_.IsSkipped(change_index))) {
-    summary.columns_json = "[]";
-    return {};
-  }
-  return ApplyChange(call, summary);
+  if (runner_ && change_index >= GetChanges().size()) return session_.Execute(call, summary);
+  auto skipped = runner_ ? runner_->SkipIndirectChange(change_index) : std::nullopt;
+  if (runner_ && !skipped) return ApplyChange(*runner_, call, summary);
+  summary.columns_json = "[]";
+  return std::move(skipped).value_or(StatementResult());
 }
 
 StatementResult TursoPush::QueryPosition(StatementCall call, StatementSummary& summary) {
@@ -119,14 +115,9 @@ Status TursoPush::BeginChanges(sqlite3* connection) {
   has_changed_session_ = true;
   // This pragma also keeps the session from being reused.
   RETURN_IF_ERROR(QueryFirstColumn(connection, "PRAGMA defer_foreign_keys = ON"));
-  sqlite3_test_control(kForeignKeyNoActionControl, connection, 1);
-  // The schema caches the compiled actions, and SQLite uses those whatever the flag says.
-  RETURN_IF_ERROR(session_.ResetSchemas());
   RETURN_IF_ERROR(ReadPosition(connection));
-  if (is_already_saved_) return {};
-  ASSIGN_OR_RETURN(const PushEffects effects, AnalyzePushEffects(connection, GetChanges()));
-  RETURN_IF_ERROR(key_actions_.WatchParentKeys(connection, effects.keys));
-  return trigger_rows_.SelectChanges(connection, effects, GetChanges());
+  if (!is_already_saved_) runner_.emplace(session_, GetChanges(), kFirstChangeIndex);
+  return {};
 }
 
 Status TursoPush::ReadPosition(sqlite3* connection) {
@@ -161,9 +152,10 @@ Status TursoPush::CheckPosition(const PushPosition& saved) {
                    saved.pull_generation, saved.change_id);
 }
 
-StatementResult TursoPush::ApplyChange(const StatementCall& call, StatementSummary& summary) {
+StatementResult TursoPush::ApplyChange(PushedChangeRunner& runner, const StatementCall& call,
+                                       StatementSummary& summary) {
   const std::optional<PushedChange> change = ParsePushedChange(statements_[call.index]);
-  if (!change) return session_.Execute(call, summary);
+  if (!change) return runner.RunChange(call, summary);
   constexpr std::string_view kPullRemedy =
       "discard it with a pull() after the database's next commit";
   if (change->uses_rowid) {
@@ -173,7 +165,7 @@ StatementResult TursoPush::ApplyChange(const StatementCall& call, StatementSumma
   }
   if (change->HasNullKey())
     return {MakeRowKeyError(*change, "its primary key is NULL", kPullRemedy)};
-  StatementResult result = session_.Execute(call, summary);
+  StatementResult result = runner.RunChange(call, summary);
   if (!result.error && change->AssignsKey() && summary.affected_row_count == 0) {
     result.error = MakeRowKeyError(
         *change,
@@ -185,11 +177,6 @@ StatementResult TursoPush::ApplyChange(const StatementCall& call, StatementSumma
 }
 
 StatementResult TursoPush::CommitChanges(const StatementCall& call, StatementSummary& summary) {
-  const auto finish_changes = [this](sqlite3* connection) -> Status {
-    RETURN_IF_ERROR(key_actions_.RunActions(connection));
-    return trigger_rows_.CheckSkippedRowsAreWritten();
-  };
-  if (auto error = session_.RunInternalTask(finish_changes)) return {std::move(error)};
   edit_manifest_ = [pushed = pushed_](Manifest& next) {
     if (pushed) SetPushRecord(pushed->client_id, pushed->position, next);
   };

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "server/query/deferred_key_actions.h"
+#include "server/query/change_runner.h"
 #include "server/query/push_tracker.h"
-#include "server/query/trigger_row_filter.h"
 #include "server/sessions/sql_session.h"
 
 namespace coldpage {
@@ -11,8 +10,8 @@ namespace coldpage {
 // the batch of its changed rows. Not thread-safe. See journal/turso-push.md.
 //
 // Invariants:
-//  1. No trigger repeats a row of the batch, and no foreign key action changes a row whose parent
-//     exists at the commit. Foreign keys are checked at the commit.
+//  1. No trigger or foreign key action repeats a row of the batch. Foreign keys are checked at the
+//     commit.
 //  2. A batch is applied only if all its changes follow the client's saved position.
 //  3. A batch is refused if one of its statements cannot identify its row.
 class TursoPush {
@@ -41,7 +40,8 @@ class TursoPush {
   Status BeginChanges(sqlite3* connection);
   Status ReadPosition(sqlite3* connection);
   Status CheckPosition(const PushPosition& saved);
-  StatementResult ApplyChange(const StatementCall& call, StatementSummary& summary);
+  StatementResult ApplyChange(PushedChangeRunner& runner, const StatementCall& call,
+                              StatementSummary& summary);
   StatementResult CommitChanges(const StatementCall& call, StatementSummary& summary);
   uint64_t GetClientKey(std::string_view client_id) const;
   // Omits BEGIN, CREATE TABLE, the position and COMMIT.
@@ -55,8 +55,7 @@ class TursoPush {
   std::optional<ClientPosition> pushed_;  // Empty for a batch without changes.
   bool has_changed_session_ = false;
   bool is_already_saved_ = false;
-  TriggerRowFilter trigger_rows_;
-  DeferredKeyActions key_actions_;
+  std::optional<PushedChangeRunner> runner_;  // Empty if the batch is already saved.
   ManifestEdit edit_manifest_;
 };
 

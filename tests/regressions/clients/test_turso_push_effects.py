@@ -1,0 +1,207 @@
+"""After a push of @tursodatabase/sync, triggers and actions have the effects of the replica's."""
+
+import os
+import random
+
+import pytest
+
+from support.deployment import Deployment
+from support.javascript import needs_npm_packages
+from support.replicas import run_replica_script
+
+pytestmark = needs_npm_packages
+
+# Runs each list of statements on the replica, pushes it, and compares all tables.
+COMPARISON_SOURCE = """
+    let batch = [];
+    const replica = await openTurso({ fetch: (target, options) => {
+      if (isPush(options)) {
+        batch = JSON.parse(Buffer.from(options.body)).requests[0].batch.steps.slice(2, -2).map(
+          ({ stmt }) => `  ${stmt.sql.slice(0, 50)}: ${stmt.args.map(({ value }) => value)}`);
+      }
+      return fetch(target, options);
+    } });
+    for (const statements of parameters.pushes) {
+      for (const sql of statements) await replica.exec(sql);
+      const error = await replica.push().catch((error) => error);
+      const message = [...statements, ...batch].join("\\n");
+      assert.ok(!error, `${error}\\n${message}`);
+      for (const [name] of await queryTurso(replica, `SELECT name FROM sqlite_schema
+          WHERE type = 'table' AND name NOT LIKE '%turso%' AND name NOT LIKE 'sqlite%'`)) {
+        const sql = `SELECT * FROM ${name}`;
+        const [actual, expected] = [await queryPrimary(sql), await queryTurso(replica, sql)]
+          .map((rows) => rows.map((row) => JSON.stringify(row)));
+        const extra = actual.filter((row) => !expected.includes(row) ||
+                                             !expected.splice(expected.indexOf(row), 1));
+        assert.ok(extra.length + expected.length === 0,
+                  `${name} has ${extra} and lacks ${expected}\\n${message}`);
+      }
+    }"""
+STOCK_SCHEMA = """
+    CREATE TABLE stock(id TEXT PRIMARY KEY, quantity);
+    INSERT INTO stock VALUES ('a', 10), ('b', 10);
+    CREATE TABLE orders(id TEXT PRIMARY KEY, item);
+    CREATE TRIGGER take AFTER INSERT ON orders
+      BEGIN UPDATE stock SET quantity = quantity - 1 WHERE id = new.item; END"""
+AUDIT_SCHEMA = """
+    CREATE TABLE notes(id TEXT PRIMARY KEY, title); INSERT INTO notes VALUES ('a', 'a');
+    CREATE TABLE audit(entry);
+    CREATE TRIGGER audit_insert AFTER INSERT ON notes BEGIN INSERT INTO audit VALUES (new.id); END;
+    CREATE TRIGGER audit_delete AFTER DELETE ON notes
+      BEGIN INSERT INTO audit VALUES ('-' || old.id); END"""
+CONTACTS_SCHEMA = """
+    PRAGMA foreign_keys = OFF;
+    CREATE TABLE companies(id TEXT PRIMARY KEY); INSERT INTO companies VALUES ('a'), ('b');
+    CREATE TABLE contacts(id TEXT PRIMARY KEY, company REFERENCES companies ON DELETE CASCADE,
+                          email UNIQUE ON CONFLICT IGNORE);
+    INSERT INTO contacts VALUES ('1', 'a', 'x'), ('0', 'missing', 'y');
+    CREATE TABLE calls(id TEXT PRIMARY KEY, contact REFERENCES contacts ON DELETE CASCADE);
+    INSERT INTO calls VALUES ('n', '1')"""
+DELETE_COMPANY = "PRAGMA foreign_keys = ON; DELETE FROM companies WHERE id = 'a'; "
+CASES = {
+    "direct_update": (STOCK_SCHEMA, """UPDATE stock SET quantity = 50;
+        INSERT INTO orders VALUES ('1', 'a'); INSERT INTO orders VALUES ('2', 'a');
+        UPDATE stock SET quantity = quantity + 1"""),
+    "direct_insert": (
+        """CREATE TABLE notes(id TEXT PRIMARY KEY);
+        CREATE TABLE tags(note TEXT PRIMARY KEY, label);
+        CREATE TRIGGER tag AFTER INSERT ON notes BEGIN INSERT INTO tags VALUES (new.id, 1); END""",
+        "INSERT INTO notes VALUES ('n'); DELETE FROM tags; INSERT INTO tags VALUES ('n', 1)"),
+    "normalized_column": (
+        """CREATE TABLE notes(id TEXT PRIMARY KEY, title);
+        INSERT INTO notes VALUES ('1', 'a'), ('2', 'a'), ('3', 'a');
+        CREATE TRIGGER trim_title AFTER UPDATE OF title ON notes WHEN new.title <> trim(new.title)
+          BEGIN UPDATE notes SET title = trim(new.title) WHERE id = new.id; END""",
+        "UPDATE notes SET title = ' c'; UPDATE notes SET title = 'b' WHERE id < '3'"),
+    "replacement": (AUDIT_SCHEMA, "REPLACE INTO notes VALUES ('a', 'b')"),
+    "older_orphan": (CONTACTS_SCHEMA, DELETE_COMPANY + "DELETE FROM contacts WHERE id = '0'"),
+    "reused_key": (CONTACTS_SCHEMA, DELETE_COMPANY + "INSERT INTO contacts VALUES ('1', 'b', 'z')"),
+    "reused_value": (CONTACTS_SCHEMA,
+                     DELETE_COMPANY + "INSERT INTO contacts VALUES ('2', 'b', 'x')"),
+    "new_table": (CONTACTS_SCHEMA, f"""
+        CREATE TABLE sites(id TEXT PRIMARY KEY, company REFERENCES companies ON DELETE CASCADE);
+        INSERT INTO sites VALUES ('1', 'a'); {DELETE_COMPANY}"""),
+    "affinity": ("""CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES (1);
+        CREATE TABLE notes(id TEXT PRIMARY KEY, user TEXT REFERENCES users ON DELETE CASCADE);
+        INSERT INTO notes VALUES ('a', 1)""", "PRAGMA foreign_keys = ON; DELETE FROM users"),
+    "own_child_table": (
+        """CREATE TABLE tree(id TEXT PRIMARY KEY, parent REFERENCES tree ON DELETE CASCADE, name);
+        INSERT INTO tree VALUES ('a', NULL, 1), ('b', 'a', 1), ('c', 'b', 1)""",
+        "REPLACE INTO tree VALUES ('b', 'a', 2)"),
+}
+
+RANDOM_SCHEMA = """
+    CREATE TABLE stock(id TEXT PRIMARY KEY, quantity); INSERT INTO stock VALUES ('a', 9), ('b', 9);
+    CREATE TABLE users(id TEXT PRIMARY KEY, name UNIQUE); INSERT INTO users VALUES ('u', 'u');
+    CREATE TABLE orders(id TEXT PRIMARY KEY, item, title, version DEFAULT 0,
+      user REFERENCES users ON DELETE {action}, name REFERENCES users(name) ON DELETE {action}
+      ON UPDATE CASCADE);
+    CREATE TABLE lines(id TEXT PRIMARY KEY, order_id REFERENCES orders ON DELETE CASCADE);
+    CREATE TABLE audit(entry);
+    CREATE TABLE totals(id TEXT PRIMARY KEY, total)"""
+RANDOM_TRIGGERS = [
+    ("AFTER INSERT ON orders", "UPDATE stock SET quantity = quantity - 1 WHERE id = new.item"),
+    ("AFTER DELETE ON orders", "UPDATE stock SET quantity = quantity + 1 WHERE id = old.item"),
+    ("AFTER INSERT ON orders", "INSERT INTO audit VALUES ('+' || new.id)"),
+    ("BEFORE DELETE ON orders", "INSERT INTO audit VALUES ('-' || old.id)"),
+    ("AFTER DELETE ON lines", "INSERT INTO audit VALUES ('-' || old.id)"),
+    ("AFTER UPDATE ON stock", "INSERT INTO audit VALUES (new.id || new.quantity)"),
+    ("AFTER UPDATE OF item ON orders", "UPDATE orders SET version = version + 1 WHERE id = new.id"),
+    ("AFTER UPDATE OF title ON orders WHEN new.title <> trim(new.title)",
+     "UPDATE orders SET title = trim(new.title) WHERE id = new.id"),
+    ("AFTER INSERT ON users", "INSERT INTO audit VALUES ('+' || new.id)"),
+    ("AFTER INSERT ON lines", "INSERT INTO totals VALUES (new.order_id, 1) "
+                              "ON CONFLICT(id) DO UPDATE SET total = total + 1"),
+    ("AFTER UPDATE OF name ON users", "INSERT OR REPLACE INTO totals VALUES (new.id, new.name)"),
+    ("AFTER DELETE ON users", "DELETE FROM totals WHERE id = old.id"),
+]
+
+
+def generate_statement(generator: random.Random, number: int, has_foreign_keys: bool) -> str:
+    """New keys and direct audit rows contain `number`, so no batch has two meanings."""
+    def select_rows(table: str) -> str:
+        return (f"id IN (SELECT id FROM {table} ORDER BY id "
+                f"LIMIT {generator.choice([1, 1, 2, 4])} OFFSET {generator.randrange(3)})")
+
+    item = generator.choice("ab")
+    insert_orders = (f"INSERT INTO orders(id, item, title, user, name) SELECT 'o{number}' || id, "
+                     f"'{item}', 't', id, name FROM users WHERE {select_rows('users')}")
+    parent_changes = [f"UPDATE users SET name = id || '.{number}' WHERE {select_rows('users')}",
+                      f"DELETE FROM users WHERE {select_rows('users')}",
+                      f"DELETE FROM orders WHERE {select_rows('orders')}"]
+    replacements = [f"REPLACE INTO {table} SELECT * FROM {table} WHERE {select_rows(table)}"
+                    for table in ("users", "orders")]
+    return generator.choice([
+        f"INSERT INTO users VALUES ('u{number}', 'n{number}'), ('v{number}', 'm{number}')",
+        insert_orders, insert_orders, insert_orders,
+        f"INSERT INTO lines SELECT 'l{number}' || id, id FROM orders WHERE {select_rows('orders')}",
+        f"INSERT INTO audit VALUES ('direct {number}')",
+        f"UPDATE stock SET quantity = quantity + {generator.randint(2, 9)} WHERE id <= '{item}'",
+        f"UPDATE orders SET item = '{item}' WHERE {select_rows('orders')}",
+        f"UPDATE orders SET title = '{generator.choice(['', ' '])}t{number}' "
+        f"WHERE {select_rows('orders')}",
+        f"UPDATE orders SET version = {number * 100} WHERE {select_rows('orders')}",
+        f"INSERT INTO stock VALUES ('{item}', 0) ON CONFLICT(id) DO UPDATE SET quantity = {number}",
+        f"DELETE FROM lines WHERE {select_rows('lines')}",
+        *(parent_changes if has_foreign_keys else replacements)])
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_push_has_effects_of_replica(deployment: Deployment, name: str) -> None:
+    schema, sql = CASES[name]
+    run_replica_script(deployment, schema, COMPARISON_SOURCE, pushes=[[sql]])
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PUSH_SEED_COUNT", "4"))))
+def test_random_pushes_have_effects_of_replica(deployment: Deployment, seed: int) -> None:
+    generator = random.Random(seed)
+    schema = RANDOM_SCHEMA.format(action=generator.choice(["CASCADE", "SET NULL"])) + "".join(
+        f"; CREATE TRIGGER t{index} {event} BEGIN {body}; END"
+        for index, (event, body) in enumerate(RANDOM_TRIGGERS) if generator.random() < 0.6)
+    has_foreign_keys = seed % 4 != 0
+    pushes = [[f"PRAGMA foreign_keys = {has_foreign_keys:d}"]]
+    for push_index in range(25):
+        statements = [generate_statement(generator, push_index * 10 + index, has_foreign_keys)
+                      for index in range(generator.randint(1, 6))]
+        pushes.append(["BEGIN", *statements, "COMMIT"] if generator.random() < 0.3 else statements)
+    run_replica_script(deployment, schema, COMPARISON_SOURCE, pushes=pushes)
+
+
+@pytest.mark.parametrize(("schema", "sql", "query", "rows"), [
+    (STOCK_SCHEMA, "INSERT INTO orders VALUES ('1', 'a')", "SELECT min(quantity) FROM stock",
+     [[10]]),
+    (AUDIT_SCHEMA, "INSERT INTO notes VALUES ('b', 'b')", "SELECT * FROM audit", [])],
+    ids=["update", "insert"])
+def test_push_refuses_trigger_that_pull_has_repeated(deployment: Deployment, schema: str, sql: str,
+                                                     query: str, rows: list[list[int]]) -> None:
+    run_replica_script(deployment, schema, """
+        const replica = await openTurso();
+        await replica.exec(parameters.sql);
+        await primary.execute("CREATE TABLE other(a)");
+        await replica.pull();
+        await assert.rejects(replica.push(), /trigger.*transform/);
+        await checkPrimary(parameters.query, parameters.rows)""", sql=sql, query=query, rows=rows)
+
+
+@pytest.mark.parametrize("sql", [
+    "ALTER TABLE audit RENAME TO history",
+    "DROP TRIGGER audit_insert; INSERT INTO notes VALUES ('b', 'b')"], ids=["rename", "trigger"])
+def test_push_omits_schema_change(deployment: Deployment, sql: str) -> None:
+    run_replica_script(deployment, AUDIT_SCHEMA, COMPARISON_SOURCE, pushes=[[sql]])
+
+
+def test_push_drops_insert_that_equals_unsent_trigger_row(deployment: Deployment) -> None:
+    run_replica_script(deployment, AUDIT_SCHEMA, COMPARISON_SOURCE,
+                       pushes=[["DELETE FROM notes", "INSERT INTO audit VALUES ('-a')"]])
+
+
+def test_push_overwrites_counter_with_value_of_delete_trigger(deployment: Deployment) -> None:
+    run_replica_script(deployment, f"""{STOCK_SCHEMA};
+        INSERT INTO orders VALUES ('1', 'a'), ('2', 'a'), ('3', 'a');
+        CREATE TRIGGER give AFTER DELETE ON orders
+          BEGIN UPDATE stock SET quantity = quantity + 1 WHERE id = old.item; END""", """
+        const replica = await openTurso();
+        await replica.exec("DELETE FROM orders");
+        await primary.execute("UPDATE stock SET quantity = 100");
+        await replica.push().catch(() => {});
+        await checkPrimary("SELECT min(quantity) >= 100 FROM stock", [[1]])""")
