@@ -78,7 +78,8 @@ CASES = {
     "reused_key": (CONTACTS_SCHEMA, DELETE_COMPANY + "INSERT INTO contacts VALUES ('1', 'b', 'z')"),
     "reused_value": (CONTACTS_SCHEMA,
                      DELETE_COMPANY + "INSERT INTO contacts VALUES ('2', 'b', 'x')"),
-    "new_table": (CONTACTS_SCHEMA, f"""
+    "new_table": ("CREATE TABLE companies(id TEXT PRIMARY KEY)", f"""
+        INSERT INTO companies VALUES ('a');
         CREATE TABLE sites(id TEXT PRIMARY KEY, company REFERENCES companies ON DELETE CASCADE);
         INSERT INTO sites VALUES ('1', 'a'); {DELETE_COMPANY}"""),
     "affinity": ("""CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES (1);
