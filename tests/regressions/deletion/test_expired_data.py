@@ -1,4 +1,4 @@
-"""Data that has left the restore window is neither readable nor stored."""
+"""Data that has expired or was purged is neither readable nor stored."""
 
 import os
 import time
@@ -43,3 +43,19 @@ def test_compaction_erases_expired_row(deployment: Deployment) -> None:
     delete_expired_objects(deployment)
     assert not [path for path, content in deployment.rig.read_objects().items()
                 if value[100:132] in content]
+
+
+def test_purge_erases_cache_of_extension(deployment: Deployment) -> None:
+    value = os.urandom(300)
+    deployment.import_database("acme", f"""CREATE TABLE files AS {make_series(20000)}
+        SELECT iif(n = 10000, x'{value.hex()}', randomblob(300)) AS content FROM series""")
+    cache_directory = deployment.work_directory / "cache"
+    deployment.run_python(f"""
+        import time
+        connection = connect("acme", "&cache_dir={cache_directory}")
+        connection.execute("SELECT max(content) FROM files").fetchall()
+        time.sleep(2)  # The disk cache is written in the background.
+        connection.close()""")
+    purge = deployment.try_command("delete", "acme", "--purge")
+    assert purge.returncode != 0 or not [path for path in cache_directory.rglob("*")
+                                         if path.is_file() and value[100:132] in path.read_bytes()]

@@ -8,6 +8,7 @@ import pytest
 from support.cluster import Node
 from support.deployment import Deployment
 from support.node_limits import make_series, read_cpu_seconds, run_concurrently
+from support.processes import repeat_for
 from support.sockets import encode_request, start_request
 from support.streams import CLOSE_REQUEST, Reply, encode_pipeline, make_store_request
 
@@ -86,3 +87,16 @@ def test_incompressible_database_is_hydrated(deployment: Deployment) -> None:
     for row_id in range(5000, 110000, 20011):
         client.execute("SELECT * FROM files WHERE rowid = ?", [row_id])
         assert "rounds;desc=0" in client.last_headers["Server-Timing"]
+
+
+@pytest.mark.slow
+def test_new_node_takes_over_its_share(deployment: Deployment) -> None:
+    """A third of the minute must suffice for a third of its share."""
+    first_node = deployment.start_node()
+    names = [f"tenant-{index}" for index in range(800)]
+    run_concurrently(lambda index: list(map(first_node.create_items_database, names[index::8])), 8)
+    new_node = deployment.start_node()
+    for _ in repeat_for(20):
+        for name in names:
+            first_node.send_sql(name, "SELECT * FROM items")
+    assert new_node.read_metric("coldpage_takeovers_total") > 0.9 * len(names) / 6
