@@ -14,6 +14,7 @@ from support.rig import BACKUP_URL
 KEY_ENVIRONMENT = {"COLDPAGE_MASTER_KEY": "ab" * 32}
 
 
+@pytest.mark.slow
 def test_recovered_store_rotates_idle_database(deployment: Deployment) -> None:
     deployment.environment |= KEY_ENVIRONMENT
     deployment.import_database("acme", "CREATE TABLE notes(body)")

@@ -2,6 +2,8 @@
 
 import textwrap
 
+import pytest
+
 from support.deployment import Deployment
 
 NOTES_SCHEMA = "CREATE TABLE notes(body UNIQUE); INSERT INTO notes VALUES ('a')"
@@ -73,6 +75,7 @@ def test_table_list_reports_read_error(deployment: Deployment) -> None:
         print(try_sql("SELECT ncol FROM pragma_table_list WHERE name = 'matches'"))""") != "[(0,)]"
 
 
+@pytest.mark.slow
 def test_interrupt_ends_stalled_read(deployment: Deployment) -> None:
     assert float(run_program(deployment, NOTES_SCHEMA, """
         try_sql("SELECT * FROM notes")
