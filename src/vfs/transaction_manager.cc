@@ -202,9 +202,12 @@ Status TransactionManager::BeginWrite(Duration lock_timeout) {
   // Outside a request, rows reach the application as SQLite reads them.
   if (!request_) RETURN_IF_ERROR(writer->WaitUntilBaseIsPublished());
   SetWriter(std::move(writer));
-  is_base_confirmed_ =
-      !request_ || (request_version_ && request_version_->state_id == writer_->GetBase().state_id);
+  const bool has_read_base =
+      request_version_ && request_version_->state_id == writer_->GetBase().state_id;
+  is_base_confirmed_ = !request_ || has_read_base;
   SetVersion(writer_->GetBase());
+  // Readers get a saved manifest before its queue does, whose head then has an older number.
+  if (has_read_base) RaiseVersionNumber(request_version_->version, request_version_->time);
   if (request_) request_version_ = version_;
   return {};
 }
