@@ -64,3 +64,40 @@ nodes took 4.9 to 5.4 s.
 The fault test upgraded 3 nodes from a23bdae, rolled back, upgraded and finalized (`--clients 40
 --script-clients 8 --tenants 30 --isolated-rounds 0 --faults 10 --min-commits 500`). Its 34,928
 operations and 14,624 commits had no violation and no `UNSUPPORTED`.
+
+## From 0.4.0
+
+### Problem
+
+The fixes after 0.4.0 (beabd032) changed manifests, key rings and backups, but nothing tested that release's data as a whole. `format-4` predates it, and no fixture was encrypted.
+The fault test could not upgrade an encrypted store, and left the keyed clients out of every upgrade, after [44 violations beside 0.3.0](manifest-fence.md#the-upgrade-under-load).
+
+### Stored data
+
+beabd032 wrote `format-4-release-0.4.0`, the same with `-encrypted`, and their backups. Its CLI wrote them, so they have no lease, job or idempotency key. The tests read, write,
+restore, rotate, back up and recover them, and then alternate between both releases. Nothing was lost or unreadable. Eight of the encrypted cases also passed once on a store whose
+clock was two years ahead, so the fixtures' age should not fail them.
+
+One step failed, with both releases: after the recovery of a whole store, `key rotate --all` refuses each database that has not been written since ("the store is a backup").
+That bug was known. The test of a rollback after a recovery rotates only the database that it has written.
+
+### Under load
+
+From 0.4.0, every role runs throughout, with the CLI and the extension of both releases. The overlapping faults run with half of the nodes upgraded, and again with all. The former
+is new: before, the only faults beside an earlier release were the restarts themselves. No limit or check changed.
+
+These are all runs. Each had 4 CPUs, which other work shared, and `--nodes 4 --clients 48 --script-clients 8 --tenants 20 --isolated-rounds 0 --faults 36 --busy-machine
+--min-commits 10000`, unless its row differs. That is much smaller than the default. The load average is that of the machine's 32 CPUs.
+
+| Commit | From | Seed | Mode | Load average | Operations | Keyed ones | Commits | Faults | Slowest first read, write | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 347a23be | 0.4.0 | 1 | Encrypted, 130 rotations | 77 to 135 | 171,436 | 7,200 | 107,100 | 85 | 8.6 s, 27.0 s | None |
+| 4cad2fef | 0.4.0 | 2 | Plain | 69 to 147 | 110,058 | 3,890 | 66,017 | 85 | 7.8 s, 11.2 s | None |
+| 4cad2fef | 0.3.0 | 3 | Plain, `--nodes 3 --clients 16 --tenants 6 --faults 12`, on the CPUs of seed 2 at the same time | 88 to 145 | 104,765 | 897, after the finalization | 66,119 | 22 | 3.0 s, 6.2 s | None |
+| 0ebf7896 | 0.4.0 | 4 | Encrypted, 127 rotations | 32 to 85 | 184,620 | 7,818 | 112,725 | 85 | 6.7 s, 24.9 s | None |
+
+In seeds 1 and 2, one request each got `CORRUPT_OBJECT` while the store damaged a tenth of its replies. In seeds 1 and 4, a restart after SIGTERM took 8 to 33 s, including 3 s of
+settling, for nodes of both releases. The cause was not examined; the drain allows about that long.
+
+Not covered: jobs, replicas, row feeds, tokens and key servers during an upgrade, `key destroy` beside 0.4.0, and backups and lifecycle commands of 0.4.0's CLI under this load.
+The isolated faults precede the upgrade, so their targets of 1 and 6 s are not checked on a fleet of both releases.
