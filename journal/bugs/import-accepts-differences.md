@@ -29,6 +29,13 @@ A model that tested the fix found three gaps, all now closed:
 | `import_misjudges_json_subqueries` | `nullif`, `max`, `CAST` and compound queries also keep the subtype, and `->>` ends it. It also refuted the claim that `json_extract` has no remedy. |
 | `refused_recovery_hides_lost_database` | `import --force` wrote a lost name's tombstone before these checks, so `gc` erased the remaining objects after a refusal. 0.4.0 had that for its own refusals. A recovery now runs the checks twice. |
 
+A second model found three more in that change:
+
+| Report | Cause |
+|---|---|
+| `import_misses_arrow_before_where`, `import_refuses_scalar_json_extract` | The change itself: it decided at a function's parenthesis, with a list of tokens that end `->`. The analysis now derives each expression's value from its operands. |
+| `empty_file_replaces_lost_database` | As in 0.4.0, the refusal of an empty file saw only the recovery's tombstone. The guide's next step then replaced the backup. |
+
 **Cost.** Each update, and the C API, scan the tables whose indexes have an expression or a collation. This was not timed.
 
 **Open.** Each case has an expected failure in `test_index_differences_of_sqlite.py` or `test_refused_differences.py`.

@@ -11,17 +11,38 @@ namespace {
 
 constexpr size_t kWriterVersionOffset = 96;
 constexpr uint32_t kNodeSqliteVersion = 3'054'001;
+constexpr size_t kMaxExpressionDepth = 10'000;
 constexpr size_t kMaxDifferenceCount = 20;
 constexpr size_t kMaxDifferenceNameBytes = 256;
 
-// Where the value of an expression goes.
-enum class JsonTarget : uint8_t { kOther, kContainer, kContainerThroughSubquery };
+// What an expression can return.
+enum class JsonValue : uint8_t { kScalar, kJson, kJsonOfSubquery };
 
-struct OpenParenthesis {
-  JsonTarget target = JsonTarget::kOther;  // Of the result columns, or of the only expression.
-  bool is_behind_results = false;          // In the FROM or WHERE clause of a subquery.
-  bool has_arrow = false;                  // The last JSON operator is ->, and not ->>.
+// The expressions between two parentheses.
+struct ExpressionList {
+  void DiscardExpression() {
+    operand = JsonValue::kScalar;
+    has_operator = false;
+  }
+  void FinishExpression() {
+    if (!has_operator && !is_behind_results) result = std::max(result, operand);
+    DiscardExpression();
+  }
+
+  SqlToken previous;                       // Precedes the opening parenthesis.
+  JsonValue result = JsonValue::kScalar;   // Of the finished expressions.
+  JsonValue operand = JsonValue::kScalar;  // Of the current one.
+  bool has_operator = false;               // The current one consumes its operands.
+  bool is_subquery = false;
+  bool is_behind_results = false;  // In a later clause of a subquery.
 };
+
+// Returns the token without the quotes that a function's name can have.
+SqlToken RemoveNameQuotes(SqlToken token) {
+  if (token.kind == SqlTokenKind::kQuotedName)
+    token.text = token.text.substr(1, token.text.size() - 2);
+  return token;
+}
 
 // Returns whether the function `name` nests its JSON arguments.
 bool IsJsonContainer(const SqlToken& name) {
@@ -46,6 +67,30 @@ bool KeepsSubtype(const SqlToken& previous) {
                               "first_value", "last_value", "nth_value", "lag",      "lead",
                               "CAST",        "THEN",       "ELSE",      "SELECT",   "DISTINCT",
                               "ALL",         "VALUES"});
+}
+
+// `token` is no parenthesis.
+void AddExpressionToken(const SqlToken& token, const SqlToken& previous, ExpressionList& list) {
+  if (token.MatchesAny({"SELECT", "VALUES"})) {
+    list.FinishExpression();
+    list.is_subquery = true;
+    list.is_behind_results = false;
+  } else if (token.MatchesAny({"FROM", "WHERE", "ORDER", "LIMIT"}) &&
+             !previous.Matches("DISTINCT")) {
+    list.FinishExpression();
+    list.is_behind_results = list.is_subquery;
+  } else if (token.MatchesAny({",", "WHEN", "ELSE", "END"})) {
+    list.FinishExpression();
+  } else if (token.Matches("THEN") ||
+             (previous.Matches("AS") && token.MatchesAny({"INT", "INTEGER", "REAL", "NUMERIC"}))) {
+    list.DiscardExpression();
+  } else if (token.Matches("->")) {
+    list.operand = JsonValue::kJson;
+    list.has_operator = false;
+  } else if ((token.kind == SqlTokenKind::kOperator && !token.Matches(".")) ||
+             token.MatchesAny({"AND", "OR", "IS", "IN", "LIKE", "GLOB", "BETWEEN"})) {
+    list.has_operator = true;
+  }
 }
 
 void AddVirtualChildKeys(const SchemaEntry& table, std::vector<std::string>& messages) {
@@ -92,26 +137,26 @@ Result<std::vector<std::string>> DescribeDifferingObjects(PageSource& pages) {
 }  // namespace
 
 bool NestsJsonOfSubquery(std::string_view sql) {
-  std::vector<OpenParenthesis> stack(1);
+  std::vector<ExpressionList> stack(1);
   SqlTokenizer tokenizer(sql);
   for (SqlToken previous, token = tokenizer.ReadToken(); token;
        previous = std::exchange(token, tokenizer.ReadToken())) {
-    OpenParenthesis& top = stack.back();
-    const JsonTarget target = top.is_behind_results ? JsonTarget::kOther : top.target;
-    if (target == JsonTarget::kContainerThroughSubquery) {
-      if (token.Matches("(") && ReturnsJsonText(previous)) return true;
-      if (top.has_arrow && token.MatchesAny({")", ",", "FROM", "WHEN", "ELSE", "END"})) return true;
-      if (token.MatchesAny({"->", "->>"})) top.has_arrow = token.Matches("->");
-    }
     if (token.Matches("(")) {
-      const JsonTarget outer_target = KeepsSubtype(previous) ? target : JsonTarget::kOther;
-      stack.push_back({IsJsonContainer(previous) ? JsonTarget::kContainer : outer_target});
-    } else if (token.Matches(")") && stack.size() > 1) {
+      // SQLite does not parse a deeper expression.
+      if (stack.size() > kMaxExpressionDepth) return false;
+      stack.push_back({RemoveNameQuotes(previous)});
+    } else if (!token.Matches(")")) {
+      AddExpressionToken(token, previous, stack.back());
+    } else if (stack.size() > 1) {
+      ExpressionList list = stack.back();
       stack.pop_back();
-    } else if (token.MatchesAny({"SELECT", "VALUES"}) && top.target != JsonTarget::kOther) {
-      top = {JsonTarget::kContainerThroughSubquery};
-    } else if (token.MatchesAny({"FROM", "WHERE"}) && !previous.Matches("DISTINCT")) {
-      top.is_behind_results = true;
+      list.FinishExpression();
+      if (list.is_subquery && list.result != JsonValue::kScalar)
+        list.result = JsonValue::kJsonOfSubquery;
+      if (list.result == JsonValue::kJsonOfSubquery && IsJsonContainer(list.previous)) return true;
+      JsonValue& operand = stack.back().operand;
+      if (ReturnsJsonText(list.previous)) operand = std::max(operand, JsonValue::kJson);
+      if (KeepsSubtype(list.previous)) operand = std::max(operand, list.result);
     }
   }
   return false;

@@ -18,6 +18,8 @@ TEST(VersionDifferencesTest, FindsJsonOfSubquery) {
            "json_array(CAST((SELECT DISTINCT (max(json_array(x))) FROM t) AS TEXT))",
            "json_array((SELECT x FROM t WHERE 0 UNION ALL SELECT json_array(1)))",
            "json_array((SELECT json_extract(body, '$.a') FROM t))",
+           "json_object('a', (SELECT new.body -> 'a' WHERE new.id > 0))",
+           R"(json_array((SELECT "json_array"(1))))",
            "json((SELECT json_array((SELECT json_array()))))",
        }) {
     EXPECT_TRUE(NestsJsonOfSubquery(sql)) << sql;
@@ -34,6 +36,10 @@ TEST(VersionDifferencesTest, AcceptsExpressionsWithEqualResults) {
            "json_array((SELECT body ->> '$.a' FROM t))",
            "json_array((SELECT body -> 'a' ->> 'b' FROM t))",
            "json_array(json((SELECT json_quote(json_extract(body, '$.a')) FROM t)))",
+           "json_array((SELECT CAST(json_extract(body, '$.a') AS INTEGER) FROM t))",
+           "json_array((SELECT json_extract(body, '$.a') + 1 FROM t))",
+           "json_array((SELECT 'a' || json_extract(body, '$.a') FROM t))",
+           "json_array((SELECT CASE WHEN json_extract(body, '$.a') THEN 1 END FROM t))",
            "json_array((SELECT jsonb_array()))",
            "SELECT (SELECT json_group_array(x) FROM t), 'json_array((SELECT json(1)))'",
            ")) json_array(",

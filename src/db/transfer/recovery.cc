@@ -113,6 +113,13 @@ Status PrepareRecovery(Engine& engine, const std::string& file_path,
   // A file that the import will refuse must leave the name lost, with its remaining objects.
   ASSIGN_OR_RETURN(ImportFile file, ImportFile::Open(engine.GetContext(), file_path, options,
                                                      /*can_block_writers=*/true));
+  const bool has_lost_data = !lost->etag.empty() || lost->manifest.epoch() != 0;
+  if (has_lost_data && file.pages->GetPageCount() == 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the file is empty, and database {:?} has lost its manifest; import its "
+                     "export from a backup, or erase it with `delete --purge --force`",
+                     database_name);
+  }
   RETURN_IF_ERROR(file.PrepareIndexes(engine.GetContext()));
   RETURN_IF_ERROR(PublishRecoveryTombstone(engine, lost));
   if (options.report_warning) {

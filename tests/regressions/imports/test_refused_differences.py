@@ -88,6 +88,16 @@ def test_refused_recovery_leaves_database_lost(deployment: Deployment) -> None:
     assert deployment.rig.list_objects("-acme/manifest") == {}
 
 
+@pytest.mark.parametrize("method", ["PUT", "DELETE"], ids=["damaged", "deleted"])
+def test_empty_file_recovers_no_database(deployment: Deployment, method: str) -> None:
+    deployment.import_database("acme", "CREATE TABLE notes(body)")
+    manifest_path, = deployment.rig.list_objects("-acme/manifest")
+    deployment.rig.send_request(method, manifest_path, b"damaged" if method == "PUT" else None)
+    path = deployment.create_file("empty.db", "")
+    assert "the file is empty" in deployment.run_command("import", path, "acme", "--force",
+                                                         exit_code=1).stderr
+
+
 def test_corrected_view_has_result_of_application(deployment: Deployment) -> None:
     path = deployment.import_database("acme", f"""CREATE TABLE t AS SELECT 'urgent' AS name;
         CREATE VIEW lists AS {JSON_SQL.format('json(', ')')}""")
