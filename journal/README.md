@@ -72,6 +72,7 @@ describes the present.
 - [background-work.md](background-work.md): Background work: request depth and isolation
 - [full-text-import.md](full-text-import.md): Who decides about a full-text index that differs from its content
 - [bulk-paths.md](bulk-paths.md): Import, export and the other commands
+- [branch-key-copies.md](branch-key-copies.md): Immutable copies of the branch keys
 
 ## Commits and the cluster
 
@@ -101,6 +102,7 @@ describes the present.
 - [row-feed.md](row-feed.md): A database's feed of rows
 - [jobs.md](jobs.md): Jobs that nodes execute, and the restore of every database
 - [embedded-replicas.md](embedded-replicas.md): The protocols of embedded replicas
+- [history-identity.md](history-identity.md): The identity of a history
 
 ## Load and isolation
 
@@ -120,6 +122,7 @@ describes the present.
 - [sqlite-guard.md](sqlite-guard.md): Bounding SQLite's stack and CPU time
 - [crash-containment.md](crash-containment.md): Containing a request that crashes nodes
 - [cost-of-isolation.md](cost-of-isolation.md): What truthful replies, exact history and isolation cost
+- [request-scope.md](request-scope.md): One scope for queries, history requests and jobs
 
 ## SQLite, clients and commands
 
@@ -141,6 +144,7 @@ describes the present.
 - [cutover.md](cutover.md): Updating a database from a file that is being written
 - [catalog.md](catalog.md): Listing millions of databases
 - [bulk-commands.md](bulk-commands.md): Resuming a migration across all databases
+- [turso-push.md](turso-push.md): Pushes of @tursodatabase/sync
 
 ## Tests and the build
 
@@ -165,6 +169,7 @@ describes the present.
 - [final-measurements.md](final-measurements.md): Version 0.4.0 beside 0.3.0 and `baseline`
 - [fix-costs.md](fix-costs.md): The cost of the fixes since 68d8f78
 - [scale.md](scale.md): Running at 2 million tenants and 200 nodes
+- [where-the-time-goes.md](where-the-time-goes.md): Where the time of a cold first query goes
 
 ## Bugs
 

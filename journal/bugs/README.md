@@ -5,10 +5,13 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## An earlier release ran beside this one
 
+- [drained-job-fails-on-previous-release.md](drained-job-fails-on-previous-release.md): A drained job failed on a node of 0.4.0
 - [finalization.md](finalization.md): A finalization missed a restarted node, or misreported its write
 - [key-forwarded-to-previous-release.md](key-forwarded-to-previous-release.md): A write with an idempotency key reached a node of the previous release
+- [old-backup-removed-marked-key.md](old-backup-removed-marked-key.md): A backup run of 0.4.0 removed a key that was only marked
 - [old-node-repeats-key.md](old-node-repeats-key.md): A node of the previous release committed a saved idempotency key again
 - [old-release-ignores-settings.md](old-release-ignores-settings.md): The previous release ignored settings
+- [paused-old-node-outlasted-finalization.md](paused-old-node-outlasted-finalization.md): A paused node of 0.3.0 wrote after the finalization
 - [previous-release-selects-unsettled-time.md](previous-release-selects-unsettled-time.md): A node of a23bdae exported two versions for one time
 - [upgrade-starves-writes.md](upgrade-starves-writes.md): Streams on a node of a23bdae starved the writes of an upgraded node
 
@@ -26,6 +29,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [full-text-of-dates.md](full-text-of-dates.md): Import ignored a full-text index of formatted dates
 - [full-text-real-numbers.md](full-text-real-numbers.md): A full-text index of real numbers went stale after its import
 - [function-replaced-after-index-read.md](function-replaced-after-index-read.md): A function that was replaced after an index read kept the index version
+- [import-accepts-differences.md](import-accepts-differences.md): Import stored files with which nodes give other answers (partly open)
 - [index-check-omissions.md](index-check-omissions.md): The check and the repair of computed indexes omitted cases
 - [index-version-unproven.md](index-version-unproven.md): The header named a SQLite version that had not computed every index entry
 - [nested-json-subtype.md](nested-json-subtype.md): SQLite 3.54.1 turns a subquery's JSON into a string
@@ -48,6 +52,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [backup-deletion-races.md](backup-deletion-races.md): Objects in a backup were deleted while they were needed
 - [backup-of-damaged-history.md](backup-of-damaged-history.md): Damaged history stopped all backups of a database
 - [backup-trusts-names.md](backup-trusts-names.md): A backup trusted keys, times and single replies
+- [forced-backup-refuses-new-objects.md](forced-backup-refuses-new-objects.md): A forced backup refused objects that its destination never had
 - [lost-name-without-objects.md](lost-name-without-objects.md): A lost name without objects cannot be told from an unused one
 - [recovery-loses-backup-label.md](recovery-loses-backup-label.md): A recovery erased versions that only the backup had
 - [restarted-manifest.md](restarted-manifest.md): A lost manifest restarted at version 1
@@ -55,19 +60,22 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## Deletion or cleanup raced with another process
 
-- [former-owner-compacts-deleted-version.md](former-owner-compacts-deleted-version.md): A former owner compacted a deleted version
 - [cleanup-backlog.md](cleanup-backlog.md): Repeated cleanups delayed those of other databases
 - [command-uploads-after-purge.md](command-uploads-after-purge.md): An interrupted command stored purged rows again
 - [delete-of-unfinished-import.md](delete-of-unfinished-import.md): An update undid the delete of its unfinished import
+- [former-owner-compacts-deleted-version.md](former-owner-compacts-deleted-version.md): A former owner compacted a deleted version
 - [gc-window-erases-other-databases.md](gc-window-erases-other-databases.md): The restore window of `gc NAME` expired other databases
 - [irreversible-delete.md](irreversible-delete.md): A plain delete or a repeated purge destroyed recoverable data
 - [killed-fork-keeps-purged-rows.md](killed-fork-keeps-purged-rows.md): A killed fork kept purged rows in the embedded store
 - [late-cleanup-after-command.md](late-cleanup-after-command.md): A delete by a command ignored the nodes' shorter retention
 - [late-upload-after-purge.md](late-upload-after-purge.md): An upload appeared after its database's purge
+- [long-fork-loses-objects.md](long-fork-loses-objects.md): Cleanup deleted the objects of a long fork
 - [missing-cleanup-markers.md](missing-cleanup-markers.md): Garbage had no cleanup marker
 - [open-waits-for-deletion-log.md](open-waits-for-deletion-log.md): A first open waited for a failing deletion log
 - [purge-misses-node-caches.md](purge-misses-node-caches.md): A purge left rows on a node
 - [purge-scope.md](purge-scope.md): A purge did not name retired nodes, or reach the extension's cache
+- [purged-hint-under-reused-name.md](purged-hint-under-reused-name.md): An import stored purged rows under a reused name
+- [repeated-delete-damages-backup.md](repeated-delete-damages-backup.md): A repeated DELETE removed an object from a forced backup (partly open)
 - [restore-window-of-commands.md](restore-window-of-commands.md): Commands ignored the nodes' restore window
 - [shared-grace-period.md](shared-grace-period.md): A late compaction left readers no grace period
 - [verify-reports-expired-object.md](verify-reports-expired-object.md): verify reported an object that a cleanup had removed
@@ -100,13 +108,17 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A migration, script or dump was misread
 
+- [baseline-advice-for-failed-migration.md](baseline-advice-for-failed-migration.md): The advice to use `--baseline` skipped a failed migration
 - [baseline-marks-database-without-tables.md](baseline-marks-database-without-tables.md): `--baseline` marked a database without tables
 - [command-exit-codes.md](command-exit-codes.md): Exit codes misstated what was saved
+- [drizzle-breakpoint.md](drizzle-breakpoint.md): Drizzle's breakpoint ended no statement
 - [drizzle-foreign-keys.md](drizzle-foreign-keys.md): A Drizzle migration deleted rows that drizzle-kit keeps
 - [drizzle-kit-column-changes.md](drizzle-kit-column-changes.md): drizzle-kit's push did not change a column
+- [drizzle-push-drops-writes.md](drizzle-push-drops-writes.md): drizzle-kit's `push` dropped other clients' writes
 - [dump-does-not-load.md](dump-does-not-load.md): A dump failed, did not load, or loaded as another database
 - [job-input-misread.md](job-input-misread.md): A job's input was misread
 - [lease-loss-truncates-dump.md](lease-loss-truncates-dump.md): A lease loss truncated a running dump
+- [migration-directives.md](migration-directives.md): A migration ignored other tools' directives
 - [migration-file-names.md](migration-file-names.md): File names selected or ordered the wrong migrations
 - [migration-history-gaps.md](migration-history-gaps.md): Two checks of the migration history could be bypassed
 - [migration-id-copies.md](migration-id-copies.md): An UPDATE of sqlite_sequence blocked later migrations
@@ -115,44 +127,64 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [migration-sections.md](migration-sections.md): Down sections ran, and comments cut up sections
 - [rebuild-cascades.md](rebuild-cascades.md): A table rebuild deleted child rows, or committed orphans
 - [rebuild-restores-kept-rows.md](rebuild-restores-kept-rows.md): A rebuild restored child rows that `DROP TABLE` had kept
+- [renamed-migration-table.md](renamed-migration-table.md): A file ran twice beside a migration table with a custom name
 - [rollback-refuses-applied-migration.md](rollback-refuses-applied-migration.md): After a rollback, release a23bdae refuses a migration that is already applied
 - [script-input.md](script-input.md): A truncated or invalid script ran in part
 - [script-output.md](script-output.md): Commands lost their rows and continued
+- [second-migration-tool.md](second-migration-tool.md): A file that another tool had applied ran again
 - [unrecorded-script.md](unrecorded-script.md): A script that changed nothing ran again later
+- [untrusted-migration-records.md](untrusted-migration-records.md): A tenant's migration records crashed or repeated the fleet's migration
 
 ## A request's outcome was not final
 
+- [bulk-command-skips-lost-database.md](bulk-command-skips-lost-database.md): Bulk commands skipped a lost database, or listed one twice
+- [gc-exit-code-after-expiry.md](gc-exit-code-after-expiry.md): `gc` exited with 4 after an irreversible expiry
+- [held-stream-gets-fenced.md](held-stream-gets-fenced.md): A held stream got `FENCED` instead of `STREAM_EXPIRED`
+- [idempotency-body-hash.md](idempotency-body-hash.md): A reused idempotency key got another body's success
+- [job-commit-point.md](job-commit-point.md): A refused job ran, and a running job never started
+- [job-forgets-owner.md](job-forgets-owner.md): A job stalled on databases whose owner was not their placement node
+- [key-bypasses-quarantine.md](key-bypasses-quarantine.md): A write with an idempotency key crashed nodes despite a quarantine
+- [key-commits-after-empty-success.md](key-commits-after-empty-success.md): A delayed write committed after its repetition had changed nothing
 - [key-outcome-not-final.md](key-outcome-not-final.md): A reply about an idempotency key was not final
+- [long-first-request-expires.md](long-first-request-expires.md): The id of a long first request expired
 - [queued-commit-waits-twice.md](queued-commit-waits-twice.md): A commit behind a stalled write failed after 40 s
 - [read-with-committed-key.md](read-with-committed-key.md): A read on a held stream did not ignore its idempotency key
 - [repeated-key-skips-running-request.md](repeated-key-skips-running-request.md): The repetition of a key got a definite error while the first request still ran
-- [key-bypasses-quarantine.md](key-bypasses-quarantine.md): A write with an idempotency key crashed nodes despite a quarantine
-- [key-commits-after-empty-success.md](key-commits-after-empty-success.md): A delayed write committed after its repetition had changed nothing
 - [repeated-key-waits-for-idle-transaction.md](repeated-key-waits-for-idle-transaction.md): A repeated key waited for the whole idle timeout of a transaction
-- [held-stream-gets-fenced.md](held-stream-gets-fenced.md): A held stream got `FENCED` instead of `STREAM_EXPIRED`
+- [restore-run-without-record.md](restore-run-without-record.md): The resumption and undo of `restore --all` discarded other commits
+- [result-file-column-limit.md](result-file-column-limit.md): One tenant's columns failed `--into` for all later databases
+- [resume-restores-unreadable-database.md](resume-restores-unreadable-database.md): A resumed restore rolled back a database that its run could not read
 - [resumed-admin-request.md](resumed-admin-request.md): A resumed node applied an admin request again
+- [saved-cursor-reports-unavailable.md](saved-cursor-reports-unavailable.md): A saved cursor batch reported `UNAVAILABLE`
 - [saved-position-omits-errors.md](saved-position-omits-errors.md): A reply omitted that a statement had failed, or that a failed one had saved rows
+- [stopped-job-commits-later.md](stopped-job-commits-later.md): A cancelled job committed later, and reported nothing
 
 ## A client and a node disagreed about a stream
 
+- [aborted-reply-looks-complete.md](aborted-reply-looks-complete.md): An aborted streamed reply looked complete
 - [blocked-write-status.md](blocked-write-status.md): A blocked write has status 500 (as documented)
 - [commit-after-failed-write.md](commit-after-failed-write.md): A request committed after one of its writes had failed
 - [commit-after-undetected-rollback.md](commit-after-undetected-rollback.md): `COMMIT` succeeded after an automatic rollback
 - [describe-takes-snapshot.md](describe-takes-snapshot.md): The snapshot of a `describe` depended on the pooled connection
 - [float-argument-digits.md](float-argument-digits.md): A long float argument was stored as another number
 - [forwarded-disconnect.md](forwarded-disconnect.md): A forwarded write continued for 2 s after its client disconnected
+- [go-driver-transactions.md](go-driver-transactions.md): libSQL's Go driver lost and repeated writes
 - [http-request-framing.md](http-request-framing.md): A node relied on Beast for the limits and framing of a request
 - [ignored-request-options.md](ignored-request-options.md): Nodes ignored query parameters and a client's encryption key
 - [migrate-unhandled-rejection.md](migrate-unhandled-rejection.md): An interrupted migrate() terminated the application
 - [moved-stream-loses-stored-sql.md](moved-stream-loses-stored-sql.md): A stream lost its stored SQL when its node lost the store
 - [native-begin-in-cursor.md](native-begin-in-cursor.md): The native libsql package misses a BEGIN in get() or all()
+- [native-client-changes-statements.md](native-client-changes-statements.md): The native libsql package changed the meaning of statements
 - [native-client-closes-transaction.md](native-client-closes-transaction.md): The native libsql package split transactions
 - [native-transaction-outlives-entry-node.md](native-transaction-outlives-entry-node.md): A native client's transaction outlived its entry node
 - [negative-rows-read.md](negative-rows-read.md): A query could set its own `rows_read`
 - [null-baton-in-transaction.md](null-baton-in-transaction.md): An interrupted transaction ended with a null baton
 - [past-version-stream.md](past-version-stream.md): A past version's stream returned current rows
 - [pooled-connection-state.md](pooled-connection-state.md): A pooled connection answered from an earlier stream's state
+- [refusal-resets-stream-state.md](refusal-resets-stream-state.md): A refusal silently reset a connection's settings
 - [reply-forms.md](reply-forms.md): Replies that misled their clients
+- [serverless-compat-layer.md](serverless-compat-layer.md): The serverless driver's compatibility layer saved and returned wrong data
+- [serverless-request-form.md](serverless-request-form.md): The serverless driver was recognized too widely, and too narrowly
 - [serverless-transaction-partly-saved.md](serverless-transaction-partly-saved.md): Turso's serverless driver saved the rest of a failed transaction (partly open)
 - [stream-open-after-http-error.md](stream-open-after-http-error.md): A transaction stayed open after an HTTP error
 - [websocket-thread-stall.md](websocket-thread-stall.md): One tenant stalled all WebSockets of a node
@@ -172,6 +204,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [malformed-schema-blocks-repair.md](malformed-schema-blocks-repair.md): A malformed schema could not be repaired
 - [no-such-table-after-refused-commit.md](no-such-table-after-refused-commit.md): `no such table` after a refused commit
 - [refused-commit-continues.md](refused-commit-continues.md): The extension's refused commits left changes behind
+- [removed-temporary-directory.md](removed-temporary-directory.md): Emptying a node's cache directory failed large sorts and writes
 - [rtree-connect-ignores-error.md](rtree-connect-ignores-error.md): An R-tree lost acknowledged writes after an error during its connect
 - [rtree-read-error-reported-as-corruption.md](rtree-read-error-reported-as-corruption.md): The extension reported a store error in an R-tree scan as corruption
 - [table-list-after-store-error.md](table-list-after-store-error.md): `PRAGMA table_list` reports no columns after a store error
@@ -182,6 +215,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [backup-has-no-statement.md](backup-has-no-statement.md): Two of the VFS's checks assumed a statement
 - [child-inherits-lease.md](child-inherits-lease.md): A forked child held a lease that it had not requested
 - [derived-vfs-crash.md](derived-vfs-crash.md): A VFS that derives from ours crashed the host
+- [earlier-local-file-commits-alone.md](earlier-local-file-commits-alone.md): A transaction saved only its local half (partly open)
 - [exclusive-mode-keeps-writer-lock.md](exclusive-mode-keeps-writer-lock.md): An idle connection keeps the writer lock (open)
 - [exit-drops-change-report.md](exit-drops-change-report.md): A command exited before it reported its change
 - [exit-during-first-open.md](exit-during-first-open.md): An exit during another thread's first open crashed the host
@@ -192,6 +226,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [forked-child-moved-label.md](forked-child-moved-label.md): A forked child resolved a label again
 - [forked-child-recreates-database.md](forked-child-recreates-database.md): A forked child created a deleted database again
 - [forked-child-settings.md](forked-child-settings.md): A forked child lost its store settings, or competed for its parent's lease
+- [ignored-commit-result.md](ignored-commit-result.md): A driver ignored a failed commit (partly open)
 - [interrupt-waits-for-store.md](interrupt-waits-for-store.md): sqlite3_interrupt does not end a wait for the store
 - [local-files-refused.md](local-files-refused.md): Two local files cannot commit beside a Coldpage main database (open)
 - [local-read-replaces-writer.md](local-read-replaces-writer.md): A local read with `lease=on` replaced a write transaction
@@ -215,21 +250,31 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A token, limit or quota was not enforced
 
+- [access-outlasts-token.md](access-outlasts-token.md): Work that had begun outlasted its token
 - [bound-value-cpu-time.md](bound-value-cpu-time.md): A cold statement with a large bound value takes seconds of CPU time
 - [concurrent-commit-memory.md](concurrent-commit-memory.md): Ordinary commits took a node to four times its memory limit
 - [credential-refresh.md](credential-refresh.md): A process crashed if it exited during a credential refresh
+- [directory-import-revives-tokens.md](directory-import-revives-tokens.md): A forced import of a directory revived revoked tokens
 - [early-token-survives-revocation.md](early-token-survives-revocation.md): A token from a fast clock survived its revocation
 - [effects-before-token-check.md](effects-before-token-check.md): A token had effects before it was checked
+- [history-and-jobs-lack-query-rules.md](history-and-jobs-lack-query-rules.md): Feeds, replicas and jobs lacked the rules of queries
 - [job-error-quotes-row.md](job-error-quotes-row.md): A job stored a row's text in an error
+- [key-set-accepts-too-much.md](key-set-accepts-too-much.md): Public keys verified more tokens than they should
+- [large-schema-skips-checks.md](large-schema-skips-checks.md): A schema above 16 MiB disabled every check
+- [limited-token-changes-like.md](limited-token-changes-like.md): A limited token violated constraints through case_sensitive_like
+- [limited-token-commits-orphans.md](limited-token-commits-orphans.md): A limited token committed orphans
 - [observed-columns-full.md](observed-columns-full.md): One tenant could fill the fleet's observed columns for good
 - [planner-replaces-module.md](planner-replaces-module.md): The planner freed SQLite's FTS5 module
 - [planner-unbounded-search.md](planner-unbounded-search.md): The planner's full-text work had no bound
+- [query-time-limit-misreports-outcome.md](query-time-limit-misreports-outcome.md): The query time limit reported the wrong error
+- [recovery-revives-revoked-tokens.md](recovery-revives-revoked-tokens.md): A recovery revives revoked tokens
 - [request-shares.md](request-shares.md): Shares of running requests refused the wrong requests
 - [size-limit-refuses-delete.md](size-limit-refuses-delete.md): A tenant at its size limit could not delete
 - [slow-function-cpu-share.md](slow-function-cpu-share.md): Slow functions took more than their tenant's share of the CPUs
 - [statement-crashes.md](statement-crashes.md): A tenant's statement crashed the node
 - [store-location-in-errors.md](store-location-in-errors.md): Tenants saw the bucket and keys in errors
 - [uncharged-statement-memory.md](uncharged-statement-memory.md): Readers, column names and error messages exceeded the memory limit
+- [uncounted-request-memory.md](uncounted-request-memory.md): Replies, schemas, past versions and job rows were in no memory budget
 - [varied-requests-crash-nodes.md](varied-requests-crash-nodes.md): A client that varied its requests could end every node
 
 ## A store or clock differed from what was assumed
@@ -263,6 +308,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [drain-behind-haproxy.md](drain-behind-haproxy.md): HAProxy ended the requests that a draining node forwarded
 - [duplicate-node-id.md](duplicate-node-id.md): A second process with a node's id displaced that node
 - [entry-node-check-revokes-lease.md](entry-node-check-revokes-lease.md): The check of an entry node revokes a slow lease
+- [failed-release-ends-lease-reads.md](failed-release-ends-lease-reads.md): A refused release ended lease reads for good
 - [fleet-availability.md](fleet-availability.md): Availability of a fleet under faults (open)
 - [hello-delays-shutdown.md](hello-delays-shutdown.md): A WebSocket's revocation check could not be stopped
 - [idle-compaction.md](idle-compaction.md): Idle compaction never ended, or kept replaced blobs
@@ -271,16 +317,19 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [overdue-rewrite-blocks-writers.md](overdue-rewrite-blocks-writers.md): The wait for an overdue rewrite failed other writers
 - [paused-node-health.md](paused-node-health.md): A resumed node passed /health before it had erased a purged database
 - [paused-reader-delays-writes.md](paused-reader-delays-writes.md): A paused reader delayed each local write by 1 s
+- [read-fences-first-transaction.md](read-fences-first-transaction.md): A read on a node fences a command's first transaction (open)
 - [reader-expires-draining-transaction.md](reader-expires-draining-transaction.md): A read rolled back a write transaction on a draining node
 - [renewals-starve-revocation.md](renewals-starve-revocation.md): On a slow store, a lease's renewals made every write of a contender fail
 - [restart-at-new-address.md](restart-at-new-address.md): Nodes used the previous address of a restarted peer
 - [rewrite-backoff-outlasts-fault.md](rewrite-backoff-outlasts-fault.md): Writes stayed refused after the store accepted uploads again
 - [sigterm-fails-requests.md](sigterm-fails-requests.md): SIGTERM failed requests that fit in the drain timeout
 - [stale-write-takes-lock.md](stale-write-takes-lock.md): A refused stale write failed the transaction that had the lease
+- [stalled-followers-delay-others.md](stalled-followers-delay-others.md): Followers that did not read delayed all others
 - [takeover-exceeds-busy-timeout.md](takeover-exceeds-busy-timeout.md): A read's takeover delayed a write beyond its busy timeout
 - [transaction-after-write-not-queued.md](transaction-after-write-not-queued.md): A deferred transaction in the request of an earlier write was not queued
 - [transaction-blocks-operator.md](transaction-blocks-operator.md): A transaction could prevent its token's revocation
 - [two-node-write-delays.md](two-node-write-delays.md): Slow writes in a cluster of two nodes
+- [upload-times-out-in-queue.md](upload-times-out-in-queue.md): An import failed on a slow uplink after sending everything
 - [write-waits-for-draining-queue.md](write-waits-for-draining-queue.md): A write waited for the whole queue of a draining owner
 - [writer-lock-outlives-holder.md](writer-lock-outlives-holder.md): A forked child kept its killed parent's writer lock
 - [writer-queue-unfair.md](writer-queue-unfair.md): The extension's writer queue was unfair, and doubled the busy timeout
@@ -300,8 +349,54 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [upsert-corrupts-table.md](upsert-corrupts-table.md): An upsert with a deleting trigger committed a corrupt table
 - [writing-select-always-busy.md](writing-select-always-busy.md): A `SELECT` that writes got `SQLITE_BUSY` in every attempt
 
+## A key was lost, replaced or bypassed
+
+- [backup-kept-key-of-recovered-database.md](backup-kept-key-of-recovered-database.md): A backup kept a destroyed database's first key
+- [clients-drop-encryption-keys.md](clients-drop-encryption-keys.md): `@libsql/client` drops its own encryption keys
+- [damaged-encrypted-manifest-header.md](damaged-encrypted-manifest-header.md): A damaged header of an encrypted manifest blocked its recovery
+- [encrypted-fork-copy-path.md](encrypted-fork-copy-path.md): A fork with a master key kept damage, timed out, or stored plaintext
+- [key-store-as-backup-destination.md](key-store-as-backup-destination.md): A backup wrote keys to the wrong place, or failed to repair them
+- [key-store-binding-refusals.md](key-store-binding-refusals.md): The binding of a key store refused signups and forced backups
+- [keyless-process-in-encrypted-store.md](keyless-process-in-encrypted-store.md): A process without the master key ran jobs, and stored plain databases
+- [late-ring-reply.md](late-ring-reply.md): A late reply made a node encrypt with a destroyed key
+- [loopback-secrets-reached-proxy.md](loopback-secrets-reached-proxy.md): Requests to a loopback address took their secrets to a proxy
+- [orphan-check-reveals-keys.md](orphan-check-reveals-keys.md): The check for orphans revealed keys, and discarded the rows of `OR FAIL`
+- [overlapping-key-destructions.md](overlapping-key-destructions.md): Overlapping `key destroy` commands erased or blocked the name's next database
+- [paused-backup-used-destroyed-key.md](paused-backup-used-destroyed-key.md): A paused backup run made the next one destroy a live copy
+- [paused-key-destruction.md](paused-key-destruction.md): A paused `key destroy` erased the name's next database
+- [plain-recovery-tombstone.md](plain-recovery-tombstone.md): A recovery stored a plain tombstone in an encrypted store
+- [recovery-overwrote-branch-key.md](recovery-overwrote-branch-key.md): The recovery of keys from a backup lost other databases
+- [running-node-missed-vault-rotation.md](running-node-missed-vault-rotation.md): A node had the last copy of a branch key, and exited
+- [stalled-key-store-descriptors.md](stalled-key-store-descriptors.md): A stalled key store exhausted a node's descriptors
+- [trimmed-vault-key-version.md](trimmed-vault-key-version.md): Trimming a Vault key's old version lost every database
+- [unfinished-key-destruction.md](unfinished-key-destruction.md): `key destroy` left data under keys that survived
+- [vault-restore-locked-store.md](vault-restore-locked-store.md): A restore of Vault locked the store, and lost a backup
+- [wrong-master-key-after-empty-page.md](wrong-master-key-after-empty-page.md): An empty page of a listing admitted a wrong master key
+
+## A feed or position did not identify its history
+
+- [cursor-survived-rollback.md](cursor-survived-rollback.md): A cursor at the end of a full page survived a rollback
+- [feed-omitted-table-after-space.md](feed-omitted-table-after-space.md): The row feed omitted a table whose name followed a space
+- [keyless-reader-hid-commit.md](keyless-reader-hid-commit.md): A reader without the master key hid a crashed node's commit
+- [new-name-repeated-versions-in-recovered-store.md](new-name-repeated-versions-in-recovered-store.md): A name that the backup lacked repeated its versions
+- [owner-refused-feed-version.md](owner-refused-feed-version.md): The owner refused a version that another node had returned
+- [position-meant-two-states.md](position-meant-two-states.md): A version or a replica's position meant two states
+- [pull-committed-push-positions.md](pull-committed-push-positions.md): A pull committed the positions of pushes
+- [search-example-kept-dropped-rows.md](search-example-kept-dropped-rows.md): The search example kept dropped rows, or stopped at one tenant
+- [unreadable-history-stopped-readers.md](unreadable-history-stopped-readers.md): An unreadable past version stopped feeds and replicas
+- [version-function-preceded-rows.md](version-function-preceded-rows.md): `coldpage_version()` named an older version than the rows
+
+## A replica and its database disagreed
+
+- [pull-moved-value-of-dropped-column.md](pull-moved-value-of-dropped-column.md): A pull moved the value of a dropped column into an added one
+- [pull-overtook-timed-out-push.md](pull-overtook-timed-out-push.md): A pull overtook a push that had timed out
+- [replica-misreads-database.md](replica-misreads-database.md): A replica misread its database, or kept a write to itself
+- [turso-push-changes-other-rows.md](turso-push-changes-other-rows.md): A push of @tursodatabase/sync changed other rows than its own, or changed them twice
+- [turso-push-misjudges-effects.md](turso-push-misjudges-effects.md): A push lost direct writes, and ran foreign key actions too late
+
 ## A test depended on timing or on its environment
 
+- [bench-wakes-without-history.md](bench-wakes-without-history.md): `coldpage-bench --wakes` ran without history
 - [flaky-disk-cache-setup.md](flaky-disk-cache-setup.md): A test waited for optional disk cache writes
 - [flaky-preload-round-count.md](flaky-preload-round-count.md): A preloaded wake counted two rounds
 - [flaky-usage-after-pause.md](flaky-usage-after-pause.md): A test's read counted twice
