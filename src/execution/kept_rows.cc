@@ -63,6 +63,22 @@ Result<std::set<std::string>> ListSourceViews(sqlite3* connection,
   return names;
 }
 
+// Refuses an insert `sql` that names one of `copy_names`, or a view, which can read any copy.
+Status CheckNamesNoCopy(sqlite3* connection, const QualifiedTableName& parent,
+                        std::string_view table_name, const std::set<std::string>& copy_names,
+                        std::string_view sql) {
+  ASSIGN_OR_RETURN(const auto view_names, ListSourceViews(connection, parent));
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (!token.IsName()) continue;
+    const std::string source_name = ConvertToLowerCase(token.GetUnquotedText());
+    if (copy_names.contains(source_name) || view_names.contains(source_name)) {
+      return MakeCopyError(parent, table_name, source_name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status KeptRows::AddTables(sqlite3* connection, const QualifiedTableName& parent,
@@ -150,24 +166,19 @@ Status KeptRows::CheckInsert(sqlite3* connection, const std::set<std::string>& t
     if (!has_rows) continue;
     if (!table.was_turned_off) return MakeMissingPragmaError(table.parent, name);
     if (!table.was_searched_at_insert) {
+      const bool had_backup = !table.backup_names.empty();
       RETURN_IF_ERROR(RecordCopies(connection, table.parent, {name}));
-      table.was_searched_at_insert = true;
+      // A later table can preserve the rows across DROP TABLE only by way of an earlier backup.
+      if (!had_backup) table.backup_names.clear();
     }
     const auto copy_names = SelectExistingCopies(connection, table.parent, table.copy_names);
-    if (copy_names.empty()) continue;
-    if (trigger_target_names.contains(name)) {
-      return MakeCopyError(table.parent, name, *copy_names.begin());
-    }
-    // Any view can read a copy.
-    ASSIGN_OR_RETURN(const auto view_names, ListSourceViews(connection, table.parent));
-    SqlTokenizer tokenizer(sql);
-    while (const SqlToken token = tokenizer.ReadToken()) {
-      if (!token.IsName()) continue;
-      const std::string source_name = ConvertToLowerCase(token.GetUnquotedText());
-      if (copy_names.contains(source_name) || view_names.contains(source_name)) {
-        return MakeCopyError(table.parent, name, source_name);
+    if (!copy_names.empty()) {
+      if (trigger_target_names.contains(name)) {
+        return MakeCopyError(table.parent, name, *copy_names.begin());
       }
+      RETURN_IF_ERROR(CheckNamesNoCopy(connection, table.parent, name, copy_names, sql));
     }
+    table.was_searched_at_insert = true;
   }
   return {};
 }

@@ -248,12 +248,15 @@ class AllowedDifferences:
             if not table.follows_pragma:
                 return True
             if not table.was_searched_at_insert:
+                had_backup = bool(table.backup_names)
                 self.record_copies(name, table)
-                table.was_searched_at_insert = True
+                if not had_backup:
+                    table.backup_names = frozenset()
             if source_names := self.select_existing_copies(table, table.copy_names):
                 source_names |= {str(row[0]) for row in self.connection.query_rows(VIEW_NAMES_SQL)}
                 if uses_trigger_by_table[name] or source_names & set(re.findall(r"\w+", sql)):
                     return True
+            table.was_searched_at_insert = True
         return False
 
     def record_copies(self, name: str, table: KeptTable) -> None:

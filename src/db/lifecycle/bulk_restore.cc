@@ -137,9 +137,12 @@ Result<RestoreSelection> SelectRestoredDatabases(
     if (undone_run_id.ok() && FindRestoreRecord(manifest, *undone_run_id) != nullptr) {
       has_found_undone_run = true;
     }
-    // Only a change after the target makes the plan depend on the history.
     const auto plan = PlanManifestRestore(engine, manifest, target);
-    return !plan.ok() || plan->has_value();
+    // The target is not retained, which the restore reports. After any other error, the database
+    // can already have the target's pages.
+    if (plan.status().code() == StatusCode::kNotFound) return true;
+    RETURN_IF_ERROR(plan);
+    return plan->has_value();
   };
   const auto check_candidate = [&](size_t index) -> Status {
     std::string& name = candidates[index];

@@ -249,8 +249,11 @@ Status EraseUploadsIfPurged(DatabaseHandle& database) {
   RETURN_IF_ERROR(stored);
   if (const Manifest& manifest = (*stored)->manifest; !IsEmptyTombstone(manifest)) {
     const ManifestPointer own = queue->GetBase();
-    const bool is_name_reused = own->manifest.state() == Manifest::LIVE &&
-                                RecordsIrreversibleDelete(own->manifest, manifest);
+    // A fork stores its hints before its final manifest.
+    const bool may_have_stored_hints =
+        own->manifest.state() == Manifest::LIVE || own->manifest.state() == Manifest::CREATING;
+    const bool is_name_reused =
+        may_have_stored_hints && RecordsIrreversibleDelete(own->manifest, manifest);
     return is_name_reused ? DeleteStoredHints(engine, manifest) : Status();
   }
   PurgeReport report;

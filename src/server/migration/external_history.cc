@@ -10,10 +10,10 @@ constexpr std::string_view kSelectHistoryTablesSql = R"(
     SELECT DISTINCT name, name IN (
         '__drizzle_migrations', '_prisma_migrations', '_sqlx_migrations', 'schema_migrations',
         '__diesel_schema_migrations', 'atlas_schema_revisions', 'd1_migrations',
-        'flyway_schema_history', 'goose_db_version'),
-      sql LIKE '%hash text NOT NULL,%created_at numeric%' AS has_drizzle_columns
+        'flyway_schema_history', 'goose_db_version')
     FROM main.sqlite_schema WHERE type = 'table' AND rootpage != 0
-      AND (name = '_coldpage_migrations' OR has_drizzle_columns OR {}))";
+      AND (name = '_coldpage_migrations' OR sql LIKE '%hash text NOT NULL,%created_at numeric%'
+        OR {}))";
 // A table with a custom name can be a large one of the application.
 constexpr int kMaxCustomHistoryRowCount = 10'000;
 constexpr size_t kMinTimestampDigitCount = 12;
@@ -26,7 +26,6 @@ std::string GetHistoryColumnText(sqlite3_stmt* row, int column) {
 struct HistoryTable {
   std::string name;
   bool has_default_name = false;
-  bool has_drizzle_columns = false;
 };
 
 Result<std::vector<HistoryTable>> ListHistoryTables(Connection& connection) {
@@ -34,8 +33,7 @@ Result<std::vector<HistoryTable>> ListHistoryTables(Connection& connection) {
   RETURN_IF_ERROR(RunStatements(
       connection, fmt::format(kSelectHistoryTablesSql, kHistoryTableCondition),
       [&](sqlite3_stmt* row) {
-        tables.push_back({GetHistoryColumnText(row, 0), sqlite3_column_int(row, 1) != 0,
-                          sqlite3_column_int(row, 2) != 0});
+        tables.push_back({GetHistoryColumnText(row, 0), sqlite3_column_int(row, 1) != 0});
       }));
   return tables;
 }
@@ -175,30 +173,18 @@ Status CheckIsNotAppliedExternally(Connection& connection,
   return {};
 }
 
-Status AddToDrizzleHistory(std::span<const DirectoryMigration> migrations, size_t index,
+Status AddToDrizzleHistory(const DirectoryMigration& migration,
                            const MigrationTransaction& transaction) {
-  const DirectoryMigration& migration = migrations[index];
   if (migration.journal_time.empty()) return {};
   ASSIGN_OR_RETURN(const auto tables, ListHistoryTables(transaction.connection));
-  for (const HistoryTable& table : tables) {
-    // A row in the table of another directory would make the migrator skip that one's files.
-    bool is_of_directory = table.name == kDrizzleHistoryTableName;
-    if (!is_of_directory && table.has_drizzle_columns) {
-      RETURN_IF_ERROR(VisitHistoryRows(transaction.connection, table, [&](sqlite3_stmt* row) {
-        is_of_directory |= std::ranges::count(migrations, GetHistoryColumnText(row, /*column=*/1),
-                                              &DirectoryMigration::file_sha256) != 0;
-      }));
-    }
-    if (!is_of_directory) continue;
-    RETURN_IF_ERROR(RunStatements(
-        transaction.connection,
-        FormatSql("INSERT INTO main.\"%w\"(hash, created_at) VALUES (%Q, %Q)", table.name.c_str(),
-                  migration.file_sha256.c_str(), migration.journal_time.c_str()),
-        {},
-        {.omits_values_from_errors = transaction.context.omits_values_from_errors,
-         .sandbox = transaction.sandbox}));
-  }
-  return {};
+  if (std::ranges::count(tables, kDrizzleHistoryTableName, &HistoryTable::name) == 0) return {};
+  return RunStatements(
+      transaction.connection,
+      FormatSql("INSERT INTO main.__drizzle_migrations(hash, created_at) VALUES (%Q, %Q)",
+                migration.file_sha256.c_str(), migration.journal_time.c_str()),
+      {},
+      {.omits_values_from_errors = transaction.context.omits_values_from_errors,
+       .sandbox = transaction.sandbox});
 }
 
 }  // namespace coldpage

@@ -24,9 +24,10 @@ Status CheckIsNotAppliedExternally(Connection& connection,
                                    std::span<const DirectoryMigration> migrations,
                                    const std::function<bool(size_t index)>& is_pending);
 
-// Adds `migrations[index]` to the table of Drizzle's migrator, which would otherwise run it again.
-// Has no effect without a journal. A table with a custom name must list one of `migrations`.
-Status AddToDrizzleHistory(std::span<const DirectoryMigration> migrations, size_t index,
+// Adds `migration` to __drizzle_migrations, since Drizzle's migrator would otherwise run it again.
+// Has no effect without that table, or without a journal. A table with another name can belong to
+// the application or to another directory, and is never written.
+Status AddToDrizzleHistory(const DirectoryMigration& migration,
                            const MigrationTransaction& transaction);
 
 }  // namespace coldpage

@@ -175,7 +175,7 @@ Result<StepOutcome> ApplyNextMigration(std::span<const DirectoryMigration> migra
   Status status = HasStatement(migration.sql)
                       ? transaction.RunSql(migration.sql, migration.is_drizzle)
                       : Status();
-  if (status.ok()) status = AddToDrizzleHistory(migrations, index, transaction);
+  if (status.ok()) status = AddToDrizzleHistory(migration, transaction);
   if (status.ok()) status = transaction.RecordId(migration.id, migration.sql_hashes.front());
   if (!status.ok()) return status.AddContext("migration " + migration.id);
   return index + 1 == migrations.size() ? StepOutcome::kDone : StepOutcome::kHasNextStep;

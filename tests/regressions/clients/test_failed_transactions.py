@@ -353,11 +353,22 @@ def test_serverless_request_is_lost_in_proxy(deployment: Deployment, host: str) 
             request.headers = {**request.headers, "host": node.address}
         return MockResponse(502) if b"lost" in request.body else forward_request(request, node.url)
 
-    deployment.run_javascript("""
+    # With the proxy's Host, the node refuses BEGIN, so no request of the transaction can be lost.
+    error = json.loads(deployment.run_javascript("""
         import { connect } from "@tursodatabase/serverless";
         const database = connect({ url: process.argv[2] });
-        await database.transactionAsync(transaction => Promise.all([
-          transaction.run("SELECT 'lost'"), transaction.run("INSERT INTO entries VALUES (1)")
-        ]))().catch(() => {});
-        """, f"{deployment.start_mock(handle_request).url}/db/acme/")
-    assert get_labels(node, "acme") == []
+        const insert = label => `INSERT INTO entries VALUES ('${label}')`;
+        const error = await database.transactionAsync(async transaction => {
+          await transaction.run(insert("first"));
+          await Promise.all([
+            transaction.run("SELECT 'lost'"), transaction.run(insert("run")),
+            transaction.exec(insert("exec")), transaction.batch([insert("batch")], "write")]);
+        })().then(() => null, caught => `${caught.code}: ${caught.message}`);
+        await database.run(insert("autocommit"));
+        console.log(JSON.stringify(error));
+        """, f"{deployment.start_mock(handle_request).url}/db/acme/"))
+    if host == "kept":
+        assert error.startswith("UNSUPPORTED") and "Coldpage-Database-Url" in error
+    else:
+        assert "HTTP error! status: 502" in error
+    assert get_labels(node, "acme") == ["autocommit"]

@@ -3,6 +3,8 @@
 import os
 import threading
 
+import pytest
+
 from support.deployment import Deployment
 from support.http_mock import MockRequest, MockResponse, forward_request
 
@@ -13,9 +15,13 @@ def create_notes_script(body: bytes) -> str:
     return f"CREATE TABLE notes(body); INSERT INTO notes VALUES {values}"
 
 
-def test_late_hint_of_purged_database_is_erased_under_reused_name(deployment: Deployment) -> None:
+@pytest.mark.parametrize("command_name", ["import", "fork"])
+def test_late_hint_of_purged_database_is_erased_under_reused_name(deployment: Deployment,
+                                                                  command_name: str) -> None:
     purged_body = os.urandom(150_000)
     path = deployment.create_file("old.db", create_notes_script(purged_body))
+    if command_name == "fork":
+        deployment.run_command("import", path, "source")
     upload_event, reuse_event = threading.Event(), threading.Event()
 
     def delay_hydration_copy(request: MockRequest) -> MockResponse:
@@ -25,7 +31,8 @@ def test_late_hint_of_purged_database_is_erased_under_reused_name(deployment: De
         return forward_request(request, deployment.rig.url)
 
     deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(delay_hydration_copy).url
-    command = deployment.start_command("import", path, "acme")
+    command = deployment.start_command(command_name, "source" if command_name == "fork" else path,
+                                       "acme")
     deployment.environment["AWS_ENDPOINT_URL"] = deployment.rig.url
     assert upload_event.wait(60)
     deployment.run_command("delete", "acme", "--purge")

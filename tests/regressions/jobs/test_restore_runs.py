@@ -55,6 +55,18 @@ def test_resume_keeps_database_that_was_damaged(deployment: Deployment, has_feed
     assert read_notes(deployment) == ["old", "old,new", "old"]
 
 
+def test_unreadable_history_selects_no_database(deployment: Deployment) -> None:
+    command = ["restore", "--all", "--at", create_tenants(deployment)]
+    node = deployment.start_node()
+    for _ in range(600):  # Moves the target version from the manifest to the archive.
+        node.run_sql("acme", "INSERT INTO notes VALUES ('bad')")
+    deployment.run_command(*command)
+    with deployment.rig.inject_fault("error", status=403, method="GET", key="*-acme/objects/*"):
+        run = deployment.run_command(*command, exit_code=1)
+    assert "cannot tell whether database acme has changed" in run.stderr
+    assert not run.stdout and "--resume" not in run.stderr
+
+
 def test_job_selects_no_damaged_database(deployment: Deployment) -> None:
     time = create_tenants(deployment)
     deployment.rig.delete_objects("/changes/")

@@ -99,6 +99,36 @@ def test_copy_after_drop_allows_no_restoration(deployment: Deployment) -> None:
     assert deployment.run_sql("acme", ROWS_SQL) == "2|1|1note|2"
 
 
+def test_archive_after_drop_allows_commit(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    deployment.run_sql("acme", ";".join([
+        "BEGIN", DISABLE, *REBUILD, "CREATE TABLE archive AS SELECT * FROM payments",
+        "INSERT INTO payments VALUES (7, 1)", "COMMIT"]))
+    assert deployment.run_sql("acme", ROWS_SQL) == "3|1|1note|2"
+
+
+def test_copy_after_refused_insert_allows_no_restoration(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA)
+    stream = node.open_stream("acme")
+    assert stream.run_each("BEGIN", DISABLE, BACKUP, *REBUILD) is None
+    reply = stream.send_sql("INSERT OR IGNORE INTO payments SELECT * FROM saved")
+    assert "its copy saved" in str(reply.error)
+    stream.run_sql("CREATE TABLE valid AS SELECT * FROM saved")
+    reply = stream.send_sql("INSERT OR IGNORE INTO payments SELECT * FROM valid")
+    assert "its copy valid" in str(reply.error)
+    stream.run_sql("ROLLBACK")
+
+
+def test_later_request_restores_copy_of_dropped_backup(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    deployment.try_command("sql", "acme", ";".join([
+        "BEGIN", DISABLE, BACKUP, *REBUILD, "CREATE TABLE valid AS SELECT * FROM saved",
+        "DROP TABLE saved", "COMMIT"]))
+    deployment.try_command("sql", "acme", "INSERT OR IGNORE INTO payments SELECT * FROM valid")
+    assert deployment.run_sql("acme", ROWS_SQL) == "2|1|1note|2"
+
+
 def test_parent_and_sibling_are_no_copies(deployment: Deployment) -> None:
     deployment.create_database("acme", """
         CREATE TABLE deals(id INTEGER PRIMARY KEY); INSERT INTO deals VALUES (1);

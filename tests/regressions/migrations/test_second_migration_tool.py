@@ -46,8 +46,36 @@ def test_drizzle_and_coldpage_alternate(deployment: Deployment, options: list[st
     # The third file has the hash of the second.
     write_drizzle_directory(deployment, INIT_SQL, CENTS_SQL, CENTS_SQL)
     deployment.run_command(*command)
-    deployment.run_javascript(MIGRATOR_SOURCE, url, directory, table_name)
+    if table_name == "__drizzle_migrations":
+        deployment.run_javascript(MIGRATOR_SOURCE, url, directory, table_name)
     assert node.run_sql("acme", "SELECT amount FROM deals") == [(50_000,)]
+
+
+def test_drizzle_with_renamed_table_repeats_file(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme")
+    directory = write_drizzle_directory(deployment, INIT_SQL)
+    arguments: list[str | Path] = [f"{node.url}/db/acme/", directory, "applied files"]
+    deployment.run_javascript(MIGRATOR_SOURCE, *arguments)
+    deployment.run_command("sql", "acme", "--migrations", directory, "--baseline", "0000_a")
+    write_drizzle_directory(deployment, INIT_SQL, CENTS_SQL)
+    deployment.run_command("sql", "acme", "--migrations", directory)
+    deployment.run_javascript(MIGRATOR_SOURCE, *arguments)
+    assert node.run_sql("acme", "SELECT amount FROM deals") == [(500,)]
+
+
+@pytest.mark.parametrize("columns", [
+    "id SERIAL PRIMARY KEY, hash text NOT NULL, created_at numeric",
+    "id INTEGER PRIMARY KEY, hash TEXT NOT NULL, path TEXT, created_at NUMERIC"
+], ids=["other_directory", "application"])
+def test_table_with_hash_of_applied_file_stays_unchanged(deployment: Deployment,
+                                                         columns: str) -> None:
+    deployment.create_database("acme", f"""{INIT_SQL}; CREATE TABLE files({columns});
+        INSERT INTO files(hash) VALUES ('{hashlib.sha256(INIT_SQL.encode()).hexdigest()}')""")
+    directory = write_drizzle_directory(deployment, INIT_SQL, CENTS_SQL)
+    deployment.run_command("sql", "acme", "--migrations", directory, "--baseline", "0000_a")
+    deployment.run_command("sql", "acme", "--migrations", directory)
+    assert deployment.run_sql("acme", "SELECT amount, count(*) FROM deals, files") == "500|1"
 
 
 @pytest.mark.parametrize("table_name, columns, is_applied", [
