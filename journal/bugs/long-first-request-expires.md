@@ -11,3 +11,10 @@ no expired id in its base. The registration identifies the run and not its id, b
 `models/request.pml` now admits a running copy at any time.
 
 **Test:** `RequestRecordsTest.NextQueueAdmitsOnlyRunningRequestsWithoutRecord`.
+
+## Open: the queue is replaced during the request
+
+A model that tested the fix found the same error after the store had refused another client's commit during the read. 0.4.0 has it too.
+`Ownership::AdmitRequest` registers a request only if no queue is open, so the next queue does not admit it. Nothing is saved. Registering
+every request would fix it, but adds a lock and an allocation to each request, which has not been measured.
+`test_long_request_expires_after_refused_commit` is an expected failure.

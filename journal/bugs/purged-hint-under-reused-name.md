@@ -14,3 +14,8 @@ the purged rows in `sections/frames`, where `gc` kept them and a backup copied t
 **Open:** a command that is killed before that check leaves the hint, like any late upload after a purge.
 
 **Test:** `test_late_hint_of_purged_database_is_erased_under_reused_name`.
+
+## Forks
+
+A model that tested the fix found that a fork still left the purged rows, as in 0.4.0. The check required the command's last manifest to be
+`LIVE`, but a fork copies its hints while it is `CREATING`. Both states count now, and the test also runs a fork.

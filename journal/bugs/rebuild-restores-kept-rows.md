@@ -71,6 +71,19 @@ That model found two rebuilds that 0.4.0 refuses, and whose rows the second fix 
 
 **Cost.** That insert repeats the search. `push` fails beside a history table with one version of each child row, and the error names `migrate`.
 
+## Fourth fix
+
+A model that tested the third fix found three more cases.
+
+| Case after `OFF` | Cause | Result |
+|---|---|---|
+| A valid rebuild, an archive of the child and an ordinary insert failed at `COMMIT`. The third fix caused it, and no release has it. | The search at the insert counted the archive as a backup. | A later copy is a backup only if the drop had one. |
+| A restoration from a copy that followed a refused insert duplicated the rows, as in 0.4.0. | The refused insert had used up the search. | Each insert searches until one is accepted. |
+| A later request restores a table that was derived from the backup after the drop, as in 0.4.0. | Nothing searches at the commit. | Open: `test_later_request_restores_copy_of_dropped_backup` is an expected failure. |
+
+That model also read `allowed_differences.py` again, without running it. It is as strict as before, because it requires each refusal. But it copies the
+implementation, so it also required the wrong refusal of the first case. It has both new rules now, and is no independent check of them.
+
 **Open.** After `OFF`, SQL can restore the rows from the application's memory, a partial copy, or in a later request from a copy with further columns. An ordinary insert after a valid
 rebuild sends the same statements (`test_off_pragma_hides_restoration_without_copy`).
 

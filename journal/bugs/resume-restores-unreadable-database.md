@@ -19,3 +19,10 @@ One candidate with a store error stops the whole selection.
 
 **Tests:** `test_resume_keeps_database_that_was_damaged`, `test_job_selects_no_damaged_database`,
 `test_command_without_master_key_stores_no_run`.
+
+## An unreadable history
+
+A model that tested the fix found the same loss after a failed read of the history, as in 0.4.0. The selection took that error as proof of
+a change, although the database was already restored to the time. Now only a target that is not retained selects a database without a plan,
+and every other error counts as one of the manifest (`test_unreadable_history_selects_no_database`). So a damaged history also fails the
+selection of `--on-nodes`.

@@ -89,6 +89,9 @@ Returning to 0.4.0's behavior would keep those programs working, but lets a lost
 **Open.** A lost reply still splits an exempt transaction, also behind nginx's defaults on the node's machine (`test_serverless_request_is_lost_in_proxy[replaced]`).
 A program that queues statements behind a refused `BEGIN`, and also loses a reply, loses the aborted baton. The driver's transaction functions await `BEGIN`.
 
+A model that tested the fix found that it had weakened `test_serverless_request_is_lost_in_proxy`: `[kept]` is refused at `BEGIN`, so it lost no request, and both cases
+accepted any error. They now assert the refusal or the proxy's 502, and that only a later write is saved.
+
 **Tests.** `test_url_is_never_derived`, `test_transaction_without_url_saves_nothing`, `test_transaction_ends_on_release_0_4_0`.
 
 ## A statement that is queued after the ROLLBACK
