@@ -28,8 +28,8 @@ std::string GetBranchObjectKey(const MasterKey& master_key) {
   return fmt::format("{}{:016x}", kBranchKeyPrefix, ComputeChecksum(master_key.GetIdentifier()));
 }
 
-ConditionalObject GetBranchObject(FetchScheduler& key_store, std::string object_key) {
-  return {key_store, std::move(object_key), MakeKeyFetchOptions(), [](std::string_view bytes) {
+ConditionalObject GetBranchObject(FetchScheduler& key_store, std::string object_key, const FetchOptions& options) {
+  return {key_store, std::move(object_key), options, [](std::string_view bytes) {
             return OpenChecksummedPayload(bytes, kBranchKeyLayoutVersion).ok();
           }};
 }
@@ -54,8 +54,8 @@ Result<BranchObject> DecodeBranchObject(const std::string& object_key,
                    object_key);
 }
 
-Result<BranchObject> ReadBranchObject(FetchScheduler& key_store, const std::string& object_key) {
-  ASSIGN_OR_RETURN(const StoreResponse stored, GetBranchObject(key_store, object_key).ReadObject());
+Result<BranchObject> ReadBranchObject(FetchScheduler& key_store, const std::string& object_key, const FetchOptions& options) {
+  ASSIGN_OR_RETURN(const StoreResponse stored, GetBranchObject(key_store, object_key, options).ReadObject());
   return DecodeBranchObject(object_key, stored);
 }
 
@@ -110,7 +110,7 @@ const BranchKeySet::Entry* BranchKeySet::FindCurrentEntry(const MasterKey& maste
 
 Result<BranchKeySet::Entry> BranchKeySet::ReadEntry(MasterKey& master_key,
                                                     const std::string& object_key) const {
-  ASSIGN_OR_RETURN(BranchObject object, ReadBranchObject(key_store_, object_key));
+  ASSIGN_OR_RETURN(BranchObject object, ReadBranchObject(key_store_, object_key, fetch_options_));
   const bool is_current = object_key == GetBranchObjectKey(master_key);
   return Entry{.master_key = &master_key,
                .branch_key = {.id = object.branch_key_id},
@@ -125,7 +125,7 @@ void BranchKeySet::MergeEntry(Entry entry) {
   });
   if (known == entries_.end()) return entries_.push_back(std::move(entry));
   known->is_current |= entry.is_current;
-  if (entry.GetVersion() <= known->GetVersion()) return;
+  if (entry.GetVersion() <= known->GetVersion() && !rejected_wrapped_keys_.contains(known->wrapped_key)) return;
   known->wrapped_key = std::move(entry.wrapped_key);
   known->is_stored = false;
 }
@@ -141,6 +141,22 @@ Status BranchKeySet::UnwrapEntry(Entry& entry) {
                    "master key {} cannot unwrap the store's branch key: {}",
                    entry.master_key->GetIdentifier(),
                    secret.ok() ? "it has another size" : secret.status().message());
+}
+
+Result<bool> BranchKeySet::VerifyWrapping(Entry entry) {
+  const Status status = UnwrapEntry(entry);
+  if (IsTransientError(status.code())) return status;
+  if (status.ok()) {
+    rejected_wrapped_keys_.erase(entry.wrapped_key);
+  } else {
+    rejected_wrapped_keys_.insert(entry.wrapped_key);
+  }
+  return status.ok();
+}
+
+bool BranchKeySet::IsCurrentWrapping(const Entry& entry) const {
+  const Result<Entry> current = ReadEntry(*entry.master_key, GetBranchObjectKey(*entry.master_key));
+  return current.ok() && current->wrapped_key == entry.wrapped_key;
 }
 
 Status BranchKeySet::ReadKeys() {
@@ -225,7 +241,7 @@ Status BranchKeySet::CheckHasNoOtherMasterKey(const std::vector<std::string>& ob
     for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
       if (object_key == GetBranchObjectKey(*master_key)) return {};
     }
-    ASSIGN_OR_RETURN(const BranchObject object, ReadBranchObject(key_store_, object_key));
+    ASSIGN_OR_RETURN(const BranchObject object, ReadBranchObject(key_store_, object_key, fetch_options_));
     identifiers.insert(object.master_key_identifier);
   }
   if (identifiers.empty()) return {};
@@ -242,8 +258,13 @@ Status BranchKeySet::CopyKeys(const BranchKeySet& source) {
     MergeEntry(std::move(entry));
   }
   RETURN_IF_ERROR(CreateMissingKeys());
-  RETURN_IF_ERROR(StoreKeys());
-  RETURN_IF_ERROR(CopyEarlierWrappings(source));
+  Status status = StoreKeys();
+  if (status.ok()) status = CopyEarlierWrappings(source);
+  // Credentials that cannot write the copies rely on the current objects.
+  const auto is_usable = [&](const Entry& entry) { return !entry.is_current || IsCurrentWrapping(entry); };
+  if (status.code() != StatusCode::kPermissionDenied || !GetCurrentKey().ok() || !std::ranges::all_of(entries_, is_usable)) {
+    RETURN_IF_ERROR(std::move(status));
+  }
   // The source's master key can lose its earlier versions once the source no longer needs them.
   const bool has_outdated_key = std::ranges::any_of(entries_, [&](const Entry& entry) {
     const Entry* const original = source.FindCurrentEntry(*entry.master_key);
@@ -292,12 +313,11 @@ Status BranchKeySet::CreateMissingKeys() {
   return {};
 }
 
-Status BranchKeySet::RewrapKeys(bool retries_requests) {
+Status BranchKeySet::RewrapKeys(bool is_periodic) {
   for (Entry entry : std::vector(entries_)) {
     if (entry.GetVersion() == 0) continue;
     const std::string secret(entry.branch_key.secret.begin(), entry.branch_key.secret.end());
-    Result<std::string> wrapped_key = retries_requests ? entry.master_key->WrapKey(secret)
-                                                       : entry.master_key->WrapKeyOnce(secret);
+    Result<std::string> wrapped_key = is_periodic ? entry.master_key->WrapKeyOnce(secret) : entry.master_key->WrapKey(secret);
     if (!wrapped_key.ok()) {
       const bool is_secondary = entry.master_key != master_keys_.front().get();
       if (is_secondary && !IsTransientError(wrapped_key.status().code())) continue;
@@ -306,13 +326,23 @@ Status BranchKeySet::RewrapKeys(bool retries_requests) {
                       entry.master_key->GetIdentifier()));
     }
     const uint64_t version = entry.master_key->GetKeyVersion(*wrapped_key);
-    if (version <= entry.GetVersion()) continue;
+    if (version <= entry.GetVersion()) {
+      if (!is_periodic) continue;
+      // A restored Vault lacks the entry's version, or has another key with that number.
+      ASSIGN_OR_RETURN(const bool is_valid, VerifyWrapping(entry));
+      if (is_valid) continue;
+      // A token that may no longer decrypt would otherwise store a wrapping in each period.
+      RETURN_IF_ERROR(entry.master_key->UnwrapKey(*wrapped_key));
+    }
     // Otherwise each running node would store its own wrapping.
     const Result<Entry> current =
         ReadEntry(*entry.master_key, GetBranchObjectKey(*entry.master_key));
-    const bool is_rewrapped = current.ok() && current->branch_key.id == entry.branch_key.id &&
-                              current->GetVersion() == version &&
-                              !rejected_wrapped_keys_.contains(current->wrapped_key);
+    if (IsTransientError(current.status().code())) return current.status();
+    bool is_rewrapped = current.ok() && current->branch_key.id == entry.branch_key.id &&
+                              current->GetVersion() >= version;
+    if (is_rewrapped) {
+      ASSIGN_OR_RETURN(is_rewrapped, VerifyWrapping(*current));
+    }
     entry.wrapped_key = is_rewrapped ? current->wrapped_key : *std::move(wrapped_key);
     MergeEntry(std::move(entry));
   }
@@ -322,7 +352,10 @@ Status BranchKeySet::RewrapKeys(bool retries_requests) {
 Status BranchKeySet::StoreKeys() {
   for (Entry& entry : entries_) {
     if (entry.is_stored) continue;
-    RETURN_IF_ERROR(StoreCopy(entry));
+    Status status = StoreCopy(entry);
+    // Credentials that cannot write the copy rely on the current object.
+    if (status.code() == StatusCode::kPermissionDenied && IsCurrentWrapping(entry)) continue;
+    RETURN_IF_ERROR(std::move(status));
     if (entry.is_current) RETURN_IF_ERROR(StoreAsCurrent(entry));
     entry.is_stored = true;
   }
@@ -334,7 +367,7 @@ Status BranchKeySet::StoreCopy(const Entry& entry) const {
     if (DecodeBranchObject(entry.GetCopyObjectKey(), stored).ok()) return std::nullopt;
     return entry.EncodeObject();
   };
-  return GetBranchObject(key_store_, entry.GetCopyObjectKey())
+  return GetBranchObject(key_store_, entry.GetCopyObjectKey(), fetch_options_)
       .UpdateObject(create_object, kBranchKeyConflictPolicy);
 }
 
@@ -355,7 +388,7 @@ Status BranchKeySet::StoreAsCurrent(const Entry& entry) const {
     RETURN_IF_ERROR(StoreCopy(replaced));
     return entry.EncodeObject();
   };
-  return GetBranchObject(key_store_, object_key)
+  return GetBranchObject(key_store_, object_key, fetch_options_)
       .UpdateObject(edit_object, kBranchKeyConflictPolicy);
 }
 
@@ -371,7 +404,7 @@ Status BranchKeySet::EnsureCurrentKeyIsStored() const {
   if (status.code() != StatusCode::kPermissionDenied) return status;
   // Credentials that cannot write the copy rely on the current object.
   const Result<BranchObject> current =
-      ReadBranchObject(key_store_, GetBranchObjectKey(*entry.master_key));
+      ReadBranchObject(key_store_, GetBranchObjectKey(*entry.master_key), fetch_options_);
   return current.ok() && current->branch_key_id == entry.branch_key.id ? Status() : status;
 }
 

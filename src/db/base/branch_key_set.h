@@ -8,6 +8,8 @@
 
 namespace coldpage {
 
+FetchOptions MakeKeyFetchOptions();
+
 // The branch keys that one key store has for the master keys of this process.
 //
 // Invariant: a branch key wraps a ring only while it is in an immutable object whose name has the
@@ -23,6 +25,8 @@ class BranchKeySet {
 
   const std::vector<std::shared_ptr<MasterKey>>& GetMasterKeys() const { return master_keys_; }
   std::vector<BranchKey> ListKeys() const;
+  // Limits each later read or write of a key object.
+  void SetRequestTimeout(Duration timeout) { fetch_options_.timeout = timeout; }
 
   // Returns kUnsupported if the key store has only the branch keys of other master keys.
   Status ReadKeys();
@@ -31,8 +35,9 @@ class BranchKeySet {
   // Gives each master key a current branch key, unless the credentials allow only reads.
   Status CreateMissingKeys();
   // Wraps each key with the newest version of its master key, and stores the result. A secondary
-  // master key may refuse that.
-  Status RewrapKeys(bool retries_requests = true);
+  // master key may refuse that. With `is_periodic`, a wrapping has one attempt, and the master key
+  // can have been restored since ReadKeys.
+  Status RewrapKeys(bool is_periodic = false);
   // Writes the objects that the key store lacked when they were read.
   Status StoreKeys();
 
@@ -60,6 +65,10 @@ class BranchKeySet {
   // Keeps the newer wrapping of a key that is present already.
   void MergeEntry(Entry entry);
   static Status UnwrapEntry(Entry& entry);
+  // Returns whether the master key unwraps `entry`, and updates `rejected_wrapped_keys_`.
+  Result<bool> VerifyWrapping(Entry entry);
+  // Returns whether the current object has the wrapping of `entry`, and false after an error.
+  bool IsCurrentWrapping(const Entry& entry) const;
   // Adds the key of the first object that unwraps. `object_keys` are the copies of one key,
   // which are tried from the newest version. `current` is the content of the current object, if
   // that has this key.
@@ -74,10 +83,9 @@ class BranchKeySet {
 
   FetchScheduler& key_store_;
   const std::vector<std::shared_ptr<MasterKey>> master_keys_;
+  FetchOptions fetch_options_ = MakeKeyFetchOptions();
   std::vector<Entry> entries_;
   std::set<std::string> rejected_wrapped_keys_;  // Their master key has refused to unwrap them.
 };
-
-FetchOptions MakeKeyFetchOptions();
 
 }  // namespace coldpage

@@ -15,7 +15,7 @@ constexpr const char* kKeyStoreIdKey = "keys/id";
 // In the store: the id of its key store, and kBoundSuffix once the key store has that id.
 constexpr const char* kBindingKey = "key-store-id";
 constexpr std::string_view kBoundSuffix = " bound";
-// In a store whose separate key store has rings.
+// In a store that has rings, also in its own keys/, which can be moved to a separate key store.
 constexpr const char* kRingMarkerKey = "has-key-rings";
 constexpr ConflictPolicy kRingConflictPolicy{.max_attempt_count = 32};
 
@@ -56,7 +56,7 @@ KeyStore::KeyStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
       key_store_(std::move(key_store)),
       scheduler_(runtime, key_store_),
       branch_keys_(scheduler_, std::move(master_keys)),
-      rings_(std::make_shared<KeyRingCache>(requires_encryption)) {}
+      rings_(std::make_shared<KeyRingCache>(requires_encryption)), requires_encryption_(requires_encryption) {}
 
 Result<std::shared_ptr<KeyStore>> KeyStore::Open(Runtime& runtime,
                                                  std::shared_ptr<ObjectStore> store,
@@ -191,7 +191,6 @@ Status KeyStore::RepairBackupBinding(const KeyStore& source, Status error) {
 }
 
 Status KeyStore::WriteRingMarker() {
-  if (key_store_ == raw_store_) return {};
   const auto write_marker = [&]() -> Status {
     FetchScheduler store(scheduler_.GetRuntime(), raw_store_);
     ASSIGN_OR_RETURN(const bool has_marker, HasKeyObject(store, kRingMarkerKey));
@@ -233,8 +232,11 @@ Status KeyStore::OpenBranchKeys(const KeyStore* source) {
 }
 
 std::function<Status()> KeyStore::MakeRewrapTask() const {
-  return [branch_keys = branch_keys_]() mutable {
-    const Status status = branch_keys.RewrapKeys(/*retries_requests=*/false);
+  // A node's exit waits for the task, which ends at its first timeout.
+  constexpr Duration kRewrapRequestTimeout = std::chrono::seconds(5);
+  return [branch_keys = branch_keys_, kRewrapRequestTimeout]() mutable {
+    branch_keys.SetRequestTimeout(kRewrapRequestTimeout);
+    const Status status = branch_keys.RewrapKeys(/*is_periodic=*/true);
     return status.code() == StatusCode::kPermissionDenied ? Status() : status;
   };
 }
@@ -286,6 +288,12 @@ Result<KeyRing> KeyStore::UpdateRing(const std::string& ring_name, const RingEdi
     rings_->EraseRing(ring_name);
   }
   return ring;
+}
+
+Result<bool> KeyStore::IsEncryptionInUse() {
+  if (requires_encryption_ || has_fleet_ring_) return true;
+  ASSIGN_OR_RETURN(const KeyRing ring, ReadRing(std::string(kFleetRingName)));
+  return ring.IsEncrypted();
 }
 
 Status KeyStore::CreateFleetRing() {

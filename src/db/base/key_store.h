@@ -32,6 +32,8 @@ class KeyStore {
   // Applies `edit`, again after each conflict. Stores the result under the primary master key,
   // unless it has no keys or nothing changes.
   Result<KeyRing> UpdateRing(const std::string& ring_name, const RingEdit& edit);
+  // Returns whether the store has a ring, or this process refuses plain databases.
+  Result<bool> IsEncryptionInUse();
   // Gives the fleet-wide state its first key, unless it has one.
   Status CreateFleetRing();
   // Gives a database its first key, unless it has one. Also the fleet-wide state, in that case.
@@ -41,8 +43,8 @@ class KeyStore {
   Status RewrapRings(const std::function<bool(const std::string&)>& is_selected);
   // Wraps the branch keys with the newest versions of their master keys. Not thread-safe.
   Status RewrapBranchKeys() { return branch_keys_.RewrapKeys(); }
-  // Returns a function that does the same beside the other calls, with one attempt for each request
-  // to a key server. It ignores missing permissions, and must not outlive this object.
+  // Returns a function that does the same beside the other calls, with short timeouts, and also after a restore
+  // of a key server. It ignores missing permissions, and must not outlive this object.
   std::function<Status()> MakeRewrapTask() const;
 
  private:
@@ -54,7 +56,7 @@ class KeyStore {
   Status RestoreOwnBinding(bool is_backup);
   // Returns `error`, that of BindKeyStore, unless this is a backup of `source`.
   Status RepairBackupBinding(const KeyStore& source, Status error);
-  // Tells HasKeyRings that a separate key store has rings, if it has.
+  // Tells HasKeyRings that the key store has rings, if it has.
   Status WriteRingMarker();
   // `source` is null unless this is its backup.
   Status OpenBranchKeys(const KeyStore* source);
@@ -66,6 +68,7 @@ class KeyStore {
   FetchScheduler scheduler_;  // For `key_store_`.
   BranchKeySet branch_keys_;
   const std::shared_ptr<KeyRingCache> rings_;
+  const bool requires_encryption_;
   std::shared_ptr<ObjectStore> decrypted_store_;
   bool is_forced_backup_ = false;
   std::atomic<bool> has_fleet_ring_ = false;

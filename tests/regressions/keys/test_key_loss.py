@@ -187,6 +187,14 @@ def test_backup_by_0_4_0_keeps_marked_key(deployment: Deployment, release_0_4_0:
     deployment.run_command("create", "acme")
 
 
+def test_refused_backup_marks_no_key_of_its_copy(deployment: Deployment) -> None:
+    recover_database_without_ring(deployment)
+    deployment.run_command("key", "destroy", "acme", "--force")
+    deployment.run_command("backup", BACKUP_URL, exit_code=1)
+    deployment.run_command("delete", "acme", "--store", BACKUP_URL)
+    deployment.run_command("create", "acme", "--store", BACKUP_URL)
+
+
 def test_destruction_reaches_key_from_before_a_recovery(deployment: Deployment) -> None:
     recover_database_without_ring(deployment)
     old_objects = deployment.rig.read_objects("-acme/", BACKUP_URL)
@@ -220,8 +228,12 @@ def test_creation_needs_no_write_of_a_branch_key(deployment: Deployment,
         return forward_request(request, deployment.rig.url)
 
     release_0_4_0.create_database("old")
+    release_0_4_0.run_command("backup", BACKUP_URL)
     deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(refuse_branch_write).url
-    deployment.create_database("acme")
+    deployment.create_database("acme", make_notes_script("saved"))
+    deployment.run_command("key", "rotate", "--all")
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "saved"
 
 
 def test_paused_backup_stores_no_encrypted_row_as_plaintext(deployment: Deployment) -> None:
@@ -388,6 +400,57 @@ def test_running_node_follows_vault_rotation(deployment: Deployment, vault: Vaul
     assert [node.terminate() for node in nodes] == [0, 0]
     assert deployment.run_sql("acme", QUERY) == "saved"
     assert len(deployment.rig.list_objects("/keys/branch/")) == 3
+
+
+@pytest.mark.parametrize("reuses_version", [False, True])
+def test_running_node_follows_vault_restore(deployment: Deployment, vault: VaultServer,
+                                            reuses_version: bool) -> None:
+    first_state = vault.export_key()
+    vault.rotate_key()
+    deployment.create_database("acme", make_notes_script("saved"))
+    nodes = [deployment.start_node(), deployment.start_node()]
+    vault.restore_key(first_state)
+    if reuses_version:
+        vault.rotate_key()
+    assert [node.terminate() for node in nodes] == [0, 0]
+    assert deployment.run_sql("acme", QUERY) == "saved"
+    assert len(deployment.rig.list_objects("/keys/branch/")) == 3
+
+
+@pytest.mark.slow
+def test_stalled_key_store_delays_exit_by_one_timeout(deployment: Deployment,
+                                                      vault: VaultServer) -> None:
+    is_stalled, is_finished = threading.Event(), threading.Event()
+
+    def stall_branch_request(request: MockRequest) -> MockResponse:
+        if is_stalled.is_set() and "/keys/branch/" in request.target:
+            is_finished.wait(90)
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(stall_branch_request).url
+    node = deployment.start_node()
+    vault.rotate_key()
+    is_stalled.set()
+    node.process.terminate()
+    try:
+        assert node.process.wait(28) == 0
+    finally:
+        is_finished.set()
+
+
+def test_trim_of_secondary_key_follows_successful_rotation(deployment: Deployment,
+                                                           vault: VaultServer) -> None:
+    deployment.environment |= {"COLDPAGE_MASTER_KEY": MASTER_KEY,
+                               "COLDPAGE_SECONDARY_MASTER_KEY": vault.master_key}
+    deployment.create_database("acme", make_notes_script("saved"))
+    vault.send_json("sys/policies/acl/decrypt", {
+        "policy": 'path "transit/decrypt/tenants" { capabilities = ["update"] }'})
+    vault.send_json("auth/token/create", {"id": "decrypt-token", "policies": ["decrypt"]})
+    deployment.environment["VAULT_TOKEN"] = "decrypt-token"
+    vault.rotate_key()
+    if deployment.try_command("key", "rotate", "--all").returncode == 0:
+        vault.trim_key(2)
+    assert deployment.run_sql("acme", QUERY) == "saved"
 
 
 def test_secondary_key_needs_no_encrypt_permission(deployment: Deployment,

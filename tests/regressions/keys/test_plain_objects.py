@@ -114,6 +114,24 @@ def test_start_records_the_rings_of_0_4_0(deployment: Deployment, release_0_4_0:
     assert "COLDPAGE_MASTER_KEY" in keyless.run_command("create", "new", exit_code=1).stderr
 
 
+def test_keyless_process_creates_nothing_after_move_of_keys(deployment: Deployment) -> None:
+    keyless = make_keyless_programs(deployment)
+    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+    deployment.create_database("acme")
+    deployment.rig.delete_objects("/keys/")
+    assert "COLDPAGE_MASTER_KEY" in keyless.run_command("create", "new", exit_code=1).stderr
+
+
+def test_purge_of_unused_name_leaves_store_plain(deployment: Deployment) -> None:
+    keyless = make_keyless_programs(deployment)
+    keyless.create_database("acme")
+    keyless.run_command("backup", BACKUP_URL)  # It writes the object store-id.
+    deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
+    deployment.run_command("delete", "mistyped", "--purge", "--force", exit_code=3)
+    keyless.create_database("new")
+    keyless.run_command("verify", "--all")
+
+
 def test_recovery_stores_no_plain_tombstone(deployment: Deployment) -> None:
     keyless = make_keyless_programs(deployment)
     deployment.environment |= {"COLDPAGE_MASTER_KEY": MASTER_KEY,
