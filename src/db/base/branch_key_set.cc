@@ -28,7 +28,8 @@ std::string GetBranchObjectKey(const MasterKey& master_key) {
   return fmt::format("{}{:016x}", kBranchKeyPrefix, ComputeChecksum(master_key.GetIdentifier()));
 }
 
-ConditionalObject GetBranchObject(FetchScheduler& key_store, std::string object_key, const FetchOptions& options) {
+ConditionalObject GetBranchObject(FetchScheduler& key_store, std::string object_key,
+                                  const FetchOptions& options) {
   return {key_store, std::move(object_key), options, [](std::string_view bytes) {
             return OpenChecksummedPayload(bytes, kBranchKeyLayoutVersion).ok();
           }};
@@ -54,8 +55,10 @@ Result<BranchObject> DecodeBranchObject(const std::string& object_key,
                    object_key);
 }
 
-Result<BranchObject> ReadBranchObject(FetchScheduler& key_store, const std::string& object_key, const FetchOptions& options) {
-  ASSIGN_OR_RETURN(const StoreResponse stored, GetBranchObject(key_store, object_key, options).ReadObject());
+Result<BranchObject> ReadBranchObject(FetchScheduler& key_store, const std::string& object_key,
+                                      const FetchOptions& options) {
+  ASSIGN_OR_RETURN(const StoreResponse stored,
+                   GetBranchObject(key_store, object_key, options).ReadObject());
   return DecodeBranchObject(object_key, stored);
 }
 
@@ -125,7 +128,9 @@ void BranchKeySet::MergeEntry(Entry entry) {
   });
   if (known == entries_.end()) return entries_.push_back(std::move(entry));
   known->is_current |= entry.is_current;
-  if (entry.GetVersion() <= known->GetVersion() && !rejected_wrapped_keys_.contains(known->wrapped_key)) return;
+  if (entry.GetVersion() <= known->GetVersion() &&
+      !rejected_wrapped_keys_.contains(known->wrapped_key))
+    return;
   known->wrapped_key = std::move(entry.wrapped_key);
   known->is_stored = false;
 }
@@ -241,7 +246,8 @@ Status BranchKeySet::CheckHasNoOtherMasterKey(const std::vector<std::string>& ob
     for (const std::shared_ptr<MasterKey>& master_key : master_keys_) {
       if (object_key == GetBranchObjectKey(*master_key)) return {};
     }
-    ASSIGN_OR_RETURN(const BranchObject object, ReadBranchObject(key_store_, object_key, fetch_options_));
+    ASSIGN_OR_RETURN(const BranchObject object,
+                     ReadBranchObject(key_store_, object_key, fetch_options_));
     identifiers.insert(object.master_key_identifier);
   }
   if (identifiers.empty()) return {};
@@ -261,8 +267,11 @@ Status BranchKeySet::CopyKeys(const BranchKeySet& source) {
   Status status = StoreKeys();
   if (status.ok()) status = CopyEarlierWrappings(source);
   // Credentials that cannot write the copies rely on the current objects.
-  const auto is_usable = [&](const Entry& entry) { return !entry.is_current || IsCurrentWrapping(entry); };
-  if (status.code() != StatusCode::kPermissionDenied || !GetCurrentKey().ok() || !std::ranges::all_of(entries_, is_usable)) {
+  const auto is_usable = [&](const Entry& entry) {
+    return !entry.is_current || IsCurrentWrapping(entry);
+  };
+  if (status.code() != StatusCode::kPermissionDenied || !GetCurrentKey().ok() ||
+      !std::ranges::all_of(entries_, is_usable)) {
     RETURN_IF_ERROR(std::move(status));
   }
   // The source's master key can lose its earlier versions once the source no longer needs them.
@@ -317,7 +326,8 @@ Status BranchKeySet::RewrapKeys(bool is_periodic) {
   for (Entry entry : std::vector(entries_)) {
     if (entry.GetVersion() == 0) continue;
     const std::string secret(entry.branch_key.secret.begin(), entry.branch_key.secret.end());
-    Result<std::string> wrapped_key = is_periodic ? entry.master_key->WrapKeyOnce(secret) : entry.master_key->WrapKey(secret);
+    Result<std::string> wrapped_key =
+        is_periodic ? entry.master_key->WrapKeyOnce(secret) : entry.master_key->WrapKey(secret);
     if (!wrapped_key.ok()) {
       const bool is_secondary = entry.master_key != master_keys_.front().get();
       if (is_secondary && !IsTransientError(wrapped_key.status().code())) continue;
@@ -339,7 +349,7 @@ Status BranchKeySet::RewrapKeys(bool is_periodic) {
         ReadEntry(*entry.master_key, GetBranchObjectKey(*entry.master_key));
     if (IsTransientError(current.status().code())) return current.status();
     bool is_rewrapped = current.ok() && current->branch_key.id == entry.branch_key.id &&
-                              current->GetVersion() >= version;
+                        current->GetVersion() >= version;
     if (is_rewrapped) {
       ASSIGN_OR_RETURN(is_rewrapped, VerifyWrapping(*current));
     }

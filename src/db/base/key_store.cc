@@ -56,7 +56,8 @@ KeyStore::KeyStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
       key_store_(std::move(key_store)),
       scheduler_(runtime, key_store_),
       branch_keys_(scheduler_, std::move(master_keys)),
-      rings_(std::make_shared<KeyRingCache>(requires_encryption)), requires_encryption_(requires_encryption) {}
+      rings_(std::make_shared<KeyRingCache>(requires_encryption)),
+      requires_encryption_(requires_encryption) {}
 
 Result<std::shared_ptr<KeyStore>> KeyStore::Open(Runtime& runtime,
                                                  std::shared_ptr<ObjectStore> store,

@@ -43,8 +43,9 @@ class KeyStore {
   Status RewrapRings(const std::function<bool(const std::string&)>& is_selected);
   // Wraps the branch keys with the newest versions of their master keys. Not thread-safe.
   Status RewrapBranchKeys() { return branch_keys_.RewrapKeys(); }
-  // Returns a function that does the same beside the other calls, with short timeouts, and also after a restore
-  // of a key server. It ignores missing permissions, and must not outlive this object.
+  // Returns a function that does the same beside the other calls, with short timeouts, and also
+  // after a restore of a key server. It ignores missing permissions, and must not outlive this
+  // object.
   std::function<Status()> MakeRewrapTask() const;
 
  private:

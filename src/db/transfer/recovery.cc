@@ -1,5 +1,6 @@
 #include "db/transfer/recovery.h"
 
+#include "db/base/key_store.h"
 #include "db/base/store_id.h"
 #include "db/commit/key_creation.h"
 #include "db/commit/release_requests.h"
@@ -54,14 +55,20 @@ Status RequestReleases(EngineContext& engine, const std::string& database_name,
   });
 }
 
+// A store without rings gets none, since the name can be mistyped.
+Status PrepareTombstoneKey(EngineContext& engine, const Manifest& lost) {
+  if (!engine.options.keys) return CheckKeysAllowCreation(engine, lost);
+  ASSIGN_OR_RETURN(const bool needs_key, engine.options.keys->IsEncryptionInUse());
+  if (!needs_key) return {};
+  return CreateDatabaseKey(engine, lost.database_name(), /*has_plain_objects=*/true);
+}
+
 Status PublishRecoveryTombstone(Engine& engine, const ManifestPointer& lost) {
   EngineContext& context = engine.GetContext();
   const std::string& name = lost->manifest.database_name();
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(name));
   // A repeated command finds the tombstone, so the steps that can fail precede it.
-  RETURN_IF_ERROR(context.options.keys
-                      ? CreateDatabaseKey(context, name, /*has_plain_objects=*/true)
-                      : CheckKeysAllowCreation(context, lost->manifest));
+  RETURN_IF_ERROR(PrepareTombstoneKey(context, lost->manifest));
   ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(context.scheduler, SIZE_MAX));
   RETURN_IF_ERROR(database->GetMaintenance().RequireCleanupMarker());
   RETURN_IF_ERROR(context.clock_calibrator.CalibrateIfNeeded());
