@@ -95,6 +95,11 @@ These are all runs. Each had 4 CPUs, which other work shared, and `--nodes 4 --c
 | 4cad2fef | 0.4.0 | 2 | Plain | 69 to 147 | 110,058 | 3,890 | 66,017 | 85 | 7.8 s, 11.2 s | None |
 | 4cad2fef | 0.3.0 | 3 | Plain, `--nodes 3 --clients 16 --tenants 6 --faults 12`, on the CPUs of seed 2 at the same time | 88 to 145 | 104,765 | 897, after the finalization | 66,119 | 22 | 3.0 s, 6.2 s | None |
 | 0ebf7896 | 0.4.0 | 4 | Encrypted, 127 rotations | 32 to 85 | 184,620 | 7,818 | 112,725 | 85 | 6.7 s, 24.9 s | None |
+| 61889e82 | 0.4.0 | 5 | Plain, `--isolated-rounds 1` | 16 to 153 | 370,513 | 5,238 | 237,681 | 117 | 7.0 s, 19.5 s | **Failed:** 1 of coverage |
+| 7641d7e9 | 0.4.0 | 6 | Encrypted, 158 rotations, on the CPUs of seed 5 at the same time | 16 to 150 | 131,057 | 4,747 | 81,237 | 85 | 4.6 s, 19.5 s | None |
+
+Seed 5 failed because `coldpage_received_handovers_total` of the restarted node did not increase within 40 s. That phase precedes the upgrade, so all nodes ran 0.4.0. The cause
+was not found, and the run was not repeated. It had no violation of P1 to P6 or of a time limit.
 
 In seeds 1 and 2, one request each got `CORRUPT_OBJECT` while the store damaged a tenth of its replies. In seeds 1 and 4, a restart after SIGTERM took 8 to 33 s, including 3 s of
 settling, for nodes of both releases. The cause was not examined; the drain allows about that long.
