@@ -36,6 +36,9 @@ A second model found three more in that change:
 | `import_misses_arrow_before_where`, `import_refuses_scalar_json_extract` | The change itself: it decided at a function's parenthesis, with a list of tokens that end `->`. The analysis now derives each expression's value from its operands. |
 | `empty_file_replaces_lost_database` | As in 0.4.0, the refusal of an empty file saw only the recovery's tombstone. The guide's next step then replaced the backup. |
 
+A third model found `empty_file_replaces_small_lost_database`, since a small database's only object is its manifest, and
+`import_misjudges_json_operands`: signs, an alias that is a type's name, and conditions. Both are fixed, and that fix has had no tester.
+
 **Cost.** Each update, and the C API, scan the tables whose indexes have an expression or a collation. This was not timed.
 
 **Open.** Each case has an expected failure in `test_index_differences_of_sqlite.py` or `test_refused_differences.py`.

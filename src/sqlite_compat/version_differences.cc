@@ -33,6 +33,8 @@ struct ExpressionList {
   JsonValue result = JsonValue::kScalar;   // Of the finished expressions.
   JsonValue operand = JsonValue::kScalar;  // Of the current one.
   bool has_operator = false;               // The current one consumes its operands.
+  bool is_case_operand = false;            // The current one follows CASE.
+  bool has_comma = false;
   bool is_subquery = false;
   bool is_behind_results = false;  // In a later clause of a subquery.
 };
@@ -56,7 +58,7 @@ bool IsJsonContainer(const SqlToken& name) {
 bool ReturnsJsonText(const SqlToken& name) {
   return name.MatchesAny({"json", "json_array", "json_object", "json_group_array",
                           "json_group_object", "json_insert", "json_replace", "json_set",
-                          "json_quote", "json_patch", "json_remove", "json_extract"});
+                          "json_quote", "json_patch", "json_remove", "json_extract", "->"});
 }
 
 // Returns whether a parenthesis after `previous` passes a value on with its subtype.
@@ -69,6 +71,23 @@ bool KeepsSubtype(const SqlToken& previous) {
                               "ALL",         "VALUES"});
 }
 
+// Returns whether `token` ends a condition, or converts the expression to a number.
+bool IsValueDiscarded(const SqlToken& token, const SqlToken& previous, const ExpressionList& list) {
+  return token.Matches("THEN") || (token.Matches("WHEN") && list.is_case_operand) ||
+         (token.Matches(",") && !list.has_comma && list.previous.MatchesAny({"if", "iif"})) ||
+         (list.previous.Matches("CAST") && previous.Matches("AS") &&
+          token.MatchesAny(
+              {"INT", "INTEGER", "BIGINT", "REAL", "FLOAT", "DOUBLE", "NUMERIC", "DECIMAL"}));
+}
+
+// A unary plus keeps the subtype, and a sign after -> belongs to its path.
+bool IsConsumingOperator(const SqlToken& token, const SqlToken& previous) {
+  if (token.MatchesAny({"+", "-"}) && previous.Matches("->")) return false;
+  if (token.Matches("+")) return previous.Matches(")") || !KeepsSubtype(previous);
+  return (token.kind == SqlTokenKind::kOperator && !token.Matches(".")) ||
+         token.MatchesAny({"AND", "OR", "NOT", "IS", "IN", "LIKE", "GLOB", "BETWEEN"});
+}
+
 // `token` is no parenthesis.
 void AddExpressionToken(const SqlToken& token, const SqlToken& previous, ExpressionList& list) {
   if (token.MatchesAny({"SELECT", "VALUES"})) {
@@ -79,16 +98,18 @@ void AddExpressionToken(const SqlToken& token, const SqlToken& previous, Express
              !previous.Matches("DISTINCT")) {
     list.FinishExpression();
     list.is_behind_results = list.is_subquery;
+  } else if (IsValueDiscarded(token, previous, list)) {
+    list.DiscardExpression();
+    list.is_case_operand = false;
+    list.has_comma |= token.Matches(",");
   } else if (token.MatchesAny({",", "WHEN", "ELSE", "END"})) {
     list.FinishExpression();
-  } else if (token.Matches("THEN") ||
-             (previous.Matches("AS") && token.MatchesAny({"INT", "INTEGER", "REAL", "NUMERIC"}))) {
-    list.DiscardExpression();
+  } else if (token.Matches("CASE")) {
+    list.is_case_operand = true;
   } else if (token.Matches("->")) {
     list.operand = JsonValue::kJson;
     list.has_operator = false;
-  } else if ((token.kind == SqlTokenKind::kOperator && !token.Matches(".")) ||
-             token.MatchesAny({"AND", "OR", "IS", "IN", "LIKE", "GLOB", "BETWEEN"})) {
+  } else if (IsConsumingOperator(token, previous)) {
     list.has_operator = true;
   }
 }

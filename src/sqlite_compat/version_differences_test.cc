@@ -20,6 +20,10 @@ TEST(VersionDifferencesTest, FindsJsonOfSubquery) {
            "json_array((SELECT json_extract(body, '$.a') FROM t))",
            "json_object('a', (SELECT new.body -> 'a' WHERE new.id > 0))",
            R"(json_array((SELECT "json_array"(1))))",
+           "json_array((SELECT +json(body) AS numeric FROM t))",
+           "json_array((SELECT body -> 'a' -> -1 FROM t))",
+           "json_array((SELECT iif(x, json(body), 1) FROM t))",
+           "json_array((SELECT CASE x WHEN 1 THEN json(body) WHEN 2 THEN 3 END FROM t))",
            "json((SELECT json_array((SELECT json_array()))))",
        }) {
     EXPECT_TRUE(NestsJsonOfSubquery(sql)) << sql;
@@ -40,6 +44,9 @@ TEST(VersionDifferencesTest, AcceptsExpressionsWithEqualResults) {
            "json_array((SELECT json_extract(body, '$.a') + 1 FROM t))",
            "json_array((SELECT 'a' || json_extract(body, '$.a') FROM t))",
            "json_array((SELECT CASE WHEN json_extract(body, '$.a') THEN 1 END FROM t))",
+           "json_array((SELECT CASE json_extract(body, '$.a') WHEN 1 THEN 2 END FROM t))",
+           "json_array((SELECT iif(json_extract(body, '$.a'), 1, 2) FROM t))",
+           "json_array((SELECT NOT json_extract(body, '$.a') FROM t))",
            "json_array((SELECT jsonb_array()))",
            "SELECT (SELECT json_group_array(x) FROM t), 'json_array((SELECT json(1)))'",
            ")) json_array(",

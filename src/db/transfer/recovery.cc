@@ -120,11 +120,11 @@ Status PrepareRecovery(Engine& engine, const std::string& file_path,
   // A file that the import will refuse must leave the name lost, with its remaining objects.
   ASSIGN_OR_RETURN(ImportFile file, ImportFile::Open(engine.GetContext(), file_path, options,
                                                      /*can_block_writers=*/true));
-  const bool has_lost_data = !lost->etag.empty() || lost->manifest.epoch() != 0;
-  if (has_lost_data && file.pages->GetPageCount() == 0) {
+  // The manifest can have been the only object of a small database.
+  if (file.pages->GetPageCount() == 0) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "the file is empty, and database {:?} has lost its manifest; import its "
-                     "export from a backup, or erase it with `delete --purge --force`",
+                     "the file is empty, and database {:?} can have lost its manifest; import its "
+                     "export from a backup, or omit --force if the name is new",
                      database_name);
   }
   RETURN_IF_ERROR(file.PrepareIndexes(engine.GetContext()));

@@ -90,7 +90,8 @@ def test_refused_recovery_leaves_database_lost(deployment: Deployment) -> None:
 
 @pytest.mark.parametrize("method", ["PUT", "DELETE"], ids=["damaged", "deleted"])
 def test_empty_file_recovers_no_database(deployment: Deployment, method: str) -> None:
-    deployment.import_database("acme", "CREATE TABLE notes(body)")
+    deployment.start_node().create_database("acme", "CREATE TABLE notes(body)")
+    deployment.kill_nodes()
     manifest_path, = deployment.rig.list_objects("-acme/manifest")
     deployment.rig.send_request(method, manifest_path, b"damaged" if method == "PUT" else None)
     path = deployment.create_file("empty.db", "")
