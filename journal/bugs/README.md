@@ -355,11 +355,13 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [clients-drop-encryption-keys.md](clients-drop-encryption-keys.md): `@libsql/client` drops its own encryption keys
 - [damaged-encrypted-manifest-header.md](damaged-encrypted-manifest-header.md): A damaged header of an encrypted manifest blocked its recovery
 - [encrypted-fork-copy-path.md](encrypted-fork-copy-path.md): A fork with a master key kept damage, timed out, or stored plaintext
+- [key-fixes-missed-store-states.md](key-fixes-missed-store-states.md): Fixes of keys missed moved keys, plain stores and restricted credentials
 - [key-store-as-backup-destination.md](key-store-as-backup-destination.md): A backup wrote keys to the wrong place, or failed to repair them
 - [key-store-binding-refusals.md](key-store-binding-refusals.md): The binding of a key store refused signups and forced backups
 - [keyless-process-in-encrypted-store.md](keyless-process-in-encrypted-store.md): A process without the master key ran jobs, and stored plain databases
 - [late-ring-reply.md](late-ring-reply.md): A late reply made a node encrypt with a destroyed key
 - [loopback-secrets-reached-proxy.md](loopback-secrets-reached-proxy.md): Requests to a loopback address took their secrets to a proxy
+- [node-missed-vault-restore.md](node-missed-vault-restore.md): A node's exit lost the store after a restore of Vault
 - [orphan-check-reveals-keys.md](orphan-check-reveals-keys.md): The check for orphans revealed keys, and discarded the rows of `OR FAIL`
 - [overlapping-key-destructions.md](overlapping-key-destructions.md): Overlapping `key destroy` commands erased or blocked the name's next database
 - [paused-backup-used-destroyed-key.md](paused-backup-used-destroyed-key.md): A paused backup run made the next one destroy a live copy
