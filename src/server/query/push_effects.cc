@@ -6,177 +6,218 @@
 namespace coldpage {
 namespace {
 
-// A table's name, and one of TableEffects::events.
-using TableEvent = std::pair<std::string, std::string>;
-
-struct StoredTrigger {
-  std::string name;
-  std::string body;
-  bool is_before = false;
-};
-
-// One row for each column of each key that has an action.
+// One row for each column of each key that has an ON DELETE action.
 constexpr const char* kListKeyColumnsSql = R"(
-  SELECT k.seq, lower(k."table"), lower(t.name),
-    nullif(nullif(k.on_delete, 'NO ACTION'), 'RESTRICT') AS delete_action,
-    nullif(nullif(k.on_update, 'NO ACTION'), 'RESTRICT') AS update_action, lower(k."from"),
+  SELECT k.seq, lower(k."table"), lower(t.name), k.on_delete = 'CASCADE',
+    k.on_update NOT IN ('NO ACTION', 'RESTRICT'), lower(k."from"),
     lower(coalesce(k."to",
                    (SELECT name FROM pragma_table_info(k."table", 'main') WHERE pk = k.seq + 1)))
   FROM main.sqlite_schema AS t, pragma_foreign_key_list(t.name, 'main') AS k
   WHERE t.type = 'table' AND t.sql LIKE '%REFERENCES%'
-    AND coalesce(delete_action, update_action) IS NOT NULL
+    AND k.on_delete NOT IN ('NO ACTION', 'RESTRICT')
   ORDER BY t.name, k.id, k.seq)";
 
-Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection) {
-  std::vector<KeyWithAction> keys;
-  RETURN_IF_ERROR(VisitQueryRows(connection, kListKeyColumnsSql, [&](sqlite3_stmt* row) {
-    if (keys.empty() || sqlite3_column_int(row, 0) == 0) {
-      keys.push_back({GetColumnString(row, 1), GetColumnString(row, 2), GetColumnString(row, 3),
-                      GetColumnString(row, 4)});
-    }
-    keys.back().child_columns.push_back(GetColumnString(row, 5));
-    keys.back().parent_columns.push_back(GetColumnString(row, 6));
-    return Status();
-  }));
-  return keys;
-}
+struct WriteStatement {
+  std::string table_name;
+  bool is_insert = false;
+  bool is_delete = false;
+  bool resolves_conflict = false;  // OR IGNORE, OR REPLACE or an upsert clause.
+  std::set<std::string> assigned_columns;
+  std::set<std::string> accumulated_columns;  // Computed from their own value, as in n = n + 1.
+};
 
-// Appends the event to `new_events`, unless `effects` has it.
-TableEffects& AddTableEvent(const TableEvent& event, PushEffects& effects,
-                            std::vector<TableEvent>& new_events) {
-  TableEffects& table = effects.tables[event.first];
-  if (table.events.insert(event.second).second) new_events.push_back(event);
-  return table;
+std::string GetLowerCaseName(const SqlToken& token) {
+  return ConvertToLowerCase(token.GetUnquotedText());
 }
 
 std::string ReadWrittenName(SqlTokenizer& tokenizer) {
   SqlToken name = tokenizer.ReadToken();
   if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
-  return ConvertToLowerCase(name.GetUnquotedText());
+  return GetLowerCaseName(name);
+}
+
+// Returns whether an expression that has `token` can still be idempotent, as trim(title) is.
+bool IsIdempotentToken(const SqlToken& token, const SqlToken& next) {
+  if (token.MatchesAny({"NOT", "CASE"})) return false;
+  if (token.IsName()) {
+    return !next.Matches("(") || token.MatchesAny({"LOWER", "UPPER", "TRIM", "LTRIM", "RTRIM", "MIN",
+                                                   "MAX", "ABS", "ROUND", "COALESCE", "IFNULL"});
+  }
+  return token.text.find_first_of("+-*/%|&~<>=!") != 0;
+}
+
+// Reads the expression that is assigned to `columns`. NEW and OLD are rows of `row_table_name`.
+void ReadAssignedValue(SqlTokenizer& tokenizer, const std::set<std::string>& columns,
+                       const std::string& row_table_name, WriteStatement& write) {
+  bool reads_column = false;
+  bool is_idempotent = true;
+  bool has_subquery = false;
+  bool has_ambiguous_column = false;  // It can belong to a table of a subquery.
+  bool names_table = false;
+  std::string qualifier;
+  int depth = 0;
+  while (const SqlToken token = tokenizer.PeekToken()) {
+    if (depth == 0 && token.MatchesAny({",", ";", "WHERE", "ON"})) break;
+    tokenizer.ReadToken();
+    depth += int{token.Matches("(")} - int{token.Matches(")")};
+    is_idempotent &= IsIdempotentToken(token, tokenizer.PeekToken());
+    has_subquery |= token.Matches("SELECT");
+    if (!token.IsName()) continue;
+    const std::string name = GetLowerCaseName(token);
+    if (tokenizer.SkipToken(".")) {
+      qualifier = name;
+      continue;
+    }
+    const std::string table_name = std::exchange(qualifier, {});
+    names_table |= name == write.table_name;
+    if (!columns.contains(name)) continue;
+    if (table_name == "new" || table_name == "old") {
+      reads_column |= row_table_name == write.table_name;
+    } else if (table_name == write.table_name ||
+               (table_name.empty() && (depth == 0 || !has_subquery))) {
+      reads_column = true;
+    } else {
+      has_ambiguous_column |= table_name != "excluded";
+    }
+  }
+  if (!is_idempotent && (reads_column || (has_ambiguous_column && names_table))) {
+    write.accumulated_columns.insert(columns.begin(), columns.end());
+  }
 }
 
 // `tokenizer` is behind the keyword SET.
-void RecordAssignments(SqlTokenizer tokenizer, TableEffects& table) {
-  std::string column_name;
-  int depth = 0;
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    depth += int{token.Matches("(")} - int{token.Matches(")")};
-    if (token.MatchesAny({";", "SET"}) || (depth == 0 && token.Matches("WHERE"))) return;
-    if (depth == 0 && token.Matches(",")) column_name.clear();
-    if (!token.IsName()) continue;
-    const std::string name = ConvertToLowerCase(token.GetUnquotedText());
-    if (column_name.empty()) {
-      table.assigned_columns.insert(column_name = name);
-    } else if (name == column_name) {
-      table.accumulated_columns.insert(name);
+void ReadAssignments(SqlTokenizer& tokenizer, const std::string& row_table_name,
+                     WriteStatement& write) {
+  do {
+    std::set<std::string> columns;
+    for (SqlToken token = tokenizer.ReadToken(); token && !token.Matches("=");
+         token = tokenizer.ReadToken()) {
+      if (!token.MatchesAny({"(", ",", ")"})) columns.insert(GetLowerCaseName(token));
     }
-  }
+    write.assigned_columns.insert(columns.begin(), columns.end());
+    ReadAssignedValue(tokenizer, columns, row_table_name, write);
+  } while (tokenizer.SkipToken(","));
 }
 
-bool IsVolatileToken(const SqlToken& token) {
-  return token.MatchesAny({"RANDOM", "RANDOMBLOB", "CURRENT_TIME", "CURRENT_DATE",
-                           "CURRENT_TIMESTAMP", "TIME", "DATE", "DATETIME", "JULIANDAY", "STRFTIME",
-                           "UNIXEPOCH"});
-}
-
-// `trigger_name` is empty unless `sql` is the body of a trigger.
-void RecordWrites(std::string_view sql, const std::string& trigger_name, PushEffects& effects,
-                  std::vector<TableEvent>& new_events) {
-  const auto add_event = [&](const std::string& table_name, const char* event) -> TableEffects& {
-    TableEffects& table = AddTableEvent({table_name, event}, effects, new_events);
-    if (trigger_name.empty()) return table;
-    table.indirect_events.insert(event);
-    table.trigger_name = trigger_name;
-    return table;
-  };
-  SqlTokenizer tokenizer(sql);
-  std::string table_name;
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.Matches("INTO")) {
-      table_name = ReadWrittenName(tokenizer);
-      add_event(table_name, "insert");
+// Reads up to the next semicolon, and leaves that unread.
+WriteStatement ReadWriteStatement(SqlTokenizer& tokenizer, const std::string& row_table_name) {
+  WriteStatement write;
+  while (tokenizer.PeekToken() && !tokenizer.PeekToken().Matches(";")) {
+    const SqlToken token = tokenizer.ReadToken();
+    if (token.Matches("SET")) {
+      ReadAssignments(tokenizer, row_table_name, write);
+    } else if (!write.table_name.empty()) {
+      write.resolves_conflict |= token.Matches("ON") && tokenizer.SkipToken("CONFLICT");
+    } else if (token.MatchesAny({"IGNORE", "REPLACE"})) {
+      write.resolves_conflict = true;
+    } else if (token.Matches("INTO")) {
+      write.is_insert = true;
+      write.table_name = ReadWrittenName(tokenizer);
     } else if (token.Matches("DELETE") && tokenizer.SkipToken("FROM")) {
-      add_event(ReadWrittenName(tokenizer), "delete");
-    } else if (token.Matches("UPDATE") && !tokenizer.PeekToken().Matches("SET")) {
+      write.is_delete = true;
+      write.table_name = ReadWrittenName(tokenizer);
+    } else if (token.Matches("UPDATE")) {
       if (tokenizer.SkipToken("OR")) tokenizer.ReadToken();
-      table_name = ReadWrittenName(tokenizer);
-    } else if (token.Matches("SET")) {
-      TableEffects& table = add_event(table_name, "update");
-      if (!trigger_name.empty()) RecordAssignments(tokenizer, table);
-    } else if (!trigger_name.empty() && !table_name.empty() && IsVolatileToken(token)) {
-      effects.tables[table_name].gets_volatile_values = true;
+      write.table_name = ReadWrittenName(tokenizer);
     }
   }
+  return write;
 }
 
-Result<std::multimap<TableEvent, StoredTrigger>> ListStoredTriggers(sqlite3* connection) {
-  std::multimap<TableEvent, StoredTrigger> triggers;
-  const auto add_trigger = [&](sqlite3_stmt* row) {
-    const std::string sql = GetColumnString(row, 2);
-    SqlTokenizer tokenizer(sql);
-    SqlToken token = tokenizer.ReadToken();
-    bool is_before = true;  // The default.
-    while (token && !token.MatchesAny({"INSERT", "UPDATE", "DELETE"})) {
-      is_before = !token.Matches("AFTER");
-      token = tokenizer.ReadToken();
-    }
-    TableEvent event(ConvertToLowerCase(GetColumnString(row, 1)), ConvertToLowerCase(token.text));
-    while (token && !token.Matches("BEGIN")) token = tokenizer.ReadToken();
-    triggers.emplace(std::move(event),
-                     StoredTrigger{GetColumnString(row, 0),
-                                   std::string(tokenizer.GetRemainingText()), is_before});
-    return Status();
-  };
-  RETURN_IF_ERROR(VisitQueryRows(
-      connection, "SELECT name, tbl_name, sql FROM main.sqlite_schema WHERE type = 'trigger'",
-      add_trigger));
-  return triggers;
+// Returns the value of TriggerConflict::column_name, or nullopt without a conflict.
+std::optional<std::string> FindConflictingColumn(const WriteStatement& write,
+                                                 const PushedWrites& pushed) {
+  const bool inserts_too = write.is_insert && pushed.inserted_tables.contains(write.table_name);
+  if (inserts_too && !write.resolves_conflict) return "";
+  for (const std::string& name : write.accumulated_columns) {
+    // The client sends the update of an upsert as an insert.
+    if (inserts_too || pushed.updated_columns.contains({write.table_name, name})) return name;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-Result<PushEffects> AnalyzePushEffects(sqlite3* connection,
-                                       std::span<const BoundStatement> changes) {
-  PushEffects effects;
-  std::vector<TableEvent> events;
-  for (const BoundStatement& change : changes) RecordWrites(change.sql, "", effects, events);
-  ASSIGN_OR_RETURN(auto triggers, ListStoredTriggers(connection));
-  ASSIGN_OR_RETURN(std::vector<KeyWithAction> keys, ListKeysWithActions(connection));
-  std::multimap<TableEvent, const KeyWithAction*> actions;
-  for (const KeyWithAction& key : keys) {
-    if (!key.delete_action.empty()) actions.insert({{key.parent_table_name, "delete"}, &key});
-    if (!key.update_action.empty()) actions.insert({{key.parent_table_name, "update"}, &key});
-  }
-  std::set<std::string> parent_table_names;
-  while (!events.empty()) {
-    const TableEvent event = std::move(events.back());
-    events.pop_back();
-    TableEffects& table = effects.tables[event.first];
-    while (const auto fired = triggers.extract(event)) {
-      table.trigger_events.insert(event.second);
-      table.has_before_trigger |= fired.mapped().is_before;
-      RecordWrites(fired.mapped().body, fired.mapped().name, effects, events);
-    }
-    while (const auto action = actions.extract(event)) {
-      const KeyWithAction& key = *action.mapped();
-      const bool is_delete = event.second == "delete";
-      const bool deletes_child = is_delete && key.delete_action == "CASCADE";
-      const TableEvent child_event(key.child_table_name, deletes_child ? "delete" : "update");
-      TableEffects& child = AddTableEvent(child_event, effects, events);
-      child.indirect_events.insert(child_event.second);
-      if (!deletes_child) {
-        child.assigned_columns.insert(key.child_columns.begin(), key.child_columns.end());
+PushedWrites ListPushedWrites(std::span<const BoundStatement> changes) {
+  PushedWrites pushed;
+  std::set<std::string_view> visited_sql;
+  for (const BoundStatement& change : changes) {
+    if (!visited_sql.insert(change.sql).second) continue;
+    SqlTokenizer tokenizer(change.sql);
+    if (tokenizer.PeekToken().MatchesAny({"CREATE", "ALTER", "DROP"})) continue;
+    const WriteStatement write = ReadWriteStatement(tokenizer, "");
+    if (write.is_insert) {
+      pushed.inserted_tables.insert(write.table_name);
+    } else if (write.is_delete) {
+      pushed.deleted_tables.insert(write.table_name);
+    } else {
+      for (const std::string& name : write.assigned_columns) {
+        pushed.updated_columns.emplace(write.table_name, name);
       }
-      table.has_update_action |= !is_delete;
-      if (is_delete) effects.keys.push_back(key);
-      parent_table_names.insert(event.first);
     }
   }
-  std::erase_if(effects.tables, [&](const auto& entry) {
-    return entry.second.indirect_events.empty() && entry.second.trigger_events.empty() &&
-           !parent_table_names.contains(entry.first);
+  return pushed;
+}
+
+Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
+                                                          const PushedWrites& pushed) {
+  std::vector<TriggerConflict> conflicts;
+  const auto add_conflicts = [&](sqlite3_stmt* row) {
+    const std::string table_name = GetColumnString(row, 1);
+    const std::string sql = GetColumnString(row, 2);
+    SqlTokenizer tokenizer(sql);
+    // BEGIN can also be the name of a column.
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      if (token.Matches("BEGIN") &&
+          tokenizer.PeekToken().MatchesAny(
+              {"INSERT", "REPLACE", "UPDATE", "DELETE", "SELECT", "WITH", "VALUES"})) {
+        break;
+      }
+    }
+    while (const SqlToken first = tokenizer.PeekToken()) {
+      const WriteStatement write = ReadWriteStatement(tokenizer, table_name);
+      const SqlToken semicolon = tokenizer.ReadToken();
+      if (auto column_name = FindConflictingColumn(write, pushed); column_name && semicolon) {
+        conflicts.push_back({GetColumnString(row, 0),
+                             std::string(first.text.data(), semicolon.text.data()),
+                             write.table_name, std::move(*column_name)});
+      }
+    }
+    return Status();
+  };
+  RETURN_IF_ERROR(VisitQueryRows(
+      connection,
+      "SELECT name, lower(tbl_name), sql FROM main.sqlite_schema WHERE type = 'trigger'",
+      add_conflicts));
+  return conflicts;
+}
+
+Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
+                                                       const PushedWrites& pushed) {
+  std::vector<KeyWithAction> keys;
+  if (pushed.deleted_tables.empty()) return keys;
+  RETURN_IF_ERROR(VisitQueryRows(connection, kListKeyColumnsSql, [&](sqlite3_stmt* row) {
+    if (keys.empty() || sqlite3_column_int(row, 0) == 0) {
+      keys.push_back({GetColumnString(row, 1), GetColumnString(row, 2),
+                      sqlite3_column_int(row, 3) != 0, sqlite3_column_int(row, 4) != 0});
+    }
+    keys.back().child_columns.push_back(GetColumnString(row, 5));
+    keys.back().parent_columns.push_back(GetColumnString(row, 6));
+    return Status();
+  }));
+  std::set<std::string> deleted_tables = pushed.deleted_tables;
+  for (size_t table_count = 0; table_count != deleted_tables.size();) {
+    table_count = deleted_tables.size();
+    for (const KeyWithAction& key : keys) {
+      if (key.deletes_child && deleted_tables.contains(key.parent_table_name)) {
+        deleted_tables.insert(key.child_table_name);
+      }
+    }
+  }
+  std::erase_if(keys, [&](const KeyWithAction& key) {
+    return !deleted_tables.contains(key.parent_table_name);
   });
-  return effects;
+  return keys;
 }
 
 }  // namespace coldpage

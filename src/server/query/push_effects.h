@@ -1,9 +1,8 @@
 #pragma once
 
-// A lexical analysis of what the statements of a push can write, also through triggers and foreign
-// key actions.
+// A lexical analysis of what the statements of a push, the database's triggers and its foreign key
+// actions can write. All names of tables and columns are in lower case.
 
-#include <map>
 #include <set>
 #include <span>
 
@@ -12,37 +11,38 @@
 
 namespace coldpage {
 
-// All names of tables and columns are in lower case.
-struct TableEffects {
-  std::set<std::string> events;           // "insert", "update" and "delete".
-  std::set<std::string> indirect_events;  // Those that a trigger or an action causes.
-  std::set<std::string> trigger_events;   // Those that fire a trigger.
-  bool has_before_trigger = false;
-  bool has_update_action = false;  // As a parent table.
-  // The other members describe how triggers and actions write this table.
-  std::string trigger_name;
-  bool gets_volatile_values = false;  // A time or a random number.
-  std::set<std::string> assigned_columns;
-  std::set<std::string> accumulated_columns;  // Computed from their own value, as in n = n + 1.
+// The writes that the statements of a push make themselves.
+struct PushedWrites {
+  std::set<std::string> inserted_tables;
+  std::set<std::string> deleted_tables;
+  std::set<std::pair<std::string, std::string>> updated_columns;  // A table and its column.
 };
 
+// A statement of a trigger that is not idempotent, and whose effect can be in the push too.
+struct TriggerConflict {
+  std::string trigger_name;
+  std::string sql;  // Without its semicolon.
+  std::string table_name;
+  std::string column_name;  // Empty for an insert.
+};
+
+// A foreign key with an ON DELETE action.
 struct KeyWithAction {
   std::string parent_table_name;
   std::string child_table_name;
-  std::string delete_action;  // Each is CASCADE, SET NULL, SET DEFAULT or empty.
-  std::string update_action;
+  bool deletes_child = false;  // Otherwise the action is SET NULL or SET DEFAULT.
+  bool has_update_action = false;
   std::vector<std::string> child_columns;
   std::vector<std::string> parent_columns;
 };
 
-struct PushEffects {
-  // Omits the tables that no trigger or action concerns.
-  std::map<std::string, TableEffects> tables;
-  std::vector<KeyWithAction> keys;  // Those whose ON DELETE action can run.
-};
+PushedWrites ListPushedWrites(std::span<const BoundStatement> changes);
 
-// kIoError means that `connection` holds the error of a SQLite call.
-Result<PushEffects> AnalyzePushEffects(sqlite3* connection,
-                                       std::span<const BoundStatement> changes);
+// For both functions, kIoError means that `connection` holds the error of a SQLite call.
+Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
+                                                          const PushedWrites& pushed);
+// Returns the keys whose action a DELETE of the push can run, also through a cascade.
+Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
+                                                       const PushedWrites& pushed);
 
 }  // namespace coldpage

@@ -76,10 +76,9 @@ StatementResult TursoPush::Execute(StatementCall call, StatementSummary& summary
   if (call.index + 1 == statements_.size()) return CommitChanges(call, summary);
   const size_t change_index = call.index - kFirstChangeIndex;
   if (runner_ && change_index >= GetChanges().size()) return session_.Execute(call, summary);
-  auto skipped = runner_ ? runner_->SkipIndirectChange(change_index) : std::nullopt;
-  if (runner_ && !skipped) return ApplyChange(*runner_, call, summary);
+  if (runner_) return ApplyChange(*runner_, call, summary);
   summary.columns_json = "[]";
-  return std::move(skipped).value_or(StatementResult());
+  return {};
 }
 
 StatementResult TursoPush::QueryPosition(StatementCall call, StatementSummary& summary) {

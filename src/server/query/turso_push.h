@@ -10,8 +10,7 @@ namespace coldpage {
 // the batch of its changed rows. Not thread-safe. See journal/turso-push.md.
 //
 // Invariants:
-//  1. No trigger or foreign key action repeats a row of the batch. Foreign keys are checked at the
-//     commit.
+//  1. Every change runs, in order, or the batch is refused. Foreign keys are checked at the commit.
 //  2. A batch is applied only if all its changes follow the client's saved position.
 //  3. A batch is refused if one of its statements cannot identify its row.
 class TursoPush {
