@@ -135,9 +135,9 @@ bool ChildRowGuard::InsertsParent(const KeyWithAction& key, const PushedChange& 
   const std::optional<PushedChange>& insert = changes_[later.front()];
   if (!insert || insert->kind != PushedChange::Kind::kInsert) return false;
   // A replica that has run the action sends some of its writes directly after the DELETE.
-  const auto actions = table_changes_.find(
-      {key.child_table_name,
-       key.deletes_child ? PushedChange::Kind::kDelete : PushedChange::Kind::kUpdate});
+  const auto actions =
+      table_changes_.find({key.child_table_name, key.deletes_child ? PushedChange::Kind::kDelete
+                                                                   : PushedChange::Kind::kUpdate});
   if (actions != table_changes_.end() && key.child_table_name != key.parent_table_name) {
     const auto next = actions->second.upper_bound(running_index_);
     if (next != actions->second.end() && *next < later.front()) return false;

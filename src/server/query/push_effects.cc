@@ -40,8 +40,9 @@ std::string ReadWrittenName(SqlTokenizer& tokenizer) {
 bool IsIdempotentToken(const SqlToken& token, const SqlToken& next) {
   if (token.MatchesAny({"NOT", "CASE"})) return false;
   if (token.IsName()) {
-    return !next.Matches("(") || token.MatchesAny({"LOWER", "UPPER", "TRIM", "LTRIM", "RTRIM", "MIN",
-                                                   "MAX", "ABS", "ROUND", "COALESCE", "IFNULL"});
+    return !next.Matches("(") ||
+           token.MatchesAny({"LOWER", "UPPER", "TRIM", "LTRIM", "RTRIM", "MIN", "MAX", "ABS",
+                             "ROUND", "COALESCE", "IFNULL"});
   }
   return token.text.find_first_of("+-*/%|&~<>=!") != 0;
 }

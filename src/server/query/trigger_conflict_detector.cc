@@ -10,7 +10,8 @@ namespace {
 // SQLite traces a trigger's statement as a comment, in which all white space consists of spaces.
 std::string MakeTracedText(const std::string& sql) {
   std::string text = "-- " + sql;
-  std::ranges::replace_if(text, [](char byte) { return byte >= '\t' && byte <= '\r'; }, ' ');
+  std::ranges::replace_if(
+      text, [](char byte) { return byte >= '\t' && byte <= '\r'; }, ' ');
   text.erase(text.find_last_not_of(' ') + 1);
   return text;
 }

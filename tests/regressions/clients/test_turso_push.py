@@ -77,7 +77,8 @@ def test_pushed_actions_and_triggers_agree_with_replica(deployment: Deployment, 
         CREATE TRIGGER log_post AFTER DELETE ON posts BEGIN INSERT INTO log VALUES (old.id); END;
         INSERT INTO users VALUES (1, 'a'), (2, 'b');
         INSERT INTO posts VALUES (1, 'a'), (2, 'a'), (3, 'b')""", """
-        const replica = await openTurso();
+        const replica = await openTurso({ transform: ({ tableName }) =>
+          tableName === "log" ? { operation: "skip" } : null });
         await replica.exec(`PRAGMA foreign_keys = ON; ${parameters.sql}`);
         await replica.push();
         for (const sql of ["SELECT * FROM posts", "SELECT * FROM log ORDER BY 1"]) {
@@ -116,7 +117,8 @@ def test_push_writes_each_trigger_row_once(deployment: Deployment, template: str
           INSERT INTO log VALUES ('-' || old.body); UPDATE totals SET total = total - 1; END;
         CREATE TRIGGER mark_note AFTER UPDATE OF body ON notes WHEN new.token IS old.token
           BEGIN UPDATE notes SET token = random() WHERE id = new.id; END""", """
-        const replica = await openTurso({ authToken: tokens.data });
+        const replica = await openTurso({ authToken: tokens.data, transform: ({ tableName }) =>
+          tableName === "notes" ? null : { operation: "skip" } });
         for (const change of parameters.changes) {
           await replica.exec(change);
           await replica.push();
@@ -125,13 +127,13 @@ def test_push_writes_each_trigger_row_once(deployment: Deployment, template: str
             await checkPrimary(sql, await queryTurso(replica, sql));
           }
         }""", changes=[template.format(sql) for sql in (
-            "INSERT INTO notes(body) VALUES ('a')", "INSERT INTO log VALUES ('direct')",
+            "INSERT INTO notes(body) VALUES ('a')",
             "INSERT INTO notes(body) VALUES ('b'), ('b'), ('c'), ('d')",
-            "UPDATE notes SET body = upper(body)", "UPDATE totals SET total = 100",
+            "UPDATE notes SET body = upper(body)",
             "DELETE FROM notes WHERE id = 1", "DELETE FROM notes")])
 
 
-def test_pushed_replacement_fires_no_delete_trigger(deployment: Deployment) -> None:
+def test_delete_trigger_keeps_child_rows_of_replaced_parent(deployment: Deployment) -> None:
     run_replica_script(deployment, f"""{CASCADE_SCHEMA};
         CREATE TRIGGER delete_posts AFTER DELETE ON users
           BEGIN DELETE FROM posts WHERE user_id = old.id; END""", """
@@ -144,7 +146,7 @@ def test_pushed_replacement_fires_no_delete_trigger(deployment: Deployment) -> N
                            [["A"], ["B"]])""")
 
 
-def test_push_refuses_other_values_than_those_of_trigger(deployment: Deployment) -> None:
+def test_refused_push_succeeds_with_transform(deployment: Deployment) -> None:
     run_replica_script(deployment, TRIGGER_SCHEMA, """
         let replica = await openTurso();
         await replica.exec("INSERT INTO notes VALUES (1, 'a')");

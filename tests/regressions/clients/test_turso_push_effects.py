@@ -1,4 +1,4 @@
-"""After a push of @tursodatabase/sync, triggers and actions have the effects of the replica's."""
+"""A push of @tursodatabase/sync has the effects of its replica's triggers, or saves nothing."""
 
 import os
 import random
@@ -11,32 +11,56 @@ from support.replicas import run_replica_script
 
 pytestmark = needs_npm_packages
 
-# Runs each list of statements on the replica, pushes it, and compares all tables.
+# Runs each list of statements on the replica, pushes it, and compares all tables. If
+# `allows_refusal` is set, a push that is refused for a trigger must leave the tables unchanged.
 COMPARISON_SOURCE = """
-    let batch = [];
-    const replica = await openTurso({ fetch: (target, options) => {
+    let batch = [], replicaCount = 0, savedCount = 0;
+    const recordBatch = (target, options) => {
       if (isPush(options)) {
         batch = JSON.parse(Buffer.from(options.body)).requests[0].batch.steps.slice(2, -2).map(
           ({ stmt }) => `  ${stmt.sql.slice(0, 50)}: ${stmt.args.map(({ value }) => value)}`);
       }
       return fetch(target, options);
-    } });
+    };
+    const transform = parameters.skipped_table && (({ tableName }) =>
+      tableName === parameters.skipped_table ? { operation: "skip" } : null);
+    const openReplica = async () => {
+      const replica = await openTurso({ fetch: recordBatch, transform }, `r${replicaCount++}`);
+      await replica.exec(`PRAGMA foreign_keys = ${parameters.has_foreign_keys ? 1 : 0}`);
+      return replica;
+    };
+    const readRows = async (query) => {
+      const rows = [];
+      for (const [name] of await query(`SELECT name FROM sqlite_schema
+          WHERE type = 'table' AND name NOT LIKE '%turso%' AND name NOT LIKE 'sqlite%'`)) {
+        for (const row of await query(`SELECT * FROM ${name}`)) {
+          rows.push(name + JSON.stringify(row));
+        }
+      }
+      return rows;
+    };
+    let replica = await openReplica();
+    const readReplicaRows = () => readRows((sql) => queryTurso(replica, sql));
     for (const statements of parameters.pushes) {
+      const previousRows = await readReplicaRows();
       for (const sql of statements) await replica.exec(sql);
       const error = await replica.push().catch((error) => error);
       const message = [...statements, ...batch].join("\\n");
-      assert.ok(!error, `${error}\\n${message}`);
-      for (const [name] of await queryTurso(replica, `SELECT name FROM sqlite_schema
-          WHERE type = 'table' AND name NOT LIKE '%turso%' AND name NOT LIKE 'sqlite%'`)) {
-        const sql = `SELECT * FROM ${name}`;
-        const [actual, expected] = [await queryPrimary(sql), await queryTurso(replica, sql)]
-          .map((rows) => rows.map((row) => JSON.stringify(row)));
-        const extra = actual.filter((row) => !expected.includes(row) ||
-                                             !expected.splice(expected.indexOf(row), 1));
-        assert.ok(extra.length + expected.length === 0,
-                  `${name} has ${extra} and lacks ${expected}\\n${message}`);
+      assert.ok(!error || (parameters.allows_refusal && /as does trigger/.test(error.message)),
+                `${error}\\n${message}`);
+      const expected = error ? previousRows : await readReplicaRows();
+      const extra = (await readRows(queryPrimary)).filter(
+        (row) => !expected.includes(row) || !expected.splice(expected.indexOf(row), 1));
+      assert.ok(extra.length + expected.length === 0,
+                `the database has ${extra} and lacks ${expected}\\n${message}`);
+      if (error) {
+        await replica.close();
+        replica = await openReplica();
+      } else {
+        savedCount++;
       }
-    }"""
+    }
+    console.log(savedCount)"""
 STOCK_SCHEMA = """
     CREATE TABLE stock(id TEXT PRIMARY KEY, quantity);
     INSERT INTO stock VALUES ('a', 10), ('b', 10);
@@ -59,21 +83,64 @@ CONTACTS_SCHEMA = """
     INSERT INTO calls VALUES ('n', '1')"""
 DELETE_COMPANY = "PRAGMA foreign_keys = ON; DELETE FROM companies WHERE id = 'a'; "
 CASES = {
-    "direct_update": (STOCK_SCHEMA, """UPDATE stock SET quantity = 50;
-        INSERT INTO orders VALUES ('1', 'a'); INSERT INTO orders VALUES ('2', 'a');
-        UPDATE stock SET quantity = quantity + 1"""),
-    "direct_insert": (
-        """CREATE TABLE notes(id TEXT PRIMARY KEY);
-        CREATE TABLE tags(note TEXT PRIMARY KEY, label);
-        CREATE TRIGGER tag AFTER INSERT ON notes BEGIN INSERT INTO tags VALUES (new.id, 1); END""",
-        "INSERT INTO notes VALUES ('n'); DELETE FROM tags; INSERT INTO tags VALUES ('n', 1)"),
+    "move_before_update_cascade": (
+        """CREATE TABLE users(id TEXT PRIMARY KEY, email UNIQUE);
+        CREATE TABLE notes(id TEXT PRIMARY KEY, email REFERENCES users(email) ON UPDATE CASCADE);
+        INSERT INTO users VALUES ('a', 'x'), ('b', 'y'); INSERT INTO notes VALUES ('1', 'x')""",
+        """PRAGMA foreign_keys = ON; UPDATE notes SET email = 'y';
+        UPDATE users SET email = 'z' WHERE id = 'a'"""),
+    "update_before_delete_trigger": (
+        """CREATE TABLE messages(id TEXT PRIMARY KEY, box); CREATE TABLE events(id TEXT PRIMARY KEY);
+        INSERT INTO messages VALUES ('1', 'in'), ('2', 'in');
+        CREATE TRIGGER clear AFTER INSERT ON events BEGIN
+          UPDATE messages SET box = 'trash' WHERE box = 'in';
+          DELETE FROM messages WHERE box = 'trash'; END""",
+        "UPDATE messages SET box = 'saved' WHERE id = '1'; INSERT INTO events VALUES ('e')"),
+    "update_of_ensured_row": (
+        """CREATE TABLE settings(id TEXT PRIMARY KEY, theme); CREATE TABLE posts(user);
+        CREATE TRIGGER ensure AFTER INSERT ON posts BEGIN
+          INSERT INTO settings VALUES (new.user, 'light') ON CONFLICT(id) DO NOTHING;
+          UPDATE settings SET theme = 'none' WHERE id = 'guest'; END""",
+        """INSERT INTO settings VALUES ('u', 'light'); UPDATE settings SET theme = 'dark';
+        INSERT INTO posts VALUES ('u')"""),
+    "insert_before_ignoring_trigger": (
+        """CREATE TABLE users(id TEXT PRIMARY KEY, name); CREATE TABLE posts(user);
+        CREATE TRIGGER ensure AFTER INSERT ON posts
+          BEGIN INSERT OR IGNORE INTO users(id) VALUES (new.user); END""",
+        "INSERT INTO users VALUES ('u', 'Ann'); INSERT INTO posts VALUES ('u'), ('v')"),
+    "delete_after_cascade": (
+        """CREATE TABLE posts(id INTEGER PRIMARY KEY, parent REFERENCES posts ON DELETE CASCADE);
+        INSERT INTO posts VALUES (1, NULL), (2, NULL), (3, 1)""",
+        """PRAGMA foreign_keys = ON; DELETE FROM posts WHERE id = 1;
+        INSERT INTO posts(parent) VALUES (NULL); DELETE FROM posts WHERE id = 3"""),
+    "update_after_volatile_trigger": (
+        """CREATE TABLE lists(id TEXT PRIMARY KEY, state, day); INSERT INTO lists VALUES ('l', 0, 0);
+        CREATE TABLE items(id TEXT PRIMARY KEY); INSERT INTO items VALUES ('i');
+        CREATE TRIGGER edit AFTER DELETE ON items
+          BEGIN UPDATE lists SET state = 1, day = date('now') IS NULL; END""",
+        "DELETE FROM items; UPDATE lists SET state = 2"),
+    "reused_rowid": (
+        """CREATE TABLE notes(id INTEGER PRIMARY KEY, body); INSERT INTO notes VALUES (1, 'a');
+        CREATE TABLE trash(body TEXT PRIMARY KEY);
+        CREATE TRIGGER keep AFTER DELETE ON notes BEGIN INSERT INTO trash VALUES (old.body); END""",
+        "DELETE FROM notes; INSERT INTO notes(body) VALUES ('b')"),
+    "unfired_trigger": (
+        """CREATE TABLE notes(id TEXT PRIMARY KEY); CREATE TABLE audit(entry);
+        CREATE TRIGGER audit_insert AFTER INSERT ON notes WHEN new.id = 'a'
+          BEGIN INSERT INTO audit VALUES (new.id); END""",
+        "INSERT INTO notes VALUES ('b'); INSERT INTO audit VALUES ('direct')"),
+    "recomputed_column": (
+        """CREATE TABLE orders(id TEXT PRIMARY KEY, total); INSERT INTO orders VALUES ('o', 0);
+        CREATE TABLE lines(id TEXT PRIMARY KEY, total);
+        CREATE TRIGGER add_line AFTER INSERT ON lines
+          BEGIN UPDATE orders SET total = (SELECT sum(total) FROM lines); END""",
+        "INSERT INTO lines VALUES ('a', 2); INSERT INTO lines VALUES ('b', 3)"),
     "normalized_column": (
         """CREATE TABLE notes(id TEXT PRIMARY KEY, title);
         INSERT INTO notes VALUES ('1', 'a'), ('2', 'a'), ('3', 'a');
         CREATE TRIGGER trim_title AFTER UPDATE OF title ON notes WHEN new.title <> trim(new.title)
           BEGIN UPDATE notes SET title = trim(new.title) WHERE id = new.id; END""",
         "UPDATE notes SET title = ' c'; UPDATE notes SET title = 'b' WHERE id < '3'"),
-    "replacement": (AUDIT_SCHEMA, "REPLACE INTO notes VALUES ('a', 'b')"),
     "older_orphan": (CONTACTS_SCHEMA, DELETE_COMPANY + "DELETE FROM contacts WHERE id = '0'"),
     "reused_key": (CONTACTS_SCHEMA, DELETE_COMPANY + "INSERT INTO contacts VALUES ('1', 'b', 'z')"),
     "reused_value": (CONTACTS_SCHEMA,
@@ -154,18 +221,49 @@ def test_push_has_effects_of_replica(deployment: Deployment, name: str) -> None:
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("PUSH_SEED_COUNT", "4"))))
-def test_random_pushes_have_effects_of_replica(deployment: Deployment, seed: int) -> None:
+def test_random_push_is_exact_or_refused(deployment: Deployment, seed: int) -> None:
     generator = random.Random(seed)
     schema = RANDOM_SCHEMA.format(action=generator.choice(["CASCADE", "SET NULL"])) + "".join(
         f"; CREATE TRIGGER t{index} {event} BEGIN {body}; END"
         for index, (event, body) in enumerate(RANDOM_TRIGGERS) if generator.random() < 0.6)
     has_foreign_keys = seed % 4 != 0
-    pushes = [[f"PRAGMA foreign_keys = {has_foreign_keys:d}"]]
+    pushes = []
     for push_index in range(25):
         statements = [generate_statement(generator, push_index * 10 + index, has_foreign_keys)
                       for index in range(generator.randint(1, 6))]
         pushes.append(["BEGIN", *statements, "COMMIT"] if generator.random() < 0.3 else statements)
-    run_replica_script(deployment, schema, COMPARISON_SOURCE, pushes=pushes)
+    saved_count = run_replica_script(deployment, schema, COMPARISON_SOURCE, pushes=pushes,
+                                     has_foreign_keys=has_foreign_keys, allows_refusal=True)
+    assert int(saved_count) > 0
+
+
+@pytest.mark.parametrize("body", [
+    "INSERT INTO totals VALUES (new.id, 1)",
+    "INSERT /* One row. */ OR ABORT\n\tINTO \"Totals\" -- A comment; of a line.\n SELECT new.id, 1 ",
+    "UPDATE totals SET total = total + 1",
+    "SELECT 1; UPDATE totals SET total = coalesce(totals.total, 0) || ';' WHERE id = 'a'",
+    "UPDATE totals SET total = (SELECT max(t.total) + 1 FROM totals AS t)",
+    "INSERT INTO totals VALUES ('a', 1) ON CONFLICT(id) DO UPDATE SET total = total + 1"],
+    ids=["insert", "comments", "sum", "concatenation", "subquery", "upsert"])
+def test_push_refuses_repeated_trigger(deployment: Deployment, body: str) -> None:
+    run_replica_script(deployment, f"""
+        CREATE TABLE notes(id TEXT PRIMARY KEY);
+        CREATE TABLE totals(id TEXT PRIMARY KEY, total); INSERT INTO totals VALUES ('a', 0);
+        CREATE TRIGGER count_note AFTER INSERT ON notes BEGIN {body}; END""", """
+        const replica = await openTurso();
+        await replica.exec("INSERT INTO notes VALUES ('n')");
+        await assert.rejects(replica.push(), /totals.*count_note.*transform.*idempotent.*remote/);
+        await checkPrimary("SELECT * FROM notes", []);
+        await checkPrimary("SELECT * FROM totals", [["a", 0]])""")
+
+
+@pytest.mark.parametrize(("schema", "table", "sql"), [
+    (STOCK_SCHEMA, "stock", "INSERT INTO orders VALUES ('1', 'a'), ('2', 'a'), ('3', 'b')"),
+    (AUDIT_SCHEMA, "audit", "INSERT INTO notes VALUES ('b', 'b'); DELETE FROM notes")],
+    ids=["update", "insert"])
+def test_transform_skips_rows_of_trigger(deployment: Deployment, schema: str, table: str,
+                                         sql: str) -> None:
+    run_replica_script(deployment, schema, COMPARISON_SOURCE, pushes=[[sql]], skipped_table=table)
 
 
 @pytest.mark.parametrize(("schema", "sql", "query", "rows"), [
@@ -191,12 +289,27 @@ def test_push_omits_schema_change(deployment: Deployment, sql: str) -> None:
     run_replica_script(deployment, AUDIT_SCHEMA, COMPARISON_SOURCE, pushes=[[sql]])
 
 
-def test_push_drops_insert_that_equals_unsent_trigger_row(deployment: Deployment) -> None:
-    run_replica_script(deployment, AUDIT_SCHEMA, COMPARISON_SOURCE,
-                       pushes=[["DELETE FROM notes", "INSERT INTO audit VALUES ('-a')"]])
+def test_pushed_replacement_fires_delete_trigger(deployment: Deployment) -> None:
+    run_replica_script(deployment, AUDIT_SCHEMA, COMPARISON_SOURCE, allows_refusal=True,
+                       pushes=[["REPLACE INTO notes VALUES ('a', 'b')"]])
 
 
-def test_push_overwrites_counter_with_value_of_delete_trigger(deployment: Deployment) -> None:
+def test_push_overwrites_audit_row_of_other_client(deployment: Deployment) -> None:
+    run_replica_script(deployment, """
+        CREATE TABLE notes(id TEXT PRIMARY KEY, body); INSERT INTO notes VALUES ('n', 'a');
+        CREATE TABLE audit(id INTEGER PRIMARY KEY, entry);
+        CREATE TRIGGER audit_update AFTER UPDATE ON notes
+          BEGIN INSERT INTO audit(entry) VALUES ('update'); END;
+        CREATE TRIGGER audit_delete AFTER DELETE ON notes
+          BEGIN INSERT INTO audit(entry) VALUES ('delete'); END""", """
+        const replica = await openTurso();
+        await primary.execute("DELETE FROM notes");
+        await replica.exec("UPDATE notes SET body = 'b'");
+        await replica.push().catch(() => {});
+        await checkPrimary("SELECT entry FROM audit", [["delete"]])""")
+
+
+def test_push_keeps_counter_of_other_client(deployment: Deployment) -> None:
     run_replica_script(deployment, f"""{STOCK_SCHEMA};
         INSERT INTO orders VALUES ('1', 'a'), ('2', 'a'), ('3', 'a');
         CREATE TRIGGER give AFTER DELETE ON orders
