@@ -30,25 +30,27 @@ The omissions have an order. A statement arrives as the indirect changes (of tri
 | Run the actions at the commit, in the node's own SQL, for the rows that are orphans by then | Built and discarded: [six bugs](bugs/turso-push-misjudges-effects.md), from the delay and from differences to SQLite. |
 | SQLite runs the actions at once, unless the batch shows that the replica did not | Chosen: `PushedChangeRunner`. |
 
-A `DELETE` keeps its children if the push inserts the referenced values again, or later gives another parent to a row that the cascade would delete. Temporary triggers on the child tables then run
-`RAISE(IGNORE)`, and SQLite counts the children as deferred violations. The flag of `SQLITE_CHANGESETAPPLY_FKNOACTION` would need a reload of the schema at each switch.
+A `DELETE` keeps a child if the push inserts the referenced values again, or later gives that child another parent. A temporary trigger of `ChildRowGuard` then runs
+`RAISE(IGNORE)`, and SQLite counts the child as a deferred violation. The action does run if the push has a write of its kind between the `DELETE` and the insert. The flag of `SQLITE_CHANGESETAPPLY_FKNOACTION` would need a reload of the schema at each switch.
 
 ## Triggers
 
 | Option | Assessment |
 |---|---|
 | No triggers | Built and discarded, as above. Any `data` token could also have bypassed a trigger with this batch. |
-| Refuse each change that a trigger can have made | Not built. Every writing trigger would need a `transform`. |
-| Skip each such change, if a trigger writes its values at some time | Built and discarded. It lost direct writes, and skipped the causes of triggers. |
+| Skip each change that a trigger can have made, if a trigger writes its values at some time | Built (b79ffd20) and discarded. It lost direct writes, and skipped the causes of triggers. |
 | Compare each row with its last pushed value at the commit | Not built. After an insert of two orders, the last pushed stock is that of the first. |
-| Skip a change only for one adjacent write of the database's own trigger | Chosen: `TriggerRowFilter`. |
+| Skip a change only for one adjacent write of the database's own trigger, which a trial run finds | Built (5c721593, a8a590a4) and discarded. It passed 600 random seeds, and still [lost direct writes](bugs/turso-push-misjudges-effects.md). |
+| Run every change, and refuse where a trigger's write can be applied twice | Chosen. |
 
-A change that precedes its cause is identified by a trial run of that cause in a savepoint. One that follows is compared with the writes of the preceding changes. Other values in an insert, or in a counter before its
-cause, are refused. So is a row that the batch has once more than the trigger writes it, because a pull repeats both the unpushed row and its trigger.
-The lexical analysis, which is repeated after each DDL statement, only selects the tables to watch and the changes to compare.
+The client does not mark the rows of triggers, and a program can make the same writes directly. So each rule that skips a change loses some valid write, and reports success. A refusal is visible, and the program,
+which knows its tables, can resolve it with `transform`.
 
-`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node runs a `REPLACE`. With an integer key and a `DELETE` trigger
-or an `ON UPDATE` action, it runs the upsert, which removes nothing.
+`ListTriggerConflicts` finds the statements of triggers that are not idempotent and write what the push writes: a plain insert, or a column that is computed from itself. That analysis is lexical, and is repeated after each DDL statement.
+`TriggerConflictDetector` learns from `sqlite3_trace_v2` whether SQLite runs one of them, so a trigger whose `WHEN` is false refuses nothing.
+
+`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node fires those of the last, as 0.4.0 did.
+Treating the pair as one update lost the `DELETE` trigger's row whenever a new row reused the rowid.
 
 ## The position
 

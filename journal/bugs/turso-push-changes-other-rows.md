@@ -6,7 +6,7 @@ Found by models testing the clients, reading the client's source, and replaying 
 |---|---|---|
 | `push_cascades_upsert`, `push_deletes_child_rows`, `turso_push_cascades_replace` | `REPLACE` of a parent arrives as `DELETE` and `INSERT`, and deleted its child rows | That `DELETE` runs no action |
 | `push_refuses_child_before_parent` | A valid transaction could never be pushed | Keys are checked at the commit |
-| `test_turso_push_repeats_trigger` | A trigger's rows were saved twice | The pushed copies are skipped if the trigger writes the same values, and otherwise refused |
+| `test_turso_push_repeats_trigger` | A trigger's rows were saved twice | Refused, unless the trigger is idempotent |
 | `push_applied_twice` | A resent push was applied again | An equal position succeeds without a change. A lower or overlapping one is refused |
 | `push_undoes_restore`, `restore_undone_by_replica`, `turso_push_undoes_restore` | A restore rolled the client's position back, so it repeated acknowledged changes | The manifest keeps the position |
 | `pull_loop_repeats_pushes` | 10 inserts beside a long poll gave 55 rows | That long poll is refused |
@@ -19,7 +19,7 @@ A refused change blocks the replica's later ones, so each error names a way forw
 **Bugs of the fix.** A model ran 1,807 random pushes against SQLite. After an upsert and a rename of a parent, the upsert's `DELETE` still cascaded, so only a key's last removal now
 counts. The triggers of a cascade were not analyzed, and wrote their rows twice. `REPLACE` still fired `DELETE` triggers. [Further bugs](turso-push-misjudges-effects.md) replaced that design.
 
-**Cost.** The median `push()` of one row on a store without latency took 6 ms as before with 6 tables, and 10.6 ms instead of 6.1 to 7.3 ms with 301 (two runs of 60). A trigger that inserts a time, or counts beside other writers, needs a `transform`. A table without a primary key accepts only inserts, also from its only
+**Cost.** The median `push()` of one row on a store without latency took 6 ms as before with 6 tables, and 10.6 ms instead of 6.1 to 7.3 ms with 301 (two runs of 60). A trigger that inserts or counts needs a `transform`. A table without a primary key accepts only inserts, also from its only
 writer. Each push closes its connection. The manifest grows by about 57 bytes for each replica that has pushed.
 
 **Still failing.** `turso_push_refuses_cascaded_update` gets the refusal of a changed key, because the client never sends the old key. It could be guessed from the child rows that

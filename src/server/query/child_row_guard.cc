@@ -138,7 +138,7 @@ bool ChildRowGuard::InsertsParent(const KeyWithAction& key, const PushedChange& 
   const auto actions =
       table_changes_.find({key.child_table_name, key.deletes_child ? PushedChange::Kind::kDelete
                                                                    : PushedChange::Kind::kUpdate});
-  if (actions != table_changes_.end() && key.child_table_name != key.parent_table_name) {
+  if (actions != table_changes_.end()) {
     const auto next = actions->second.upper_bound(running_index_);
     if (next != actions->second.end() && *next < later.front()) return false;
   }

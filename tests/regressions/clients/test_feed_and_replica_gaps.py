@@ -109,7 +109,8 @@ def test_turso_push_repeats_trigger(deployment: Deployment) -> None:
     push_users(deployment, f"""{USERS_SCHEMA}; CREATE TABLE log(id INTEGER PRIMARY KEY, email);
         CREATE TRIGGER log_user AFTER INSERT ON users
           BEGIN INSERT INTO log(email) VALUES (new.email); END""", "SELECT 1")
-    assert deployment.nodes[0].run_sql("acme", "SELECT email FROM log") == [("a",), ("b",)]
+    # The push is refused.
+    assert deployment.nodes[0].run_sql("acme", "SELECT id FROM log UNION SELECT 0 FROM users") == []
 
 
 @needs_npm_packages

@@ -33,6 +33,7 @@ COMPARISON_SOURCE = """
       const rows = [];
       for (const [name] of await query(`SELECT name FROM sqlite_schema
           WHERE type = 'table' AND name NOT LIKE '%turso%' AND name NOT LIKE 'sqlite%'`)) {
+        rows.push(name);
         for (const row of await query(`SELECT * FROM ${name}`)) {
           rows.push(name + JSON.stringify(row));
         }
@@ -223,10 +224,13 @@ def test_push_has_effects_of_replica(deployment: Deployment, name: str) -> None:
 @pytest.mark.parametrize("seed", range(int(os.environ.get("PUSH_SEED_COUNT", "4"))))
 def test_random_push_is_exact_or_refused(deployment: Deployment, seed: int) -> None:
     generator = random.Random(seed)
+    has_foreign_keys = seed % 4 != 0
+    # Seeds without foreign keys use REPLACE. See test_pushed_replacement_fires_delete_trigger.
+    triggers = [trigger for trigger in RANDOM_TRIGGERS
+                if has_foreign_keys or "DELETE" not in trigger[0]]
     schema = RANDOM_SCHEMA.format(action=generator.choice(["CASCADE", "SET NULL"])) + "".join(
         f"; CREATE TRIGGER t{index} {event} BEGIN {body}; END"
-        for index, (event, body) in enumerate(RANDOM_TRIGGERS) if generator.random() < 0.6)
-    has_foreign_keys = seed % 4 != 0
+        for index, (event, body) in enumerate(triggers) if generator.random() < 0.6)
     pushes = []
     for push_index in range(25):
         statements = [generate_statement(generator, push_index * 10 + index, has_foreign_keys)
@@ -292,6 +296,12 @@ def test_push_omits_schema_change(deployment: Deployment, sql: str) -> None:
 def test_pushed_replacement_fires_delete_trigger(deployment: Deployment) -> None:
     run_replica_script(deployment, AUDIT_SCHEMA, COMPARISON_SOURCE, allows_refusal=True,
                        pushes=[["REPLACE INTO notes VALUES ('a', 'b')"]])
+
+
+def test_push_repeats_ignoring_trigger_without_key(deployment: Deployment) -> None:
+    run_replica_script(deployment, AUDIT_SCHEMA.replace("INTO audit", "OR IGNORE INTO audit"),
+                       COMPARISON_SOURCE, allows_refusal=True,
+                       pushes=[["INSERT INTO notes VALUES ('b', 'b')"]])
 
 
 def test_push_overwrites_audit_row_of_other_client(deployment: Deployment) -> None:
