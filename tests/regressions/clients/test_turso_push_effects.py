@@ -91,7 +91,8 @@ CASES = {
         """PRAGMA foreign_keys = ON; UPDATE notes SET email = 'y';
         UPDATE users SET email = 'z' WHERE id = 'a'"""),
     "update_before_delete_trigger": (
-        """CREATE TABLE messages(id TEXT PRIMARY KEY, box); CREATE TABLE events(id TEXT PRIMARY KEY);
+        """CREATE TABLE messages(id TEXT PRIMARY KEY, box);
+        CREATE TABLE events(id TEXT PRIMARY KEY);
         INSERT INTO messages VALUES ('1', 'in'), ('2', 'in');
         CREATE TRIGGER clear AFTER INSERT ON events BEGIN
           UPDATE messages SET box = 'trash' WHERE box = 'in';
@@ -115,7 +116,8 @@ CASES = {
         """PRAGMA foreign_keys = ON; DELETE FROM posts WHERE id = 1;
         INSERT INTO posts(parent) VALUES (NULL); DELETE FROM posts WHERE id = 3"""),
     "update_after_volatile_trigger": (
-        """CREATE TABLE lists(id TEXT PRIMARY KEY, state, day); INSERT INTO lists VALUES ('l', 0, 0);
+        """CREATE TABLE lists(id TEXT PRIMARY KEY, state, day);
+        INSERT INTO lists VALUES ('l', 0, 0);
         CREATE TABLE items(id TEXT PRIMARY KEY); INSERT INTO items VALUES ('i');
         CREATE TRIGGER edit AFTER DELETE ON items
           BEGIN UPDATE lists SET state = 1, day = date('now') IS NULL; END""",
@@ -243,7 +245,7 @@ def test_random_push_is_exact_or_refused(deployment: Deployment, seed: int) -> N
 
 @pytest.mark.parametrize("body", [
     "INSERT INTO totals VALUES (new.id, 1)",
-    "INSERT /* One row. */ OR ABORT\n\tINTO \"Totals\" -- A comment; of a line.\n SELECT new.id, 1 ",
+    "INSERT /* One row. */ OR ABORT\n\tINTO \"Totals\" -- A; comment.\n SELECT new.id, 1 ",
     "UPDATE totals SET total = total + 1",
     "SELECT 1; UPDATE totals SET total = coalesce(totals.total, 0) || ';' WHERE id = 'a'",
     "UPDATE totals SET total = (SELECT max(t.total) + 1 FROM totals AS t)",
