@@ -12,7 +12,7 @@ Neither was released. The design is in [turso-push.md](../turso-push.md).
 | `push_keeps_cascaded_grandchild`, `push_ignores_reused_unique_value`, `push_refuses_reused_unique_value` | Deleted rows stayed, and a new one was lost or refused | Actions ran at the commit |
 | `push_skips_cascade_beside_orphan`, `push_refuses_cascade_with_other_affinity`, `push_refuses_cascade_of_new_table` | No cascade ran | The node's SQL for actions trusted SQLite's violation counter, compared without affinity, and predated the push's DDL |
 
-**Second attempt (5c721593, a8a590a4).** SQLite ran the actions, and trial runs matched each skipped change with one write of a trigger. It passed 600 random seeds. Then 17 scripts failed, of which 0.4.0 passes 12.
+**Second attempt (5c721593, a8a590a4).** SQLite ran the actions, and trial runs matched each skipped change with one write of a trigger. It passed 600 random seeds. Then 17 scripts failed, 12 of them with a push that 0.4.0 saves correctly.
 
 | Reports | Symptom | Cause |
 |---|---|---|
@@ -23,8 +23,8 @@ Neither was released. The design is in [turso-push.md](../turso-push.md).
 
 **Fix.** The filter and the trials are deleted. Every change runs, and a push is refused if it fires a trigger whose write is not idempotent and can be in the push too.
 
-**Cost.** Such a trigger needs the client's option `transform`, also where the push's own write was direct. So these scripts now get that refusal, and save nothing: `push_drops_direct_update`, `push_drops_direct_insert`,
-the two `push_repeats_trigger_*`, `push_refuses_insert_after_delete_trigger` (which 0.4.0 saves correctly), `push_refuses_reorder_before_insert` and `push_refuses_valid_order_after_trial_rollback`.
+**Cost.** Such a trigger needs the client's option `transform`, also where the push's own write was direct. So these scripts now get that refusal, and save nothing: `push_drops_direct_update` (which 0.4.0 saves correctly), `push_drops_direct_insert`,
+the two `push_repeats_trigger_*`, `push_refuses_insert_after_delete_trigger` (likewise), `push_refuses_reorder_before_insert` and `push_refuses_valid_order_after_trial_rollback`.
 A statement that runs and writes no row, as with `WHERE NOT EXISTS`, is refused too.
 
 **Open.** In each case a valid program sends the same batch, and 0.4.0 has the same result.
