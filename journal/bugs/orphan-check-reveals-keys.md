@@ -9,10 +9,12 @@ child table has. Outside a transaction, `INSERT OR FAIL` kept none of its earlie
 rolled back after any error.
 
 **Fix.** `SqlSession::CheckTableLimits` also lists the tables that the statement would use with foreign keys on, and the
-token must be able to read those. The transaction is checked and committed after a constraint error that kept changes.
+token must be able to read those.
 
-**Cost.** Such a token must list the related tables, and each such write is compiled again. If only triggers have made
-changes, SQLite does not tell whether it kept them. A statement that has any `FAIL` resolution is then committed, so its
-error can have `saved` although another constraint has undone it.
+**Failed attempt.** The transaction was committed after a constraint error if the statement had any `FAIL` resolution.
+That [committed parts of aborted statements](failed-statement-commits-partial-rows.md), so `OR FAIL` again keeps no row.
+
+**Cost.** Such a token must list the related tables, [and some more](tables-token-needs-unused-tables.md), and each such
+write is compiled again.
 
 **Tests.** `tests/regressions/clients/test_limited_token_orphans.py`.

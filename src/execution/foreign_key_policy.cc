@@ -115,25 +115,6 @@ bool CanCreateOrphans(SqlTokenizer tokenizer) {
   return false;
 }
 
-// Returns whether a `statement` that made changes and then failed can have kept them, as with OR
-// FAIL or RAISE(FAIL). sqlite3_changes omits the changes of triggers, so the bytecode must tell.
-bool MayHaveKeptChanges(sqlite3_stmt* statement) {
-  enum { kOpcode = 1, kP2 = 3 };
-  constexpr int kFailResolution = 3;  // OE_Fail.
-  sqlite3* const connection = sqlite3_db_handle(statement);
-  if (sqlite3_changes64(connection) != 0) return true;
-  std::string_view sql = sqlite3_sql(statement);
-  sql.remove_prefix(TokenizeFirstStatement(sql).ReadToken().text.data() - sql.data());
-  bool has_fail_resolution = false;
-  const Status status =
-      VisitQueryRows(connection, fmt::format("EXPLAIN {}", sql), [&](sqlite3_stmt* row) {
-        has_fail_resolution |= GetColumnString(row, kOpcode).starts_with("Halt") &&
-                               sqlite3_column_int(row, kP2) == kFailResolution;
-        return Status();
-      });
-  return status.ok() && has_fail_resolution;
-}
-
 bool HasDeferredViolations(sqlite3* connection) {
   int has_violations = 0;
   int maximum = 0;
@@ -310,14 +291,11 @@ void ForeignKeyPolicy::RunCheckedChange(sqlite3_stmt* statement,
       change_check_.emplace(std::move(check));
     }
   }
-  const int64_t earlier_change_count = sqlite3_total_changes64(connection_);
   const bool has_succeeded = change_check_ && callbacks.step_statement(statement);
   if (!is_autocommit) return;
-  const bool needs_commit =
-      has_succeeded || (sqlite3_get_autocommit(connection_) == 0 &&
-                        sqlite3_total_changes64(connection_) != earlier_change_count &&
-                        MayHaveKeptChanges(statement));
-  if (needs_commit && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
+  // Any error rolls back, also with OR FAIL: inside BEGIN, SQLite can keep the earlier rows of an
+  // aborted statement too, and does not report which resolution applied.
+  if (has_succeeded && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
   if (sqlite3_get_autocommit(connection_) == 0) {
     sqlite3_exec(connection_, "ROLLBACK", nullptr, nullptr, nullptr);
   }

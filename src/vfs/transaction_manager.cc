@@ -6,6 +6,7 @@
 #include "db/engine/settings.h"
 #include "db/lifecycle/lifecycle.h"
 #include "prefetch/analysis/statement_keys.h"
+#include "sql/tokenizer.h"
 #include "util/stop_flag.h"
 
 namespace coldpage {
@@ -39,6 +40,15 @@ Status CopyRange(uint32_t page_size, uint64_t offset, std::span<char> output,
   return {};
 }
 
+// Returns false for ROLLBACK TO, and for a script with further statements.
+bool IsPlainCommitOrRollback(const BoundStatement& statement) {
+  SqlTokenizer tokenizer = TokenizeFirstStatement(statement.sql);
+  if (!tokenizer.ReadToken().MatchesAny({"COMMIT", "END", "ROLLBACK"})) return false;
+  tokenizer.SkipToken("TRANSACTION");
+  tokenizer.SkipToken(";");
+  return !tokenizer.ReadToken();
+}
+
 }  // namespace
 
 TransactionManager::TransactionManager(Engine& engine, std::shared_ptr<Database> database,
@@ -59,8 +69,13 @@ Status TransactionManager::BeginRequest(const RequestOptions& options) {
   failed_commit_count_ = 0;
   request_version_.reset();
   if (version_) {
-    // A transaction on a past version ends with that version or its database.
-    if (!options_.version_selector.empty()) RETURN_IF_ERROR(ReadCurrentVersion());
+    // A transaction on a past version ends with that version or its database. That check can
+    // wait for the store, so a request that only ends the transaction skips it.
+    if (!options_.version_selector.empty() &&
+        (options.statements.empty() ||
+         !std::ranges::all_of(options.statements, IsPlainCommitOrRollback))) {
+      RETURN_IF_ERROR(ReadCurrentVersion());
+    }
     return CheckToken(*version_);
   }
   ASSIGN_OR_RETURN(request_version_, ReadCurrentVersion());

@@ -727,14 +727,10 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
         if (tracked && remaining_sql.size() != remaining_size) {
           tracked->position.statement_count = next_number;
         }
-        // After an error, this is the COMMIT of the changes that OR FAIL or RAISE(FAIL) keeps.
-        if (result.error && !result.error->code.starts_with("SQLITE_CONSTRAINT")) return false;
-        std::optional<ApiError> constraint_error = std::move(result.error);
         // Another check before the policy's own COMMIT could reset sqlite3_changes.
         const bool needs_check = statement == prepared.handle.get() || IsAutocommit();
         result = {needs_check ? CheckTableLimits(prepared) : std::nullopt};
         if (!result.error) result = StepToEnd(statement, prepared.row_count_plan, call.consume_row);
-        if (!result.error) result.error = std::move(constraint_error);
         return !result.error;
       },
       [&] { result.error = MakeSqliteError(sqlite3_errcode(handle_)); },

@@ -120,6 +120,18 @@ def test_past_version_ends_with_its_database(node: Node, prefix: list[str]) -> N
     assert stream.send_sql(QUERY).error_code == "NO_SUCH_DATABASE"
 
 
+def test_end_of_past_transaction_needs_no_store(deployment: Deployment, node: Node) -> None:
+    nodes = [node, deployment.start_node()]
+    nodes.remove(deployment.find_placement_node("acme", node))
+    streams = {sql: open_past_stream(nodes[0]) for sql in ("ROLLBACK", "commit transaction;")}
+    for stream in streams.values():
+        stream.run_sql("BEGIN", QUERY)
+    with deployment.rig.inject_fault("error", status=403, method="GET", key="*-acme/manifest"):
+        time.sleep(1.1)
+        for sql, stream in streams.items():
+            assert stream.send_sql(sql).error is None
+
+
 @pytest.mark.slow
 def test_past_version_outlasts_cleanup(deployment: Deployment) -> None:
     node = deployment.start_node("--reader-grace-period", "2s")

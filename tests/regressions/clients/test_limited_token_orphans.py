@@ -75,18 +75,21 @@ def test_change_without_key_needs_no_related_table(node: Node) -> None:
     assert stream.run_sql("PRAGMA foreign_keys") == [(0,)]
 
 
-@pytest.mark.parametrize("kind", CLAIMS)
-@pytest.mark.parametrize("resolution, expected_count", [("FAIL", 2), ("ABORT", 1), ("ROLLBACK", 1)])
-def test_conflict_keeps_same_rows_as_sqlite(node: Node, kind: str, resolution: str,
+@pytest.mark.parametrize("resolution, expected_count", [("FAIL", 2), ("ABORT", 1), ("ROLLBACK", 1)],
+                         ids=["fail", "abort", "rollback"])
+def test_conflict_keeps_same_rows_as_sqlite(node: Node, resolution: str,
                                             expected_count: int) -> None:
-    stream = open_limited_stream(node, CLAIMS[kind])
-    reply = stream.send_sql(OFF, f"INSERT OR {resolution} INTO parents(id) VALUES (2), (1)")
-    assert reply.error_code == "SQLITE_CONSTRAINT"
-    assert ("saved" in reply.body["results"][1]["error"]) == (resolution == "FAIL")
-    assert node.run_sql("acme", "SELECT count(*) FROM parents") == [(expected_count,)]
+    for claims in CLAIMS.values():
+        reply = open_limited_stream(node, claims).send_sql(
+            OFF, f"INSERT OR {resolution} INTO parents(id) VALUES (2), (1)")
+        assert reply.error_code == "SQLITE_CONSTRAINT"
+        assert ("saved" in reply.body["results"][1]["error"]) == (resolution == "FAIL")
+        assert node.run_sql("acme", "SELECT count(*) FROM parents") == [(expected_count,)]
+        node.run_sql("acme", f"{DELETE} WHERE id = 2")
 
 
-@pytest.mark.parametrize("resolution, expected_count", [("FAIL", 1), ("ABORT", 0)])
+@pytest.mark.parametrize("resolution, expected_count", [("FAIL", 1), ("ABORT", 0)],
+                         ids=["fail", "abort"])
 def test_raise_keeps_same_rows_as_sqlite(node: Node, resolution: str, expected_count: int) -> None:
     node.run_sql("acme", "CREATE TABLE attempts(id)",
                  "CREATE TRIGGER refuse BEFORE INSERT ON parents BEGIN INSERT INTO attempts "
@@ -95,6 +98,23 @@ def test_raise_keeps_same_rows_as_sqlite(node: Node, resolution: str, expected_c
         OFF, "INSERT INTO parents(id) VALUES (2)")
     assert ("saved" in reply.body["results"][1]["error"]) == (resolution == "FAIL")
     assert node.run_sql("acme", "SELECT count(*) FROM attempts") == [(expected_count,)]
+
+
+def test_strict_type_error_commits_no_row(node: Node) -> None:
+    node.run_sql("acme", "CREATE TABLE payments(amount INTEGER) STRICT", "CREATE TABLE log(amount)",
+                 "CREATE TRIGGER record AFTER INSERT ON payments BEGIN SELECT RAISE(FAIL, 'negative') "
+                 "WHERE new.amount < 0; INSERT INTO log VALUES (new.amount); END")
+    reply = open_limited_stream(node, CLAIMS["data"]).send_sql(
+        OFF, "INSERT INTO payments VALUES (1), (2), ('text')")
+    assert reply.error_code == "SQLITE_CONSTRAINT"
+    assert node.run_sql("acme", "SELECT * FROM payments UNION ALL SELECT * FROM log") == []
+
+
+def test_unenforced_write_needs_no_table_of_cascade_trigger(node: Node) -> None:
+    node.run_sql("acme", "CREATE TABLE log(parent)", "CREATE TRIGGER record AFTER DELETE ON children "
+                 "BEGIN INSERT INTO log VALUES (old.parent); END")
+    stream = open_limited_stream(node, CLAIMS["tables"])
+    assert stream.send_sql(OFF, "REPLACE INTO parents VALUES (1, 'new')").error is None
 
 
 def test_failed_statement_commits_no_orphan(node: Node) -> None:
