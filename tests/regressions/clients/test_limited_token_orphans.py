@@ -102,8 +102,9 @@ def test_raise_keeps_same_rows_as_sqlite(node: Node, resolution: str, expected_c
 
 def test_strict_type_error_commits_no_row(node: Node) -> None:
     node.run_sql("acme", "CREATE TABLE payments(amount INTEGER) STRICT", "CREATE TABLE log(amount)",
-                 "CREATE TRIGGER record AFTER INSERT ON payments BEGIN SELECT RAISE(FAIL, 'negative') "
-                 "WHERE new.amount < 0; INSERT INTO log VALUES (new.amount); END")
+                 "CREATE TRIGGER record AFTER INSERT ON payments BEGIN "
+                 "SELECT RAISE(FAIL, 'negative') WHERE new.amount < 0; "
+                 "INSERT INTO log VALUES (new.amount); END")
     reply = open_limited_stream(node, CLAIMS["data"]).send_sql(
         OFF, "INSERT INTO payments VALUES (1), (2), ('text')")
     assert reply.error_code == "SQLITE_CONSTRAINT"
@@ -111,7 +112,8 @@ def test_strict_type_error_commits_no_row(node: Node) -> None:
 
 
 def test_unenforced_write_needs_no_table_of_cascade_trigger(node: Node) -> None:
-    node.run_sql("acme", "CREATE TABLE log(parent)", "CREATE TRIGGER record AFTER DELETE ON children "
+    node.run_sql("acme", "CREATE TABLE log(parent)",
+                 "CREATE TRIGGER record AFTER DELETE ON children "
                  "BEGIN INSERT INTO log VALUES (old.parent); END")
     stream = open_limited_stream(node, CLAIMS["tables"])
     assert stream.send_sql(OFF, "REPLACE INTO parents VALUES (1, 'new')").error is None
