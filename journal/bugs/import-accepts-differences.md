@@ -39,7 +39,9 @@ A second model found three more in that change:
 A third model found `empty_file_replaces_small_lost_database`, since a small database's only object is its manifest, and
 `import_misjudges_json_operands`: signs, an alias that is a type's name, and conditions. Both are fixed, and that fix has had no tester.
 
-**Cost.** Each update, and the C API, scan the tables whose indexes have an expression or a collation. This was not timed.
+**Cost.** Each update, and the C API, scan the tables whose indexes have an expression or a collation. This was not timed. The
+first version read a table's SQL again for each index, which added 2 s for 2,000 indexes on 1 MB of SQL, and made
+`test_large_schema[long_key_name]` time out under ASan on a busy machine.
 
 **Open.** Each case has an expected failure in `test_index_differences_of_sqlite.py` or `test_refused_differences.py`.
 They were passing tests that asserted the wrong result.

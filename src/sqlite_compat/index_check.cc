@@ -455,18 +455,20 @@ Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pag
   IndexChecker checker(source, header, schema, std::move(connection), {});
   // An index follows its table in the schema.
   std::map<std::string, size_t> table_entries;
+  std::vector<bool> is_table_replaceable(schema.size());  // A table's SQL is read only once.
   for (size_t entry_index = 0; entry_index < schema.size(); ++entry_index) {
     const SchemaEntry& entry = schema[entry_index];
-    if (entry.type == "table") table_entries[ConvertToLowerCase(entry.name)] = entry_index;
+    if (entry.type == "table") {
+      table_entries[ConvertToLowerCase(entry.name)] = entry_index;
+      is_table_replaceable[entry_index] = MayUseReplaceableFunction(entry.sql, "");
+    }
     if (entry.root_page == 0 || computed_entries.contains(entry_index)) continue;
     const bool is_index = entry.type == "index";
     const auto table = table_entries.find(ConvertToLowerCase(entry.table_name));
-    if (table == table_entries.end() ||
-        MayUseReplaceableFunction(schema[table->second].sql,
-                                  is_index ? entry.sql : std::string()) !=
-            (kind == OrdinaryIndexKind::kReplaceable)) {
-      continue;
-    }
+    if (table == table_entries.end()) continue;
+    const bool is_replaceable = is_table_replaceable[table->second] ||
+                                (is_index && MayUseReplaceableFunction("", entry.sql));
+    if (is_replaceable != (kind == OrdinaryIndexKind::kReplaceable)) continue;
     Result<IndexMismatch> index =
         is_index
             ? checker.CheckOrdinaryIndex({entry.name, entry.root_page, entry_index, table->second,
