@@ -271,8 +271,10 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [request-shares.md](request-shares.md): Shares of running requests refused the wrong requests
 - [size-limit-refuses-delete.md](size-limit-refuses-delete.md): A tenant at its size limit could not delete
 - [slow-function-cpu-share.md](slow-function-cpu-share.md): Slow functions took more than their tenant's share of the CPUs
+- [stalled-followers-exhaust-request-memory.md](stalled-followers-exhaust-request-memory.md): Stalled followers of large commits exhaust the request memory
 - [statement-crashes.md](statement-crashes.md): A tenant's statement crashed the node
 - [store-location-in-errors.md](store-location-in-errors.md): Tenants saw the bucket and keys in errors
+- [tables-token-needs-unused-tables.md](tables-token-needs-unused-tables.md): With foreign keys off, a `tables` token needs tables that it does not use
 - [uncharged-statement-memory.md](uncharged-statement-memory.md): Readers, column names and error messages exceeded the memory limit
 - [uncounted-request-memory.md](uncounted-request-memory.md): Replies, schemas, past versions and job rows were in no memory budget
 - [varied-requests-crash-nodes.md](varied-requests-crash-nodes.md): A client that varied its requests could end every node
