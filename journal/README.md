@@ -159,6 +159,7 @@ describes the present.
 - [build-time.md](build-time.md): Build time
 - [deployment.md](deployment.md): The container image, the Helm chart and the alert rules
 - [manual.md](manual.md): The manual, a trial of it, and the facts that its rewrite lost
+- [fault-coverage.md](fault-coverage.md): Why the session test and the fault test missed lost data
 
 ## Measurement
 

@@ -196,6 +196,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [empty-commit-after-refused-writes.md](empty-commit-after-refused-writes.md): COMMIT succeeded after its transaction's writes were refused
 - [failed-schema-check.md](failed-schema-check.md): The extension reported an outdated schema when its lock failed
 - [failed-schema-load-code.md](failed-schema-load-code.md): A failed schema load was reported as `SQLITE_SCHEMA`
+- [failed-statement-commits-partial-rows.md](failed-statement-commits-partial-rows.md): A limited token's failed statement committed its earlier rows
 - [fts5-totals-after-refused-allocation.md](fts5-totals-after-refused-allocation.md): A node saved zeroed FTS5 totals after a refused allocation
 - [function-list-allocation.md](function-list-allocation.md): A saved commit returned SQLITE_NOMEM
 - [ignored-read-failure.md](ignored-read-failure.md): SQLite ignored a failed page read
@@ -317,6 +318,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [load-balancer-waits-for-paused-node.md](load-balancer-waits-for-paused-node.md): HAProxy waited minutes for a paused node
 - [operator-action-gaps.md](operator-action-gaps.md): Gaps around updates and commands
 - [overdue-rewrite-blocks-writers.md](overdue-rewrite-blocks-writers.md): The wait for an overdue rewrite failed other writers
+- [past-version-transaction-waits-for-store.md](past-version-transaction-waits-for-store.md): `ROLLBACK` on a past version waited for the store
 - [paused-node-health.md](paused-node-health.md): A resumed node passed /health before it had erased a purged database
 - [paused-reader-delays-writes.md](paused-reader-delays-writes.md): A paused reader delayed each local write by 1 s
 - [read-fences-first-transaction.md](read-fences-first-transaction.md): A read on a node fences a command's first transaction (open)
@@ -394,6 +396,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 - [pull-moved-value-of-dropped-column.md](pull-moved-value-of-dropped-column.md): A pull moved the value of a dropped column into an added one
 - [pull-overtook-timed-out-push.md](pull-overtook-timed-out-push.md): A pull overtook a push that had timed out
+- [push-takes-reused-rowid-for-replace.md](push-takes-reused-rowid-for-replace.md): A push takes a reused rowid for a REPLACE (open)
 - [replica-misreads-database.md](replica-misreads-database.md): A replica misread its database, or kept a write to itself
 - [turso-push-changes-other-rows.md](turso-push-changes-other-rows.md): A push of @tursodatabase/sync changed other rows than its own, or changed them twice
 - [turso-push-misjudges-effects.md](turso-push-misjudges-effects.md): A push lost direct writes, and ran foreign key actions too late

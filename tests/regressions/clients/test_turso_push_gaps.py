@@ -1,0 +1,54 @@
+"""Valid pushes of @tursodatabase/sync that a node saves wrongly, or refuses."""
+
+import pytest
+
+from support.deployment import Deployment
+from support.replicas import run_replica_script
+
+SCHEMA = """CREATE TABLE parents(id INTEGER PRIMARY KEY, name);
+    CREATE TABLE children(id INTEGER PRIMARY KEY, parent REFERENCES parents ON DELETE {});
+    INSERT INTO parents VALUES (1, 'a'), (2, 'b'); INSERT INTO children VALUES (1, 1), (2, 2);"""
+CASCADE_SCHEMA = SCHEMA.format("CASCADE")
+DELETE_SQL = "DELETE FROM parents WHERE id = 2"
+REUSE_STATEMENTS = [DELETE_SQL, "INSERT INTO parents(name) VALUES ('c')"]
+KEYS_ON_SQL = "PRAGMA foreign_keys = ON"
+CASES = {
+    "reused_rowid_set_null": (SCHEMA.format("SET NULL"), [KEYS_ON_SQL, *REUSE_STATEMENTS]),
+    "reused_rowid_trigger": (CASCADE_SCHEMA + """CREATE TRIGGER remove AFTER DELETE ON parents
+        BEGIN DELETE FROM children WHERE parent = old.id; END""", REUSE_STATEMENTS),
+    "reused_rowid_unique_child": (
+        CASCADE_SCHEMA + "CREATE UNIQUE INDEX single ON children(parent)",
+        [KEYS_ON_SQL, *REUSE_STATEMENTS, "INSERT INTO children VALUES (7, 2)"]),
+    "recreated_child": (CASCADE_SCHEMA, [
+        KEYS_ON_SQL, DELETE_SQL, "DROP TABLE children",
+        "CREATE TABLE children(code TEXT PRIMARY KEY, rank)",
+        "INSERT INTO children VALUES ('a', 1)", "UPDATE children SET rank = 2"]),
+    "idempotent_trigger": (CASCADE_SCHEMA + """CREATE TRIGGER slug AFTER INSERT ON parents
+        BEGIN UPDATE parents SET name = replace(new.name, ' ', '-') WHERE id = new.id; END""",
+                           ["INSERT INTO parents VALUES (3, 'a b')"]),
+    "cascade_without_key": (CASCADE_SCHEMA + """
+        CREATE TABLE tags(parent REFERENCES parents ON DELETE CASCADE, name);
+        INSERT INTO tags VALUES (2, 'a'), (2, 'b')""", [KEYS_ON_SQL, DELETE_SQL]),
+}
+SOURCE = """
+const replica = await openTurso();
+for (const sql of parameters.statements) {
+  await replica.exec(sql);
+  if (parameters.pushes_each_statement) await replica.push();
+}
+const expectedRows = await queryTurso(replica, "SELECT * FROM children");
+await replica.push();
+await checkPrimary("SELECT * FROM children", expectedRows)"""
+
+
+@pytest.mark.parametrize("case_name", CASES)
+def test_valid_push_is_saved_exactly(deployment: Deployment, case_name: str) -> None:
+    schema, statements = CASES[case_name]
+    run_replica_script(deployment, schema, SOURCE, statements=statements)
+
+
+@pytest.mark.parametrize("case_name", [name for name in CASES if name.startswith("reused")])
+def test_push_before_reuse_of_rowid_is_exact(deployment: Deployment, case_name: str) -> None:
+    schema, statements = CASES[case_name]
+    run_replica_script(deployment, schema, SOURCE, statements=statements,
+                       pushes_each_statement=True)
