@@ -285,6 +285,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [cached-store-reply.md](cached-store-reply.md): A caching proxy served an old manifest
 - [damaged-replies.md](damaged-replies.md): One damaged reply counted as the stored state
 - [embedded-store-unsynced-commit.md](embedded-store-unsynced-commit.md): The embedded store acknowledged a commit after a failed fsync
+- [incompressible-database-not-hydrated.md](incompressible-database-not-hydrated.md): A database of 150 MB was not hydrated
 - [key-write-limit.md](key-write-limit.md): A limit of one write a second for each key revoked healthy nodes
 - [quarantine-ages-by-local-clock.md](quarantine-ages-by-local-clock.md): A node with a fast clock deleted the records of quarantined requests
 - [listing-never-confirmed.md](listing-never-confirmed.md): A listing was never confirmed during uploads

@@ -10,6 +10,11 @@ namespace {
 // A statement avoids a round only if all its pages are resident, so a whole database is worth more
 // than its parts: the five rounds of a median page after its first statement, one being the credit.
 constexpr double kCompletionRoundCount = 4;
+// Those rounds pay for a file that is stored in this fraction of its size. A file that compresses
+// less has as many pages to miss, so it is completed up to the same file size.
+constexpr double kNominalStoredFraction = 0.45;
+// A store's high latency is at most this many hedged rounds, unless its latency has changed.
+constexpr int kMaxHighLatencyFactor = 4;
 constexpr double kMaxCreditRoundCount = 8;
 constexpr size_t kMaxMissedObjectCount = 16;
 // The transfer of an urgent request takes this share of a round, and that of another one all of it.
@@ -19,6 +24,14 @@ constexpr double kTransferRoundFraction = 0.3;
 // have mixed roles. Delta objects hold the most recently written pages.
 bool HasSmallTreesOrRecentWrites(const ObjectRef& object) {
   return object.role() == GROUP_ROLE_MIXED || object.role() == GROUP_ROLE_DELTA;
+}
+
+// An idle node replaces its latency samples over minutes, so only the highest show that the store
+// has become slower.
+Duration EstimateRoundTime(const CostModel& model) {
+  const Duration round_time = model.EstimateRoundTime();
+  const Duration high_latency = std::min(model.GetInputs().high_latency, CostInputs().high_latency);
+  return high_latency > kMaxHighLatencyFactor * round_time ? high_latency : round_time;
 }
 
 }  // namespace
@@ -47,11 +60,16 @@ void HydrationPolicy::AddCredit(double round_count) {
 }
 
 double HydrationPolicy::GetBytesPerRound(const CostModel& model) {
-  return std::max<double>(model.GetSpeculationBudget(model.EstimateRoundTime()), 1);
+  return std::max<double>(model.GetSpeculationBudget(EstimateRoundTime(model)), 1);
 }
 
-double HydrationPolicy::GetCompletionBudget(const CostModel& model) const {
-  return (credit_round_count_ + kCompletionRoundCount) * GetBytesPerRound(model);
+double HydrationPolicy::GetCompletionBudget(const CostModel& model, const Content& content) const {
+  const double file_bytes = std::max(1.0 * content.page_count() * content.page_size(), 1.0);
+  const double stored_fraction =
+      std::clamp(GetObjectBytes(content) / file_bytes, kNominalStoredFraction, 1.0);
+  const double completion_round_count =
+      (1 + kCompletionRoundCount) * stored_fraction / kNominalStoredFraction - 1;
+  return (credit_round_count_ + completion_round_count) * GetBytesPerRound(model);
 }
 
 std::vector<const ObjectRef*> HydrationPolicy::RankObjects(const Content& content) const {
@@ -69,13 +87,13 @@ std::vector<const ObjectRef*> HydrationPolicy::RankObjects(const Content& conten
 HydrationPolicy::Plan HydrationPolicy::ChooseRequests(
     const Content& content, const CostModel& model, const Limits& limits,
     const std::function<bool(const ObjectRange&)>& is_missing) const {
-  const Duration round_time = model.EstimateRoundTime();
+  const Duration round_time = EstimateRoundTime(model);
   Plan plan{.bytes_per_round = GetBytesPerRound(model)};
   const auto max_request_bytes =
       std::min<uint64_t>(limits.request_bytes,
                          (limits.is_high_priority ? kTransferRoundFraction : 1) *
                              ToSeconds(round_time) * model.GetInputs().connection_bytes_per_second);
-  const double max_bytes = GetCompletionBudget(model);
+  const double max_bytes = GetCompletionBudget(model, content);
   uint64_t capacity_bytes = limits.database_bytes;
   double missing_bytes = 0;
   bool is_complete = true;

@@ -42,7 +42,8 @@ class HydrationPolicy {
 
   static double GetBytesPerRound(const CostModel& model);
   // Returns the most missing bytes for which completing the database is worth its cost.
-  double GetCompletionBudget(const CostModel& model) const;
+  // `content` is empty if it is not known yet.
+  double GetCompletionBudget(const CostModel& model, const Content& content) const;
   // Returns requests for the blocks for which `is_missing` is true.
   Plan ChooseRequests(const Content& content, const CostModel& model, const Limits& limits,
                       const std::function<bool(const ObjectRange&)>& is_missing) const;

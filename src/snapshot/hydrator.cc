@@ -53,7 +53,7 @@ bool Hydrator::SendCopyRequests(size_t stripe_count) {
   const MutexLock lock(mutex_);
   if (is_stopped_ || !access_.scheduler.AllowsOptionalWork() || next_request_number_ > 0 ||
       stripe_count * kCopyStripeBytes >
-          policy_.GetCompletionBudget(access_.scheduler.GetCostModel())) {
+          policy_.GetCompletionBudget(access_.scheduler.GetCostModel(), {})) {
     return false;
   }
   if (access_.cache->GetHydrationPause().SkipsAttempt(runtime_.GetTime())) {
@@ -175,8 +175,8 @@ bool Hydrator::RequestBlocks(const HydrationSource& source) {
   const uint64_t object_bytes = GetObjectBytes(content);
   is_too_large_ |=
       object_bytes >
-      std::min<double>(max_bytes, requested_bytes_ + policy_.GetCompletionBudget(model));
-  if (!has_later_miss &&
+      std::min<double>(max_bytes, requested_bytes_ + policy_.GetCompletionBudget(model, content));
+  if (!has_later_miss && is_too_large_ &&
       HydrationPolicy::GetBytesPerRound(model) < kMinUsefulFraction * object_bytes) {
     return true;
   }
@@ -290,13 +290,11 @@ void Hydrator::CallOnArrival(const ObjectRange& range, std::function<void(Bytes)
 }
 
 bool Hydrator::Contains(const FrameLocation& location) {
-  if (!is_enabled_ && !access_.cache->HasDisk()) return false;  // A spill writes blocks too.
   const MutexLock lock(mutex_);
   return blocks_.Contains(ToObjectRange(location));
 }
 
 Bytes Hydrator::ReadRange(const ObjectRange& range) {
-  if (!is_enabled_ && !access_.cache->HasDisk()) return {};
   const MutexLock lock(mutex_);
   last_use_time_ = runtime_.GetTime();
   return blocks_.ReadRange(range, true);

@@ -125,7 +125,25 @@ TEST_F(HydrationTest, ExpensiveDatabaseIsHydratedAsItsMissesPayForIt) {
   EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes * 1.1);
 }
 
-TEST_F(HydrationTest, WakeFetchesOneRoundOfADatabaseIfThatIsOverATenth) {
+TEST_F(HydrationTest, WakeCompletesAnIncompressibleFileOfUnderTenRounds) {
+  options_.fetch.fixed_cost_inputs = {.connection_bytes_per_second = 4e6,
+                                      .node_bytes_per_second = 5e6};
+  const auto snapshot = Wake(StartProcess());
+  snapshot->StartHydration(true);
+  runtime_.SleepFor(20 * kStoreDelay);
+  EXPECT_EQ(CountReadRounds(*snapshot), 0);
+}
+
+TEST_F(HydrationTest, WakeFetchesOneRoundOfALargerFileIfThatIsOverATenthOfItsObjects) {
+  {
+    const auto transaction = GetValueOrThrow(tool_->BeginWrite());
+    MemoryPageChanges changes = MakeCounterChanges(*transaction->GetBase().snapshot, 2);
+    while (changes.page_count < 2 * kPageCount) {
+      changes.pages[++changes.page_count] = Bytes(std::string(kTestPageSize, 'x'));
+    }
+    ASSERT_OK(transaction->Commit(changes));
+  }
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
   options_.fetch.fixed_cost_inputs = {.connection_bytes_per_second = 4e6,
                                       .node_bytes_per_second = 5e6};
   const TestProcess& process = StartProcess();
@@ -134,6 +152,17 @@ TEST_F(HydrationTest, WakeFetchesOneRoundOfADatabaseIfThatIsOverATenth) {
   runtime_.SleepFor(2 * kStoreDelay);
   EXPECT_GT(process.store->GetCounters().get_bytes, kDatabaseBytes / 20);
   EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes / 5);
+}
+
+TEST_F(HydrationTest, HighLatencyPricesARoundAfterTheStoreHasBecomeSlower) {
+  options_.fetch.fixed_cost_inputs = {.low_latency = 0ms,
+                                      .median_latency = 1ms,
+                                      .high_latency = kStoreDelay,
+                                      .node_bytes_per_second = 20e6};
+  const auto snapshot = Wake(StartProcess());
+  snapshot->StartHydration(true);
+  runtime_.SleepFor(100 * kStoreDelay);
+  EXPECT_EQ(CountReadRounds(*snapshot), 0);
 }
 
 TEST_F(HydrationTest, OtherDatabasesDoNotEvictUnusedBlocks) {

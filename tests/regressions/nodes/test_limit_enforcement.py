@@ -7,7 +7,7 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
-from support.node_limits import make_series, read_cpu_seconds, run_concurrently
+from support.node_limits import read_cpu_seconds, run_concurrently
 from support.processes import repeat_for
 from support.sockets import encode_request, start_request
 from support.streams import CLOSE_REQUEST, Reply, encode_pipeline, make_store_request
@@ -74,19 +74,6 @@ def test_warm_lookup_parses_no_large_schema(deployment: Deployment) -> None:
         return read_cpu_seconds(node) - initial_seconds
 
     assert measure_cpu_seconds("large") < 2 * measure_cpu_seconds("small") + 0.2
-
-
-@pytest.mark.slow
-def test_incompressible_database_is_hydrated(deployment: Deployment) -> None:
-    deployment.import_database("acme", f"""
-        CREATE TABLE files AS {make_series(110000)} SELECT randomblob(1300) FROM series""").unlink()
-    deployment.rig.set_profile("reference")
-    client = deployment.start_node().connect("acme")
-    client.execute("SELECT 1 FROM files WHERE rowid = 1")
-    time.sleep(6)
-    for row_id in range(5000, 110000, 20011):
-        client.execute("SELECT * FROM files WHERE rowid = ?", [row_id])
-        assert "rounds;desc=0" in client.last_headers["Server-Timing"]
 
 
 @pytest.mark.slow
