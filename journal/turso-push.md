@@ -28,10 +28,26 @@ The omissions have an order. A statement arrives as the indirect changes (of tri
 | No actions | Built and discarded, as above. |
 | Keys off, and `OrphanCheck` at the commit | Not built. It scans every child table twice, for each push. |
 | Run the actions at the commit, in the node's own SQL, for the rows that are orphans by then | Built and discarded: [six bugs](bugs/turso-push-misjudges-effects.md), from the delay and from differences to SQLite. |
-| SQLite runs the actions at once, unless the batch shows that the replica did not | Chosen: `PushedChangeRunner`. |
+| SQLite runs the actions at once, unless the push inserts the parent again and has no write of the action | Built and discarded: [it kept the children of a reused rowid](bugs/push-takes-reused-rowid-for-replace.md). |
+| Tell `REPLACE` from `DELETE` and `INSERT` by the change ids | Not possible. A batch has only its last id, and no transaction boundaries. Inside `BEGIN`, even the client's log is the same. |
+| Infer the action from the child rows in the batch | Not built. Two children send one `DELETE`, as does a program without foreign keys that deletes one of them. |
+| SQLite runs the actions at once, and the push is refused if it is also valid without one | Chosen: `ChildRowGuard`. |
 
-A `DELETE` keeps a child if the push inserts the referenced values again, or later gives that child another parent. A temporary trigger of `ChildRowGuard` then runs
-`RAISE(IGNORE)`, and SQLite counts the child as a deferred violation. The action does run if the push has a write of its kind between the `DELETE` and the insert. The flag of `SQLITE_CHANGESETAPPLY_FKNOACTION` would need a reload of the schema at each switch.
+With one child, these send the same `DELETE` and `INSERT` of the parent, and nothing else (client 0.7.2):
+
+| Statements | Child with foreign keys off | With them on | `DELETE` trigger |
+|---|---|---|---|
+| `DELETE`, `INSERT` | Stays | Deleted | Fires |
+| `REPLACE` | Stays | Deleted | Does not fire |
+| Upsert that assigns an integer key | Stays | Stays | Does not fire |
+
+A temporary trigger on each child table sees the rows of an action. If the push later deletes or inserts that row, or assigns its foreign key, both readings end alike. For the last, the trigger runs
+`RAISE(IGNORE)`, and SQLite counts the child as a deferred violation. For any other row it records the parent's values. After the last change, a query looks for that parent, with SQLite's own
+affinity and collation. Without one, the other reading leaves an orphan, which the database cannot hold. With one, the push is refused.
+The flag of `SQLITE_CHANGESETAPPLY_FKNOACTION` would need a reload of the schema at each switch.
+
+Random pushes refuted a wider rule, that any later `UPDATE` of a child shows that the replica has kept it. The updates of an `AFTER INSERT` trigger arrive before their row's insert, and a
+`SET NULL` can arrive without the later cascade that deletes its row.
 
 ## Triggers
 
@@ -49,7 +65,8 @@ which knows its tables, can resolve it with `transform`.
 `ListTriggerConflicts` finds the statements of triggers that are not idempotent and write what the push writes: a plain insert, or a column that is computed from itself. That analysis is lexical, and is repeated after each DDL statement.
 `TriggerConflictDetector` learns from `sqlite3_trace_v2` whether SQLite runs one of them, so a trigger whose `WHEN` is false refuses nothing.
 
-`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node fires those of the last, as 0.4.0 did.
+`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node fires those of the last, as 0.4.0 did, and refuses the push if that
+`DELETE` has a trigger and writes other rows. The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`.
 Treating the pair as one update lost the `DELETE` trigger's row whenever a new row reused the rowid.
 
 ## The position

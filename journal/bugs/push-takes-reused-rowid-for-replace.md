@@ -1,20 +1,29 @@
-# A push takes a reused rowid for a REPLACE (open)
+# A push took a reused rowid for a REPLACE
 
-Found by a model that tested the third version of [the push](../turso-push.md), in nine reports. 0.4.0 saves each of them correctly.
+Found by a model that tested the third version of [the push](../turso-push.md), in nine reports. It was not released, and 0.4.0 saves each of them correctly.
 
-**Symptom.** A replica deletes its newest parent, which has one child, and inserts a row without an id. The database keeps
-the child under the new parent, or does not set its key to NULL. A trigger's own `DELETE` of that child is ignored, and a
-unique child key refuses the push. In 1,477 random pushes with reinserted keys, 97 were wrong only in this version. In 5,122
-without them, none was.
+**Symptom.** A replica deleted its newest parent, which had one child, and inserted a row without an id. The database kept
+the child under the new parent, or did not set its key to NULL. A trigger's own `DELETE` of that child was ignored, and a
+unique child key refused the push. In 1,477 random pushes with reinserted keys, 97 were wrong only in this version.
 
 **Cause.** The client sends `REPLACE` as the same `DELETE` and `INSERT`, and omits the row of an action with one child.
-`ChildRowGuard` keeps the children of both.
+`ChildRowGuard` guessed that the children stay. 0.4.0 guessed the opposite, and deleted the children of each replaced parent.
 
-**Why the fix stays.** Without it, each `REPLACE` of a parent deletes its children under the client's default settings. With it,
-rows that should be deleted remain, and except for the trigger only after `PRAGMA foreign_keys = ON`. Two remedies have
-not been tried: refusing each push in which the guard keeps a child, and letting a trigger's own statements pass the guard.
+**Fix.** The guess is deleted. Actions and triggers run, and the push is refused if it does not determine a row that they have changed. The error names the row and a remedy for each reading.
 
-**Other refusals of valid pushes.** The guard reads a child's key before the push's DDL. The test for an accumulated column
-takes `replace` and `CASE` for accumulations. A cascade's rows in a table without a primary key count as direct deletes.
+**Cost.** `REPLACE` of a parent with children and an `ON DELETE` action is refused, and so is the reuse of its rowid. Some refused pushes have only one result:
+if a trigger deletes the same children as the action, if a `DELETE` trigger recomputes a value that the `INSERT` trigger computes again, or if only a sibling's change shows what the replica did.
 
-**Tests.** `test_valid_push_is_saved_exactly` is an expected failure.
+**Other refusals of valid pushes.**
+
+| Push | State |
+|---|---|
+| It deletes a parent, and then changes its child table's key | Fixed. The guard reads the key from the schema, after each DDL statement. |
+| An `INSERT` trigger normalizes a column with `replace` or `CASE` | Fixed. Its `NEW` row cannot contain its own write. |
+| An `UPDATE` trigger does that | Still refused. `replace(a, 'x', 'xx')` and a `CASE` that toggles are not idempotent. |
+| A cascade deletes several rows of a table without a primary key | Still refused. A direct `DELETE` of another row sends the same statement with a rowid. |
+
+**Open.** A `REPLACE` that deletes a row with another primary key fires its `DELETE` trigger, and an upsert that assigns an integer key fires `INSERT` triggers, both as in 0.4.0.
+With the option `transform`, the client aborts its process at a push that has DDL, so the error also names a remedy without that option.
+
+**Tests.** `tests/regressions/clients/test_turso_push_reused_keys.py` takes a remedy after each refusal, and compares all rows with the replica's. `PUSH_SEED_COUNT` extends its random pushes.

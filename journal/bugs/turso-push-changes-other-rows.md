@@ -4,7 +4,7 @@ Found by models testing the clients, reading the client's source, and replaying 
 
 | Reports | Symptom | Fix |
 |---|---|---|
-| `push_cascades_upsert`, `push_deletes_child_rows`, `turso_push_cascades_replace` | `REPLACE` of a parent arrives as `DELETE` and `INSERT`, and deleted its child rows | That `DELETE` runs no action |
+| `push_cascades_upsert`, `push_deletes_child_rows`, `turso_push_cascades_replace` | `REPLACE` of a parent arrives as `DELETE` and `INSERT`, and deleted its child rows | [Refused](push-takes-reused-rowid-for-replace.md) |
 | `push_refuses_child_before_parent` | A valid transaction could never be pushed | Keys are checked at the commit |
 | `test_turso_push_repeats_trigger` | A trigger's rows were saved twice | Refused, unless the trigger is idempotent |
 | `push_applied_twice` | A resent push was applied again | An equal position succeeds without a change. A lower or overlapping one is refused |
@@ -31,7 +31,6 @@ precede it, but `UPDATE posts SET author = 'b' WHERE author = 'a'; UPDATE users 
 |---|---|
 | `test_pull_that_overlaps_push_repeats_it` | `pull()` beside `push()`, without a long poll |
 | `test_divided_push_repeats_trigger` | The client ends a transaction after each statement of a trigger, so the threshold sends its row alone, as a direct write. |
-| `test_push_keeps_cascaded_child_of_inserted_parent` | The client omits the cascaded row, so the batch equals that of a replica with foreign keys off. |
 | `test_pushed_upsert_fires_insert_trigger` | An upsert that assigns an integer key is sent as `REPLACE` is. |
 | `test_push_keeps_old_row_of_key_changed_by_upsert` | The batch has only the insert of the new key. |
 | `test_push_overwrites_row_with_same_automatic_id` | An insert and an upsert are the same statement. |

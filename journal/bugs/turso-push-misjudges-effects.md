@@ -32,7 +32,7 @@ A statement that runs and writes no row, as with `WHERE NOT EXISTS`, is refused 
 | Test | Problem |
 |---|---|
 | `test_push_omits_schema_change` (`push_omits_table_rename`) | The client sends neither `RENAME TO` nor the DDL of triggers. |
-| `test_pushed_replacement_fires_delete_trigger` | `REPLACE` arrives as `DELETE` and `INSERT`. |
+| `test_pushed_replacement_fires_delete_trigger` | `REPLACE` of a row with another primary key arrives as `DELETE` and `INSERT`. |
 | `test_push_overwrites_audit_row_of_other_client` | The database's trigger does not fire, so the replica's trigger row is a direct upsert. |
 | `test_push_repeats_ignoring_trigger_without_key` | `OR IGNORE` counts as idempotent, although no constraint can conflict. |
 

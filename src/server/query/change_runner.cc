@@ -21,10 +21,25 @@ PushedChangeRunner::PushedChangeRunner(SqlSession& session,
       child_guard_(statements) {}
 
 Status PushedChangeRunner::AnalyzeSchema(sqlite3* connection) {
+  connection_ = connection;
+  if (!pushed_writes_.deleted_tables.empty()) {
+    ASSIGN_OR_RETURN(tables_with_delete_triggers_, ListTablesWithDeleteTriggers(connection));
+  }
   RETURN_IF_ERROR(conflict_detector_.WatchTriggers(connection, pushed_writes_));
   RETURN_IF_ERROR(child_guard_.CreateTriggers(connection, pushed_writes_));
   // Otherwise the new triggers make each ROLLBACK TO parse the schema again.
   return child_guard_.HasTriggers() ? session_.ResetSchemas() : Status();
+}
+
+Status PushedChangeRunner::CheckDeleteTriggers(size_t index, int64_t indirect_row_count) const {
+  if (indirect_row_count <= 0 || tables_with_delete_triggers_.empty() ||
+      !IsReplacement(statements_, index)) {
+    return {};
+  }
+  const std::optional<PushedChange> deletion = ParsePushedChange(statements_[index]);
+  if (!deletion || !tables_with_delete_triggers_.contains(deletion->table_name)) return {};
+  return MakeAmbiguousDeleteError(*deletion, "the table's DELETE triggers",
+                                  "skip the change with the client's option transform");
 }
 
 StatementResult PushedChangeRunner::RunChange(const StatementCall& call,
@@ -39,10 +54,20 @@ StatementResult PushedChangeRunner::RunChange(const StatementCall& call,
     if (error) return {std::move(error)};
   }
   child_guard_.BeginChange(index);
+  const auto get_change_count = [&] { return is_ddl ? 0 : sqlite3_total_changes64(connection_); };
+  const int64_t previous_change_count = get_change_count();
   StatementResult result = session_.Execute(call, summary);
   // A repeated write can also violate a constraint, whose error would not name the cause.
-  const Status status = conflict_detector_.CheckFiredTriggers();
+  Status status = conflict_detector_.CheckFiredTriggers();
+  if (status.ok() && !result.error) {
+    // A pushed DELETE has at most one row of its own.
+    status = CheckDeleteTriggers(index, get_change_count() - previous_change_count - 1);
+  }
   if (!status.ok() && !session_.IsInterrupted()) result.error = ToApiError(status);
+  if (!result.error && index + 1 == statements_.size()) {
+    result.error = session_.RunInternalTask(
+        [&](sqlite3* connection) { return child_guard_.CheckActions(connection, pushed_writes_); });
+  }
   return result;
 }
 

@@ -10,7 +10,8 @@ namespace coldpage {
 // a transaction that defers foreign keys. Not thread-safe. See journal/turso-push.md.
 //
 // The client also sends some writes of its own triggers, and marks none. So a change fails if it
-// fires a trigger whose write is not idempotent, and can be in the push too.
+// fires a trigger whose write is not idempotent, and can be in the push too. A DELETE
+// fails if it can be part of a REPLACE, which fires no DELETE trigger, and such a trigger writes.
 //
 // The session must write no row once this object is destroyed.
 class PushedChangeRunner {
@@ -24,6 +25,7 @@ class PushedChangeRunner {
 
  private:
   Status AnalyzeSchema(sqlite3* connection);
+  Status CheckDeleteTriggers(size_t index, int64_t indirect_row_count) const;
 
   SqlSession& session_;
   const std::span<const BoundStatement> statements_;
@@ -31,6 +33,8 @@ class PushedChangeRunner {
   const PushedWrites pushed_writes_;
   TriggerConflictDetector conflict_detector_;
   ChildRowGuard child_guard_;
+  std::set<std::string> tables_with_delete_triggers_;
+  sqlite3* connection_ = nullptr;     // The session's, from the first analysis on.
   bool has_analyzed_schema_ = false;  // A DDL statement resets it.
 };
 

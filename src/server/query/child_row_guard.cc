@@ -9,67 +9,120 @@
 namespace coldpage {
 namespace {
 
-uint64_t HashFunctionArgument(sqlite3_value* value, uint64_t seed) {
+SqlValue CopyFunctionArgument(sqlite3_value* value) {
   const int type = sqlite3_value_type(value);
-  if (type == SQLITE_NULL) return HashPushedValue({}, seed);
-  if (type == SQLITE_INTEGER) return HashPushedValue(int64_t{sqlite3_value_int64(value)}, seed);
-  if (type == SQLITE_FLOAT) return HashPushedValue(sqlite3_value_double(value), seed);
+  if (type == SQLITE_NULL) return {};
+  if (type == SQLITE_INTEGER) return int64_t{sqlite3_value_int64(value)};
+  if (type == SQLITE_FLOAT) return sqlite3_value_double(value);
   const void* const data =
       type == SQLITE_TEXT ? sqlite3_value_text(value) : sqlite3_value_blob(value);
   std::string bytes;
   if (data != nullptr) bytes.assign(static_cast<const char*>(data), sqlite3_value_bytes(value));
-  return HashPushedValue(
-      type == SQLITE_TEXT ? SqlValue(std::move(bytes)) : SqlValue(Blob{std::move(bytes)}), seed);
+  return type == SQLITE_TEXT ? SqlValue(std::move(bytes)) : SqlValue(Blob{std::move(bytes)});
+}
+
+uint64_t HashRow(const std::string& table_name, std::span<const SqlValue> values) {
+  uint64_t hash = HashPushedValue(table_name, 0);
+  for (const SqlValue& value : values) hash = HashPushedValue(value, hash);
+  return hash;
+}
+
+// Returns nullopt unless `change` names each of `column_names`.
+std::optional<std::vector<SqlValue>> ReadRowKey(const PushedChange& change,
+                                                const std::vector<std::string>& column_names) {
+  const auto& columns = change.kind == PushedChange::Kind::kInsert ? change.values : change.key;
+  std::vector<SqlValue> values;
+  for (const std::string& name : column_names) {
+    const auto column = columns.find(name);
+    if (column == columns.end()) return std::nullopt;
+    values.push_back(*column->second);
+  }
+  return values;
+}
+
+// Bound values get the affinity and collation of their columns, as those of a child row do.
+Result<bool> HasParentRow(sqlite3* connection, const KeyWithAction& key,
+                          std::span<const SqlValue> values) {
+  std::string sql = fmt::format("SELECT 1 FROM main.{} AS parent WHERE 1",
+                                QuoteIdentifier(key.parent_table_name));
+  for (const std::string& name : key.parent_columns) {
+    sql += " AND parent." + QuoteIdentifier(name) + " = ?";
+  }
+  sqlite3_stmt* statement = nullptr;
+  int result_code = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  for (int index = 0; const SqlValue& value : values) {
+    if (result_code != SQLITE_OK) break;
+    result_code = BindValue(statement, ++index, value, SQLITE_STATIC);
+  }
+  if (result_code == SQLITE_OK) result_code = sqlite3_step(statement);
+  if (result_code == SQLITE_ROW || result_code == SQLITE_DONE) return result_code == SQLITE_ROW;
+  return Status(StatusCode::kIoError, sqlite3_errmsg(connection));
+}
+
+// The push can have renamed the columns of one table in between.
+bool IsSameForeignKey(const KeyWithAction& earlier, const KeyWithAction& later) {
+  return earlier.parent_table_name == later.parent_table_name &&
+         earlier.child_table_name == later.child_table_name &&
+         (earlier.child_columns == later.child_columns ||
+          earlier.parent_columns == later.parent_columns);
 }
 
 }  // namespace
 
-std::optional<uint64_t> ChildRowGuard::HashRowKey(const PushedChange& change) const {
-  const auto key = table_keys_.find(change.table_name);
-  if (key == table_keys_.end()) return std::nullopt;
-  const auto& values = change.kind == PushedChange::Kind::kInsert ? change.values : change.key;
-  uint64_t hash = HashPushedValue(change.table_name, 0);
-  for (const auto& column : *key->second) {
-    const auto value = values.find(column.first);
-    if (value == values.end()) return std::nullopt;
-    hash = HashPushedValue(*value->second, hash);
-  }
-  return hash;
-}
-
-std::span<const size_t> ChildRowGuard::FindLaterChanges(std::optional<uint64_t> key_hash) const {
-  const auto row = key_hash ? row_changes_.find(*key_hash) : row_changes_.end();
-  if (row == row_changes_.end()) return {};
-  return {std::ranges::upper_bound(row->second, running_index_), row->second.end()};
-}
-
-void ChildRowGuard::ParseChanges() {
-  changes_.resize(statements_.size());
-  for (size_t index = 0; index < changes_.size(); ++index) {
-    const auto& change = changes_[index] = ParsePushedChange(statements_[index]);
-    if (change && !change->key.empty()) table_keys_.emplace(change->table_name, &change->key);
-  }
+void ChildRowGuard::IndexChanges() {
+  row_changes_.clear();
   for (size_t index = 0; index < changes_.size(); ++index) {
     const std::optional<PushedChange>& change = changes_[index];
     if (!change) continue;
-    table_changes_[{change->table_name, change->kind}].insert(index);
-    if (const auto key_hash = HashRowKey(*change)) row_changes_[*key_hash].push_back(index);
+    if (change->kind == PushedChange::Kind::kDelete) {
+      last_delete_indexes_[change->table_name] = index;
+    }
+    const auto primary_key = primary_keys_.find(change->table_name);
+    if (primary_key == primary_keys_.end() || primary_key->second.empty()) continue;
+    if (const auto values = ReadRowKey(*change, primary_key->second)) {
+      row_changes_[HashRow(change->table_name, *values)].push_back(index);
+    }
   }
 }
 
+std::span<const size_t> ChildRowGuard::FindRowChanges(const std::string& table_name,
+                                                      std::span<const SqlValue> primary_key) const {
+  const auto row = row_changes_.find(HashRow(table_name, primary_key));
+  if (row == row_changes_.end()) return {};
+  return {std::ranges::lower_bound(row->second, running_index_), row->second.end()};
+}
+
+// The updates of an AFTER INSERT trigger arrive before the insert of their row.
+bool ChildRowGuard::StartsWithInsert(std::span<const size_t> indexes) const {
+  for (const size_t index : indexes) {
+    const PushedChange::Kind kind = changes_[index]->kind;
+    if (kind != PushedChange::Kind::kUpdate) return kind == PushedChange::Kind::kInsert;
+  }
+  return false;
+}
+
 Status ChildRowGuard::CreateTriggers(sqlite3* connection, const PushedWrites& pushed) {
-  ASSIGN_OR_RETURN(keys_, ListKeysWithActions(connection, pushed));
-  if (keys_.empty()) return {};
+  ASSIGN_OR_RETURN(auto keys, ListKeysWithActions(connection, pushed));
+  keys_.clear();
+  if (keys.empty()) return {};
   if (changes_.empty()) {
-    ParseChanges();
+    for (const BoundStatement& statement : statements_) {
+      changes_.push_back(ParsePushedChange(statement));
+    }
     if (sqlite3_create_function(connection, "coldpage_keeps_child", -1, SQLITE_UTF8, this,
                                 EvaluateChild, nullptr, nullptr) != SQLITE_OK) {
       return {StatusCode::kIoError, sqlite3_errmsg(connection)};
     }
   }
-  for (size_t index = 0; index < keys_.size(); ++index) {
-    RETURN_IF_ERROR(CreateTrigger(connection, keys_[index], index));
+  const auto previous_primary_keys = primary_keys_;
+  for (KeyWithAction& key : keys) {
+    ASSIGN_OR_RETURN(primary_keys_[key.child_table_name],
+                     ListPrimaryKeyColumns(connection, key.child_table_name));
+    RETURN_IF_ERROR(CreateTrigger(connection, key, keys_.size()));
+    keys_.push_back(std::make_shared<KeyWithAction>(std::move(key)));
   }
+  if (primary_keys_ != previous_primary_keys) IndexChanges();
   return {};
 }
 
@@ -83,22 +136,19 @@ Status ChildRowGuard::CreateTrigger(sqlite3* connection, const KeyWithAction& ke
     const std::string name = QuoteIdentifier(key.child_columns[index]);
     if (!key.deletes_child) event += (index == 0 ? "" : ", ") + name;
     arguments += ", old." + name;
-    is_child += fmt::format(" AND old.{} NOTNULL", name);
+    is_child += fmt::format("old.{} NOTNULL AND ", name);
     is_parent +=
         fmt::format(" AND parent.{} = old.{}", QuoteIdentifier(key.parent_columns[index]), name);
   }
-  if (const auto primary_key = table_keys_.find(key.child_table_name);
-      primary_key != table_keys_.end()) {
-    for (const auto& column : *primary_key->second) {
-      arguments += ", old." + QuoteIdentifier(column.first);
-    }
+  for (const std::string& name : primary_keys_[key.child_table_name]) {
+    arguments += ", old." + QuoteIdentifier(name);
   }
   // SQLite fires temporary triggers first, and runs an action after it has deleted the parent.
   const std::string sql = fmt::format(
-      "CREATE TEMP TRIGGER coldpage_push_{} BEFORE {} ON main.{} BEGIN SELECT RAISE(IGNORE) WHERE "
-      "coldpage_keeps_child({}){} AND NOT EXISTS (SELECT 1 FROM main.{} AS parent WHERE {}); END",
-      trigger_count_, event, QuoteIdentifier(key.child_table_name), arguments, is_child,
-      QuoteIdentifier(key.parent_table_name), is_parent);
+      "CREATE TEMP TRIGGER coldpage_push_{} BEFORE {} ON main.{} WHEN {}NOT EXISTS (SELECT 1 FROM "
+      "main.{} AS parent WHERE {}) BEGIN SELECT RAISE(IGNORE) WHERE coldpage_keeps_child({}); END",
+      trigger_count_, event, QuoteIdentifier(key.child_table_name), is_child,
+      QuoteIdentifier(key.parent_table_name), is_parent, arguments);
   RETURN_IF_ERROR(QueryFirstColumn(connection, sql));
   ++trigger_count_;
   return {};
@@ -112,73 +162,89 @@ Status ChildRowGuard::DropTriggers(sqlite3* connection) {
   return {};
 }
 
-bool ChildRowGuard::KeepsChild(const KeyWithAction& key, std::span<sqlite3_value*> values) const {
+bool ChildRowGuard::HandleAction(size_t key_index, std::span<const SqlValue> values) {
+  const KeyWithAction& key = *keys_[key_index];
   const std::optional<PushedChange>& change = changes_[running_index_];
   const size_t column_count = key.child_columns.size();
-  if (!change || change->kind != PushedChange::Kind::kDelete || values.size() < column_count) {
+  if ((change && change->kind != PushedChange::Kind::kDelete) || values.size() < column_count) {
     return false;
   }
-  const std::span<sqlite3_value*> primary_key = values.subspan(column_count);
-  if (change->table_name == key.child_table_name &&
-      std::ranges::equal(primary_key, change->key, [](sqlite3_value* value, const auto& column) {
-        return HashFunctionArgument(value, 0) == HashPushedValue(*column.second, 0);
-      })) {
-    return false;  // The statement's own row.
-  }
-  return InsertsParent(key, *change, values.first(column_count)) || AssignsParent(key, primary_key);
-}
-
-bool ChildRowGuard::InsertsParent(const KeyWithAction& key, const PushedChange& deletion,
-                                  std::span<sqlite3_value*> foreign_key) const {
-  const std::span<const size_t> later = FindLaterChanges(HashRowKey(deletion));
-  if (deletion.table_name != key.parent_table_name || later.empty()) return false;
-  const std::optional<PushedChange>& insert = changes_[later.front()];
-  if (!insert || insert->kind != PushedChange::Kind::kInsert) return false;
-  // A replica that has run the action sends some of its writes directly after the DELETE.
-  const auto actions =
-      table_changes_.find({key.child_table_name, key.deletes_child ? PushedChange::Kind::kDelete
-                                                                   : PushedChange::Kind::kUpdate});
-  if (actions != table_changes_.end()) {
-    const auto next = actions->second.upper_bound(running_index_);
-    if (next != actions->second.end() && *next < later.front()) return false;
-  }
-  // An upsert can have changed the referenced values. The commit then refuses any orphan.
-  if (key.has_update_action) return true;
-  for (size_t index = 0; index < foreign_key.size(); ++index) {
-    const auto value = insert->values.find(key.parent_columns[index]);
-    if (value != insert->values.end() && !deletion.key.contains(value->first) &&
-        HashPushedValue(*value->second, 0) != HashFunctionArgument(foreign_key[index], 0)) {
-      return false;
+  const auto indexes = FindRowChanges(key.child_table_name, values.subspan(column_count));
+  if (StartsWithInsert(indexes)) return false;
+  for (const size_t index : indexes) {
+    const PushedChange& next = *changes_[index];
+    if (next.kind == PushedChange::Kind::kDelete) return false;
+    // An update of other columns can come from another action, before a cascade that is not sent.
+    const auto is_assigned = [&](const std::string& name) { return next.values.contains(name); };
+    if (std::ranges::any_of(key.child_columns, is_assigned)) {
+      return key.deletes_child || !std::ranges::all_of(key.child_columns, is_assigned);
     }
   }
-  return true;
-}
-
-bool ChildRowGuard::AssignsParent(const KeyWithAction& key,
-                                  std::span<sqlite3_value*> primary_key) const {
-  if (!key.deletes_child || primary_key.empty()) return false;
-  uint64_t hash = HashPushedValue(key.child_table_name, 0);
-  for (sqlite3_value* value : primary_key) hash = HashFunctionArgument(value, hash);
-  for (const size_t index : FindLaterChanges(hash)) {
-    const std::optional<PushedChange>& next = changes_[index];
-    if (!next || next->kind != PushedChange::Kind::kUpdate) return false;
-    for (const std::string& name : key.child_columns) {
-      if (next->values.contains(name)) return true;
-    }
+  const std::span<const SqlValue> parent_values = values.first(column_count);
+  // The option transform confirms the actions of a DELETE by giving it another form.
+  if (change && CanKeepParent(key, parent_values)) {
+    const uint64_t hash = HashRow(fmt::format("{} {}", running_index_, key_index), parent_values);
+    unconfirmed_actions_[hash] = {
+        running_index_, keys_[key_index], {parent_values.begin(), parent_values.end()}};
   }
   return false;
 }
 
+// Without actions, the replica deletes a parent only with a DELETE that it sends. So it has run the
+// cascade that deletes this parent if the push's next change of that row is an insert.
+bool ChildRowGuard::CanKeepParent(const KeyWithAction& key,
+                                  std::span<const SqlValue> parent_values) const {
+  const auto last_delete = last_delete_indexes_.find(key.parent_table_name);
+  if (last_delete == last_delete_indexes_.end() || last_delete->second < running_index_) {
+    return false;
+  }
+  const auto primary_key = primary_keys_.find(key.parent_table_name);
+  if (primary_key == primary_keys_.end() || primary_key->second != key.parent_columns) return true;
+  return !StartsWithInsert(FindRowChanges(key.parent_table_name, parent_values));
+}
+
+Result<bool> ChildRowGuard::IsAmbiguous(sqlite3* connection, const KeyWithAction& key,
+                                        const UnconfirmedAction& action) const {
+  // An update that arrives as DELETE and INSERT can have moved the children to other values.
+  if (key.has_update_action && changes_[action.change_index]->table_name == key.parent_table_name &&
+      IsReplacement(statements_, action.change_index)) {
+    return true;
+  }
+  return HasParentRow(connection, key, action.parent_values);
+}
+
+Status ChildRowGuard::CheckActions(sqlite3* connection, const PushedWrites& pushed) const {
+  if (unconfirmed_actions_.empty()) return {};
+  ASSIGN_OR_RETURN(const auto keys, ListKeysWithActions(connection, pushed));
+  for (const KeyWithAction& key : keys) {
+    if (!HasTable(connection, {"main", key.parent_table_name})) continue;
+    for (const auto& [hash, action] : unconfirmed_actions_) {
+      if (!IsSameForeignKey(*action.key, key)) continue;
+      ASSIGN_OR_RETURN(const bool is_ambiguous, IsAmbiguous(connection, key, action));
+      if (!is_ambiguous) continue;
+      return MakeAmbiguousDeleteError(
+          *changes_[action.change_index],
+          fmt::format("the ON DELETE action of table {:?}", key.child_table_name),
+          "UPDATE those child rows on the replica, setting their foreign key to itself");
+    }
+  }
+  return {};
+}
+
 void ChildRowGuard::EvaluateChild(sqlite3_context* context, int argument_count,
                                   sqlite3_value** arguments) {
-  const auto& self = *static_cast<ChildRowGuard*>(sqlite3_user_data(context));
+  auto& self = *static_cast<ChildRowGuard*>(sqlite3_user_data(context));
   const Status status = CatchExceptions([&] {
     // The batch's own SQL can call this function too.
-    const std::span values(arguments, static_cast<size_t>(argument_count));
-    const size_t key_index =
-        values.empty() ? self.keys_.size() : static_cast<size_t>(sqlite3_value_int64(values[0]));
-    sqlite3_result_int(context, int{key_index < self.keys_.size() &&
-                                    self.KeepsChild(self.keys_[key_index], values.subspan(1))});
+    const size_t key_index = argument_count == 0
+                                 ? self.keys_.size()
+                                 : static_cast<size_t>(sqlite3_value_int64(arguments[0]));
+    std::vector<SqlValue> values;
+    for (int index = 1; index < argument_count; ++index) {
+      values.push_back(CopyFunctionArgument(arguments[index]));
+    }
+    sqlite3_result_int(context,
+                       int{key_index < self.keys_.size() && self.HandleAction(key_index, values)});
     return Status();
   });
   if (!status.ok()) sqlite3_result_error_nomem(context);

@@ -7,44 +7,58 @@
 
 namespace coldpage {
 
-// A replica has foreign keys off by default, and sends REPLACE and some upserts as DELETE and
-// INSERT. So a pushed DELETE runs no action on a child row if the push inserts the parent again,
-// or gives that child another parent. The row then counts as a deferred violation, as with NO
-// ACTION. Temporary triggers on the child tables implement that. Not thread-safe.
+// A push does not say whether its DELETE has run foreign key actions on the replica: keys are off
+// there by default, some updates arrive as DELETE and INSERT, and the client omits rows of actions.
+// So the actions run, and a push is refused if its result would be another valid one without them.
+// A cascade only omits a row whose foreign key the push assigns later.
 //
-// The connection must write no row once this object is destroyed.
+// Temporary triggers on the child tables implement that. Not thread-safe. The connection must write
+// no row once this object is destroyed.
 class ChildRowGuard {
  public:
   explicit ChildRowGuard(std::span<const BoundStatement> statements) : statements_(statements) {}
 
-  // For both functions, kIoError means that `connection` holds the error of a SQLite call.
+  // For these functions, kIoError means that `connection` holds the error of a SQLite call.
   Status CreateTriggers(sqlite3* connection, const PushedWrites& pushed);
   Status DropTriggers(sqlite3* connection);
+  // Call it after the last change. Returns kUnsupported if an action has changed a row that the
+  // push does not write itself, and that row's parent exists again.
+  Status CheckActions(sqlite3* connection, const PushedWrites& pushed) const;
+
   bool HasTriggers() const { return trigger_count_ > 0; }
   // Call it before the statement with that index runs.
   void BeginChange(size_t index) { running_index_ = index; }
 
  private:
-  void ParseChanges();
+  // An action whose effect on a child row no later change of the push overwrites.
+  struct UnconfirmedAction {
+    size_t change_index = 0;
+    std::shared_ptr<const KeyWithAction> key;
+    std::vector<SqlValue> parent_values;
+  };
+
+  void IndexChanges();
   Status CreateTrigger(sqlite3* connection, const KeyWithAction& key, size_t key_index);
-  std::optional<uint64_t> HashRowKey(const PushedChange& change) const;
-  // Returns the indexes of that row's changes after the running one.
-  std::span<const size_t> FindLaterChanges(std::optional<uint64_t> key_hash) const;
-  // `values` are the child row's foreign key, and then its primary key if the push names one.
-  bool KeepsChild(const KeyWithAction& key, std::span<sqlite3_value*> values) const;
-  bool InsertsParent(const KeyWithAction& key, const PushedChange& deletion,
-                     std::span<sqlite3_value*> foreign_key) const;
-  bool AssignsParent(const KeyWithAction& key, std::span<sqlite3_value*> primary_key) const;
-  // An SQL function. It gets an index of `keys_`, and the `values` of KeepsChild.
+  // Returns the indexes of that row's changes, from the running one on.
+  std::span<const size_t> FindRowChanges(const std::string& table_name,
+                                         std::span<const SqlValue> primary_key) const;
+  bool StartsWithInsert(std::span<const size_t> indexes) const;
+  // Returns whether the child row stays. `values` are its foreign key, and then its primary key.
+  bool HandleAction(size_t key_index, std::span<const SqlValue> values);
+  bool CanKeepParent(const KeyWithAction& key, std::span<const SqlValue> parent_values) const;
+  Result<bool> IsAmbiguous(sqlite3* connection, const KeyWithAction& key,
+                           const UnconfirmedAction& action) const;
+  // An SQL function. It gets the arguments of HandleAction.
   static void EvaluateChild(sqlite3_context* context, int argument_count,
                             sqlite3_value** arguments);
 
   const std::span<const BoundStatement> statements_;
   std::vector<std::optional<PushedChange>> changes_;  // Empty until an action concerns the push.
-  std::map<std::string, const PushedChange::ColumnValues*> table_keys_;
-  std::unordered_map<uint64_t, std::vector<size_t>> row_changes_;  // By HashRowKey.
-  std::map<std::pair<std::string, PushedChange::Kind>, std::set<size_t>> table_changes_;
-  std::vector<KeyWithAction> keys_;
+  std::vector<std::shared_ptr<const KeyWithAction>> keys_;
+  std::map<std::string, std::vector<std::string>> primary_keys_;   // Of the child tables.
+  std::unordered_map<uint64_t, std::vector<size_t>> row_changes_;  // Of their rows, by HashRow.
+  std::map<std::string, size_t> last_delete_indexes_;              // By table.
+  std::map<uint64_t, UnconfirmedAction> unconfirmed_actions_;      // By a hash of their fields.
   size_t trigger_count_ = 0;
   size_t running_index_ = 0;
 };

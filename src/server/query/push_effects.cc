@@ -125,6 +125,16 @@ WriteStatement ReadWriteStatement(SqlTokenizer& tokenizer, const std::string& ro
   return write;
 }
 
+constexpr const char* kListTriggersSql =
+    "SELECT name, lower(tbl_name), sql FROM main.sqlite_schema WHERE type = 'trigger'";
+
+// `tokenizer` is at the start of CREATE TRIGGER. Returns its keyword INSERT, UPDATE or DELETE.
+SqlToken ReadTriggerEvent(SqlTokenizer& tokenizer) {
+  SqlToken token = tokenizer.ReadToken();
+  while (token && !token.MatchesAny({"INSERT", "UPDATE", "DELETE"})) token = tokenizer.ReadToken();
+  return token;
+}
+
 // Returns the value of TriggerConflict::column_name, or nullopt without a conflict.
 std::optional<std::string> FindConflictingColumn(const WriteStatement& write,
                                                  const PushedWrites& pushed) {
@@ -167,6 +177,7 @@ Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
     const std::string table_name = GetColumnString(row, 1);
     const std::string sql = GetColumnString(row, 2);
     SqlTokenizer tokenizer(sql);
+    const bool is_insert_trigger = ReadTriggerEvent(tokenizer).Matches("INSERT");
     // BEGIN can also be the name of a column.
     while (const SqlToken token = tokenizer.ReadToken()) {
       if (token.Matches("BEGIN") &&
@@ -176,7 +187,9 @@ Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
       }
     }
     while (const SqlToken first = tokenizer.PeekToken()) {
-      const WriteStatement write = ReadWriteStatement(tokenizer, table_name);
+      // The NEW row of an insert has no write of this UPDATE, whose pushed row fires no insert.
+      const bool has_fixed_row = is_insert_trigger && first.Matches("UPDATE");
+      const WriteStatement write = ReadWriteStatement(tokenizer, has_fixed_row ? "" : table_name);
       const SqlToken semicolon = tokenizer.ReadToken();
       if (auto column_name = FindConflictingColumn(write, pushed); column_name && semicolon) {
         conflicts.push_back({GetColumnString(row, 0),
@@ -186,10 +199,7 @@ Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
     }
     return Status();
   };
-  RETURN_IF_ERROR(VisitQueryRows(
-      connection,
-      "SELECT name, lower(tbl_name), sql FROM main.sqlite_schema WHERE type = 'trigger'",
-      add_conflicts));
+  RETURN_IF_ERROR(VisitQueryRows(connection, kListTriggersSql, add_conflicts));
   return conflicts;
 }
 
@@ -219,6 +229,25 @@ Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
     return !deleted_tables.contains(key.parent_table_name);
   });
   return keys;
+}
+
+Result<std::set<std::string>> ListTablesWithDeleteTriggers(sqlite3* connection) {
+  std::set<std::string> table_names;
+  RETURN_IF_ERROR(VisitQueryRows(connection, kListTriggersSql, [&](sqlite3_stmt* row) {
+    const std::string sql = GetColumnString(row, 2);
+    SqlTokenizer tokenizer(sql);
+    if (ReadTriggerEvent(tokenizer).Matches("DELETE")) table_names.insert(GetColumnString(row, 1));
+    return Status();
+  }));
+  return table_names;
+}
+
+Result<std::vector<std::string>> ListPrimaryKeyColumns(sqlite3* connection,
+                                                       const std::string& table_name) {
+  return QueryFirstColumn(
+      connection,
+      FormatSql("SELECT lower(name) FROM pragma_table_info(%Q, 'main') WHERE pk ORDER BY pk",
+                table_name.c_str()));
 }
 
 }  // namespace coldpage

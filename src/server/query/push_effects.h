@@ -38,11 +38,14 @@ struct KeyWithAction {
 
 PushedWrites ListPushedWrites(std::span<const BoundStatement> changes);
 
-// For both functions, kIoError means that `connection` holds the error of a SQLite call.
+// For these functions, kIoError means that `connection` holds the error of a SQLite call.
 Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
                                                           const PushedWrites& pushed);
 // Returns the keys whose action a DELETE of the push can run, also through a cascade.
 Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
                                                        const PushedWrites& pushed);
+Result<std::set<std::string>> ListTablesWithDeleteTriggers(sqlite3* connection);
+Result<std::vector<std::string>> ListPrimaryKeyColumns(sqlite3* connection,
+                                                       const std::string& table_name);
 
 }  // namespace coldpage

@@ -1,14 +1,17 @@
 #include "server/query/pushed_change.h"
 
+#include <fmt/ranges.h>
+
 #include <bit>
 #include <cmath>
-#include <span>
 
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
 
 namespace coldpage {
 namespace {
+
+constexpr size_t kMaxDescribedValueBytes = 100;
 
 class PushedChangeParser {
  public:
@@ -77,6 +80,17 @@ class PushedChangeParser {
   PushedChange change_;
 };
 
+std::string DescribePushedValue(const SqlValue& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) return std::to_string(*integer);
+  if (const auto* real = std::get_if<double>(&value)) return fmt::to_string(*real);
+  if (const auto* text = std::get_if<std::string>(&value)) {
+    return fmt::format("{:?}", text->substr(0, kMaxDescribedValueBytes));
+  }
+  const auto* blob = std::get_if<Blob>(&value);
+  if (blob == nullptr) return "NULL";
+  return fmt::format("x'{:02x}'", fmt::join(blob->bytes.substr(0, kMaxDescribedValueBytes), ""));
+}
+
 }  // namespace
 
 bool PushedChange::HasNullKey() const {
@@ -93,6 +107,36 @@ bool PushedChange::AssignsKey() const {
 
 std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement) {
   return PushedChangeParser(statement).ParseChange();
+}
+
+bool IsReplacement(std::span<const BoundStatement> statements, size_t index) {
+  if (index + 1 >= statements.size()) return false;
+  const std::optional<PushedChange> deletion = ParsePushedChange(statements[index]);
+  if (!deletion || deletion->kind != PushedChange::Kind::kDelete) return false;
+  const std::optional<PushedChange> insert = ParsePushedChange(statements[index + 1]);
+  return insert && insert->kind == PushedChange::Kind::kInsert &&
+         insert->table_name == deletion->table_name &&
+         std::ranges::all_of(deletion->key, [&](const auto& column) {
+           const auto value = insert->values.find(column.first);
+           return value != insert->values.end() &&
+                  HashPushedValue(*value->second, 0) == HashPushedValue(*column.second, 0);
+         });
+}
+
+Status MakeAmbiguousDeleteError(const PushedChange& deletion, std::string_view effect,
+                                std::string_view keep_remedy) {
+  std::vector<std::string> key;
+  for (const auto& [name, value] : deletion.key) {
+    key.push_back(fmt::format("{}={}", name, DescribePushedValue(*value)));
+  }
+  return MakeError(
+      StatusCode::kUnsupported,
+      "the push deletes the row {} of table {:?} and reuses a deleted key, as REPLACE does too, "
+      "and the client does not send whether that has run {}; if it has not, {}; if it has, delete "
+      "the row with a remote client, or rewrite the change as DELETE FROM main.{} with the option "
+      "transform; then call push() again, before any pull()",
+      fmt::join(key, ", "), deletion.table_name, effect, keep_remedy,
+      QuoteIdentifier(deletion.table_name));
 }
 
 uint64_t HashPushedValue(const SqlValue& value, uint64_t seed) {

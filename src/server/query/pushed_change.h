@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "prefetch/bytecode/bound_statement.h"
+#include "util/status.h"
 
 namespace coldpage {
 
@@ -30,6 +32,15 @@ struct PushedChange {
 
 // Returns nullopt for any other statement.
 std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement);
+
+// Returns whether that statement is a DELETE, and the next one inserts the same primary key. The
+// client also sends REPLACE, and an update that assigns an integer key, as such a pair.
+bool IsReplacement(std::span<const BoundStatement> statements, size_t index);
+
+// The refusal of a push that does not show whether `deletion` has had `effect` on the replica.
+// `keep_remedy` tells the user how to omit that effect.
+Status MakeAmbiguousDeleteError(const PushedChange& deletion, std::string_view effect,
+                                std::string_view keep_remedy);
 
 // An integer and the equal real number have the same hash.
 uint64_t HashPushedValue(const SqlValue& value, uint64_t seed);

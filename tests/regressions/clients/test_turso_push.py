@@ -36,9 +36,13 @@ def test_push_keeps_child_rows_of_replaced_parent(deployment: Deployment, action
           INSERT INTO users VALUES (2, 'B') ON CONFLICT DO UPDATE SET id = 2, name = 'B';
           DELETE FROM users WHERE id = 3; UPDATE posts SET user_id = 4 WHERE id = 3;
           INSERT INTO posts VALUES (4, 4); INSERT INTO users VALUES (4, 'D')`);
+        if (parameters.action !== "RESTRICT") {
+          await assert.rejects(replica.push(), /row id=[12] of table .*users.*posts.*UPDATE those/);
+          await replica.exec("UPDATE posts SET user_id = user_id WHERE user_id < 3");
+        }
         await replica.push();
         await checkPrimary("SELECT name FROM posts JOIN users ON users.id = user_id",
-                           [["A"], ["B"], ["D"], ["D"]])""")
+                           [["A"], ["B"], ["D"], ["D"]])""", action=action)
 
 
 @pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "SET DEFAULT"])
@@ -137,10 +141,15 @@ def test_delete_trigger_keeps_child_rows_of_replaced_parent(deployment: Deployme
     run_replica_script(deployment, f"""{CASCADE_SCHEMA};
         CREATE TRIGGER delete_posts AFTER DELETE ON users
           BEGIN DELETE FROM posts WHERE user_id = old.id; END""", """
-        const replica = await openTurso();
+        let replica = await openTurso();
         await replica.exec(`REPLACE INTO users VALUES (1, 'A');
           INSERT INTO users VALUES (2, 'B') ON CONFLICT DO UPDATE SET id = 2, name = 'B';
           DELETE FROM users WHERE id = 3; INSERT INTO users VALUES (4, 'D')`);
+        await assert.rejects(replica.push(), /row id=1 of table .*users.*DELETE triggers.*skip/);
+        await replica.close();
+        replica = await openTurso({ transform: ({ tableName, changeType, before }) =>
+          tableName === "users" && changeType === "delete" && before.id < 3
+            ? { operation: "skip" } : null });
         await replica.push();
         await checkPrimary("SELECT name FROM posts LEFT JOIN users ON users.id = user_id",
                            [["A"], ["B"]])""")
@@ -511,14 +520,6 @@ def test_pushed_upsert_fires_insert_trigger(deployment: Deployment) -> None:
         await replica.exec("INSERT INTO notes VALUES (1, 'b') ON CONFLICT DO UPDATE SET id = 1");
         await replica.push().catch(() => {});
         await checkPrimary("SELECT total FROM totals", [[1]])""")
-
-
-def test_push_keeps_cascaded_child_of_inserted_parent(deployment: Deployment) -> None:
-    run_replica_script(deployment, CASCADE_SCHEMA, """
-        const replica = await openTurso();
-        await replica.exec("PRAGMA foreign_keys = ON; REPLACE INTO users VALUES (1, 'A')");
-        await replica.push();
-        await checkPrimary("SELECT id FROM posts", [[2], [3]])""")
 
 
 def test_push_overwrites_row_with_same_automatic_id(deployment: Deployment) -> None:

@@ -12,7 +12,7 @@ from support.replicas import run_replica_script
 pytestmark = needs_npm_packages
 
 # Runs each list of statements on the replica, pushes it, and compares all tables. If
-# `allows_refusal` is set, a push that is refused for a trigger must leave the tables unchanged.
+# `allows_refusal` is set, a push that is refused as ambiguous must leave the tables unchanged.
 COMPARISON_SOURCE = """
     let batch = [], replicaCount = 0, savedCount = 0;
     const recordBatch = (target, options) => {
@@ -47,8 +47,8 @@ COMPARISON_SOURCE = """
       for (const sql of statements) await replica.exec(sql);
       const error = await replica.push().catch((error) => error);
       const message = [...statements, ...batch].join("\\n");
-      assert.ok(!error || (parameters.allows_refusal && /as does trigger/.test(error.message)),
-                `${error}\\n${message}`);
+      const isRefusal = /as does trigger|reuses a deleted key/.test(error?.message);
+      assert.ok(!error || (parameters.allows_refusal && isRefusal), `${error}\\n${message}`);
       const expected = error ? previousRows : await readReplicaRows();
       const extra = (await readRows(queryPrimary)).filter(
         (row) => !expected.includes(row) || !expected.splice(expected.indexOf(row), 1));
@@ -122,11 +122,6 @@ CASES = {
         CREATE TRIGGER edit AFTER DELETE ON items
           BEGIN UPDATE lists SET state = 1, day = date('now') IS NULL; END""",
         "DELETE FROM items; UPDATE lists SET state = 2"),
-    "reused_rowid": (
-        """CREATE TABLE notes(id INTEGER PRIMARY KEY, body); INSERT INTO notes VALUES (1, 'a');
-        CREATE TABLE trash(body TEXT PRIMARY KEY);
-        CREATE TRIGGER keep AFTER DELETE ON notes BEGIN INSERT INTO trash VALUES (old.body); END""",
-        "DELETE FROM notes; INSERT INTO notes(body) VALUES ('b')"),
     "unfired_trigger": (
         """CREATE TABLE notes(id TEXT PRIMARY KEY); CREATE TABLE audit(entry);
         CREATE TRIGGER audit_insert AFTER INSERT ON notes WHEN new.id = 'a'
@@ -155,10 +150,6 @@ CASES = {
     "affinity": ("""CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES (1);
         CREATE TABLE notes(id TEXT PRIMARY KEY, user TEXT REFERENCES users ON DELETE CASCADE);
         INSERT INTO notes VALUES ('a', 1)""", "PRAGMA foreign_keys = ON; DELETE FROM users"),
-    "own_child_table": (
-        """CREATE TABLE tree(id TEXT PRIMARY KEY, parent REFERENCES tree ON DELETE CASCADE, name);
-        INSERT INTO tree VALUES ('a', NULL, 1), ('b', 'a', 1), ('c', 'b', 1)""",
-        "REPLACE INTO tree VALUES ('b', 'a', 2)"),
 }
 
 RANDOM_SCHEMA = """
@@ -227,12 +218,9 @@ def test_push_has_effects_of_replica(deployment: Deployment, name: str) -> None:
 def test_random_push_is_exact_or_refused(deployment: Deployment, seed: int) -> None:
     generator = random.Random(seed)
     has_foreign_keys = seed % 4 != 0
-    # Seeds without foreign keys use REPLACE. See test_pushed_replacement_fires_delete_trigger.
-    triggers = [trigger for trigger in RANDOM_TRIGGERS
-                if has_foreign_keys or "DELETE" not in trigger[0]]
     schema = RANDOM_SCHEMA.format(action=generator.choice(["CASCADE", "SET NULL"])) + "".join(
         f"; CREATE TRIGGER t{index} {event} BEGIN {body}; END"
-        for index, (event, body) in enumerate(triggers) if generator.random() < 0.6)
+        for index, (event, body) in enumerate(RANDOM_TRIGGERS) if generator.random() < 0.6)
     pushes = []
     for push_index in range(25):
         statements = [generate_statement(generator, push_index * 10 + index, has_foreign_keys)
@@ -295,9 +283,15 @@ def test_push_omits_schema_change(deployment: Deployment, sql: str) -> None:
     run_replica_script(deployment, AUDIT_SCHEMA, COMPARISON_SOURCE, pushes=[[sql]])
 
 
-def test_pushed_replacement_fires_delete_trigger(deployment: Deployment) -> None:
+def test_pushed_replacement_is_exact_or_refused(deployment: Deployment) -> None:
     run_replica_script(deployment, AUDIT_SCHEMA, COMPARISON_SOURCE, allows_refusal=True,
                        pushes=[["REPLACE INTO notes VALUES ('a', 'b')"]])
+
+
+def test_pushed_replacement_fires_delete_trigger(deployment: Deployment) -> None:
+    run_replica_script(deployment, f"""{AUDIT_SCHEMA}; DROP TRIGGER audit_insert;
+        CREATE UNIQUE INDEX titles ON notes(title)""", COMPARISON_SOURCE, allows_refusal=True,
+                       pushes=[["REPLACE INTO notes VALUES ('b', 'a')"]])
 
 
 def test_push_repeats_ignoring_trigger_without_key(deployment: Deployment) -> None:

@@ -1,4 +1,4 @@
-"""Valid pushes of @tursodatabase/sync that a node saves wrongly, or refuses."""
+"""Valid pushes of @tursodatabase/sync that resemble unsafe ones."""
 
 import pytest
 
@@ -12,13 +12,16 @@ CASCADE_SCHEMA = SCHEMA.format("CASCADE")
 DELETE_SQL = "DELETE FROM parents WHERE id = 2"
 REUSE_STATEMENTS = [DELETE_SQL, "INSERT INTO parents(name) VALUES ('c')"]
 KEYS_ON_SQL = "PRAGMA foreign_keys = ON"
-CASES = {
-    "reused_rowid_set_null": (SCHEMA.format("SET NULL"), [KEYS_ON_SQL, *REUSE_STATEMENTS]),
-    "reused_rowid_trigger": (CASCADE_SCHEMA + """CREATE TRIGGER remove AFTER DELETE ON parents
+REUSE_CASES = {
+    "set_null": (SCHEMA.format("SET NULL"), [KEYS_ON_SQL, *REUSE_STATEMENTS]),
+    "trigger": (CASCADE_SCHEMA + """CREATE TRIGGER remove AFTER DELETE ON parents
         BEGIN DELETE FROM children WHERE parent = old.id; END""", REUSE_STATEMENTS),
-    "reused_rowid_unique_child": (
-        CASCADE_SCHEMA + "CREATE UNIQUE INDEX single ON children(parent)",
-        [KEYS_ON_SQL, *REUSE_STATEMENTS, "INSERT INTO children VALUES (7, 2)"]),
+    "unique_child": (CASCADE_SCHEMA + "CREATE UNIQUE INDEX single ON children(parent)",
+                     [KEYS_ON_SQL, *REUSE_STATEMENTS, "INSERT INTO children VALUES (7, 2)"]),
+}
+CASES = {
+    "dropped_child": (CASCADE_SCHEMA, [KEYS_ON_SQL, *REUSE_STATEMENTS, "DROP TABLE children",
+                                       "CREATE TABLE children(name)"]),
     "recreated_child": (CASCADE_SCHEMA, [
         KEYS_ON_SQL, DELETE_SQL, "DROP TABLE children",
         "CREATE TABLE children(code TEXT PRIMARY KEY, rank)",
@@ -26,9 +29,6 @@ CASES = {
     "idempotent_trigger": (CASCADE_SCHEMA + """CREATE TRIGGER slug AFTER INSERT ON parents
         BEGIN UPDATE parents SET name = replace(new.name, ' ', '-') WHERE id = new.id; END""",
                            ["INSERT INTO parents VALUES (3, 'a b')"]),
-    "cascade_without_key": (CASCADE_SCHEMA + """
-        CREATE TABLE tags(parent REFERENCES parents ON DELETE CASCADE, name);
-        INSERT INTO tags VALUES (2, 'a'), (2, 'b')""", [KEYS_ON_SQL, DELETE_SQL]),
 }
 SOURCE = """
 const replica = await openTurso();
@@ -47,8 +47,21 @@ def test_valid_push_is_saved_exactly(deployment: Deployment, case_name: str) -> 
     run_replica_script(deployment, schema, SOURCE, statements=statements)
 
 
-@pytest.mark.parametrize("case_name", [name for name in CASES if name.startswith("reused")])
+@pytest.mark.parametrize("case_name", REUSE_CASES)
 def test_push_before_reuse_of_rowid_is_exact(deployment: Deployment, case_name: str) -> None:
-    schema, statements = CASES[case_name]
+    schema, statements = REUSE_CASES[case_name]
     run_replica_script(deployment, schema, SOURCE, statements=statements,
                        pushes_each_statement=True)
+
+
+def test_push_saves_cascade_in_table_without_key(deployment: Deployment) -> None:
+    run_replica_script(deployment, CASCADE_SCHEMA + """
+        CREATE TABLE tags(parent REFERENCES parents ON DELETE CASCADE, name);
+        INSERT INTO tags VALUES (2, 'a'), (2, 'b')""", SOURCE, statements=[KEYS_ON_SQL, DELETE_SQL])
+
+
+def test_transform_accepts_push_with_ddl(deployment: Deployment) -> None:
+    run_replica_script(deployment, CASCADE_SCHEMA, """
+        const replica = await openTurso({ transform: () => null });
+        await replica.exec("CREATE TABLE added(a)");
+        await replica.push()""")
