@@ -397,7 +397,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 - [pull-moved-value-of-dropped-column.md](pull-moved-value-of-dropped-column.md): A pull moved the value of a dropped column into an added one
 - [pull-overtook-timed-out-push.md](pull-overtook-timed-out-push.md): A pull overtook a push that had timed out
-- [push-takes-reused-rowid-for-replace.md](push-takes-reused-rowid-for-replace.md): A push takes a reused rowid for a REPLACE (open)
+- [push-takes-reused-rowid-for-replace.md](push-takes-reused-rowid-for-replace.md): A push took a reused rowid for a REPLACE
 - [replica-misreads-database.md](replica-misreads-database.md): A replica misread its database, or kept a write to itself
 - [turso-push-changes-other-rows.md](turso-push-changes-other-rows.md): A push of @tursodatabase/sync changed other rows than its own, or changed them twice
 - [turso-push-misjudges-effects.md](turso-push-misjudges-effects.md): A push lost direct writes, and ran foreign key actions too late
