@@ -20,7 +20,7 @@ revocation in the exported file's header, which makes exports differ from their 
 **Cost:** one manifest field. A recovery also revokes valid tokens, and settings must be applied again. A
 forced import of an unused name cannot be told from a recovery, and is treated as one. An owner reads its
 manifest once when the change or deletion log names it. After a plain creation of a lost name, the owner
-serves lease reads until then, or without index preload until its next write.
+serves lease reads until then.
 
 In an attempt to fix that, every `create` requested a release from every lease holder, and
 `test_owner_serves_lost_database_after_plain_creation` passed. With 4 nodes and the reference latency, a signup took 0.54 to 0.79 s
@@ -43,6 +43,14 @@ A third round tried the two other ways to close the gap, on one node without pre
 The wait proves nothing for a node whose poll fails, and a bulk import would overflow the log, which clears every node's caches. Without lease reads every
 warm query costs a store round trip. Neither was kept. The owner sends no request and the creator sees an unused name, so one of them must pay in every read or in
 every creation. Since Coldpage could pay that, the case stays a known issue.
+
+A fourth round bounded the delay. Only the preload read the change log, so an owner served the lost rows until its next write if the preload was
+disabled or stopped. Dropping the caches stops it for 10 minutes. Now `OwnerValidator` makes every read of that log, and makes one itself after 10 s without any.
+With a stopped or disabled preload, 0.4.0 still served the lost rows after 60 s, and this build does not (`test_owner_notices_plain_creation`).
+Such a node costs one conditional GET every 10 s, its share of one listing in the fleet, and one manifest read for each logged change of a database that it owns. A node
+with a running preload polls no more than before. A node's first read of the log validates the databases that it already owns.
+A periodic manifest read would also notice a rollback by another tool, and cover an extension with `lease=on`, which does not follow the log. It was rejected by argument,
+because it costs a request for each active database and period.
 
 A manifest that an earlier release creates again has origin 0, like one that it created first. For these, a backup compares the
 `commit_id` that ended an epoch in both histories, or after more than 32 epochs the time of the copied version. That can cost

@@ -20,6 +20,7 @@ constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 constexpr size_t kPooledConnectionCount = 256;
 // The other descriptors belong to the extension's host.
 constexpr uint64_t kDescriptorsPerPooledConnection = 8;
+constexpr Duration kOwnerValidationInterval = std::chrono::seconds(2);
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
 // A change costs every node a listing, so a large fleet waits several intervals between refreshes.
 constexpr size_t kMembersPerFleetStateInterval = 10;
@@ -104,7 +105,7 @@ void Engine::OpenPreloadStore() {
   if (!options.preloads_indexes) return store->Clear();
   context_.cache->ReserveDiskBytes(store->GetUsedBytes());
   context_.preload_store = std::move(store);
-  preloader_ = std::make_unique<IndexPreloader>(context_, registry_);
+  preloader_ = std::make_unique<IndexPreloader>(context_, registry_, owner_validator_);
 }
 
 bool Engine::RecordFirstStatement(std::string_view sql_text, uint64_t database_bytes) {
@@ -175,6 +176,12 @@ Status Engine::Start() {
     if (GetWritableFormat() < kNewestStoreFormat) {
       StartPeriodicTask("store format", kStoreFormatPollInterval,
                         [this] { return context_.store_format.RefreshFormat(); });
+    }
+    if (context_.options.lease->list_member_ids) {
+      StartPeriodicTask("owner validation", kOwnerValidationInterval, [this] {
+        owner_validator_.ReadChangesIfOverdue();
+        return Status();
+      });
     }
   }
   if (!context_.IsNode() && !context_.options.cache.disk_directory.empty()) {

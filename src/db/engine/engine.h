@@ -90,6 +90,7 @@ class Engine {
   EngineContext context_;
   DatabaseRegistry registry_{context_};
   DeletionPurger purger_{context_, registry_};
+  OwnerValidator owner_validator_{context_, registry_};
   std::unique_ptr<IndexPreloader> preloader_;
   FirstStatements first_statements_;
   FifoSemaphore idle_work_lock_{context_.runtime, 1};

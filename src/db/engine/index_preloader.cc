@@ -28,9 +28,11 @@ constexpr Duration kUsedSectionInterval = std::chrono::seconds(30);
 
 }  // namespace
 
-IndexPreloader::IndexPreloader(EngineContext& engine, DatabaseRegistry& registry)
+IndexPreloader::IndexPreloader(EngineContext& engine, DatabaseRegistry& registry,
+                               OwnerValidator& owner_validator)
     : engine_(engine),
       registry_(registry),
+      owner_validator_(owner_validator),
       store_(*engine.preload_store),
       table_(engine.options.lease->node_id, engine.options.cache.disk_bytes) {}
 
@@ -141,13 +143,12 @@ Result<bool> IndexPreloader::RunPass() {
 
 Status IndexPreloader::ApplyChanges(bool appends_pending_changes) {
   if (appends_pending_changes) RETURN_IF_ERROR(engine_.change_log.AppendPendingChanges());
-  RETURN_IF_ERROR(engine_.change_log.RefreshList(changes_));
+  RETURN_IF_ERROR(owner_validator_.ReadChanges(changes_));
   uint64_t sequence = next_sequence_.value_or(UINT64_MAX);
   const bool has_few_changes = changes_.GetEndSequence() - sequence <= kMaxSlowPollChangeCount;
   next_change_poll_time_ =
       engine_.runtime.GetTime() + (has_few_changes ? kSlowChangePollInterval : Duration::zero());
   if (sequence < changes_.first_sequence || sequence > changes_.GetEndSequence()) {
-    for (const auto& database : registry_.ListDatabases()) database->StartOwnerValidation();
     table_.MarkFilesStale(store_);
     scan_.reset();
     next_scan_time_ = TimePoint::min();
@@ -156,10 +157,6 @@ Status IndexPreloader::ApplyChanges(bool appends_pending_changes) {
   for (; sequence < changes_.GetEndSequence(); ++sequence) {
     const std::string& name = changes_.database_names[sequence - changes_.first_sequence];
     table_.MarkStale(name, engine_.GetUnixMilliseconds());
-    // A process that creates a lost database again finds no owner to request a release from.
-    if (const auto database = registry_.Find(name); database) {
-      database->StartOwnerValidation();
-    }
   }
   next_sequence_ = sequence;
   return {};

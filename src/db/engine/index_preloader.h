@@ -9,6 +9,7 @@
 
 #include "db/engine/database_directory.h"
 #include "db/engine/database_registry.h"
+#include "db/engine/owner_validator.h"
 #include "db/engine/preload_table.h"
 
 namespace coldpage {
@@ -24,7 +25,8 @@ struct PreloadStats {
 class IndexPreloader {
  public:
   // Requires `engine.preload_store`.
-  IndexPreloader(EngineContext& engine, DatabaseRegistry& registry);
+  IndexPreloader(EngineContext& engine, DatabaseRegistry& registry,
+                 OwnerValidator& owner_validator);
 
   // Starts a task that applies changes, and runs jobs until none remains or the load forbids them.
   // Call it periodically, from one task. It uses a thread only if the process can spare one.
@@ -57,6 +59,7 @@ class IndexPreloader {
 
   EngineContext& engine_;
   DatabaseRegistry& registry_;
+  OwnerValidator& owner_validator_;
   PreloadStore& store_;
   std::atomic<TimePoint> stop_end_time_ = TimePoint::min();
   std::atomic<TimePoint> next_pass_time_ = TimePoint::min();  // kNoDeadline while passes run.

@@ -159,6 +159,24 @@ TEST_F(IndexPreloaderTest, DisabledNodeFetchesNothingAndDeletesOldFiles) {
   EXPECT_FALSE(WakeWithoutMetadataRequest(restarted, 1));
 }
 
+TEST_F(IndexPreloaderTest, DisabledNodeValidatesOnlyChangedDatabases) {
+  options_.preloads_indexes = false;
+  TestProcess& node = StartPreloadingNode("a");
+  runtime_.SleepFor(5s);
+  ASSERT_OK(node.Increment());
+  node.store->ResetCounters();
+  CreateForks(3);
+  runtime_.SleepFor(2min);
+  EXPECT_VALUE(node.Read(), 2);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)), 0);
+  EXPECT_NEAR(node.CountRequests(StoreMethod::kGet, "preload/changes"), 12, 2);
+
+  tool_->engine->GetContext().change_log.RecordChange(kTenant);
+  ASSERT_OK(tool_->engine->StoreFleetChanges());
+  runtime_.SleepFor(13s);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)), 1);
+}
+
 TEST_F(IndexPreloaderTest, RestartFetchesOnlyWhatChangedMeanwhile) {
   CreateForks(3);
   const TestProcess& node = StartPreloadingNode("a");

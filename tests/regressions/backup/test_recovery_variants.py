@@ -98,8 +98,11 @@ def test_nodes_adopt_recovery_at_once(deployment: Deployment, damaged_offset: in
     assert query_backup(deployment) == "3"
 
 
-def test_owner_notices_plain_creation(deployment: Deployment) -> None:
-    node = deployment.start_node()
+@pytest.mark.parametrize("preload_state", ["running", "stopped", "disabled"])
+def test_owner_notices_plain_creation(deployment: Deployment, preload_state: str) -> None:
+    node = deployment.start_node(*["--no-index-preload"] * (preload_state == "disabled"))
+    if preload_state == "stopped":
+        assert node.send_request("POST", "/admin/preload/stop").status == 200
     node.create_database("acme", CREATE_TABLE)
     deployment.rig.delete_objects("-acme/")
     deployment.create_database("acme", "CREATE TABLE t AS SELECT 2 AS x")
