@@ -21,7 +21,16 @@ columns that both have. That reads both tables once more. Where the types differ
 ## The dialect `turso` (open)
 
 It sends libSQL's `ALTER COLUMN ... TO`. The node refuses that and names the remedy, and drizzle-kit prints the error, but exits
-with 0: its `push` command catches every exception. Only that new SQL statement would change the result, and it was not built.
+with 0: its `push` command catches every exception. Three ways to change that were tried with drizzle-kit 0.31.11:
+
+| Attempt | Result |
+|---|---|
+| Another reply to that request, from a proxy: status 400, 401 or 500, malformed JSON, or no results | Exit code 0 for each. A failed `push` to a local file also exits with 0 |
+| An error in an earlier request, which reads the schema | Exit code 1, with no message. But all six of those requests equal the dialect `sqlite`'s, in headers and body, and none shows the new schema. So it would refuse every valid `push` |
+| Running the statement as libSQL does, tried in libsql 0.5.29 | It changes only the definition. A new default changed the values of rows that predate the column. After a new type or `NOT NULL`, `integrity_check` failed, and `IS NULL` missed a row that has `NULL` |
+
+So no refusal changes the exit code, and libSQL's behavior would replace a printed error by wrong answers. A correct statement needs a table rebuild
+with its foreign keys, views and triggers. That is new SQL, which SQLite refuses, and it was not built.
 
 **Test.** `test_drizzle_push_skips_column_change[turso]`, an expected failure.
 

@@ -30,7 +30,8 @@ The shell then loaded them whole, but nodes refused the dump with `SQLITE_AUTH`.
 change was undone. Doubling the carriage return would be right for the shell and silently wrong for every other program.
 The shell's own `.dump` of such a table loads without the carriage return too, in 3.40.1 and 3.53.4.
 
-So this is the shell's behavior, and the manual describes it.
+The shell removes the carriage return before SQLite parses the line, and a name has no escape. Refusing such a dump would fail the programs that load it correctly, whose
+request is the same. So this stays a known issue, and `test_shell_keeps_carriage_return_in_dumped_name` is an expected failure.
 
 **Tests:** `test_shell_drops_carriage_return_as_for_local_dump` compares both dumps. `test_dump_escape_changes_names` fails
 with the attempt.

@@ -26,6 +26,8 @@ They ignore its present key.
 binary it stopped a small update, but not one that replaces most pages, which repeats its takeover while `state_id` is
 unchanged. It also took a version for an unchanged file, and was discarded. `test_late_update_without_import_record` is expected to fail. It
 removes the delayed pass's record instead of running 68d8f78, whose binary gave the same result.
+The delayed pass can have stored nothing yet, so the later pass finds the same store as without it. The old code stops only at a new `state_id`, or at a format that it cannot read.
+The first would need a new version in every pass that reads an unchanged file. The second is what finalization does, so only a store that is not finalized has the bug.
 
 **Tests:** `test_late_update_after_last_pass`, `test_unchanged_file_read_again` and
 `test_late_update_after_import_record_deletion` in tests/regressions.

@@ -80,7 +80,8 @@ than 200, before they change the baton, the URLs or the autocommit state. A requ
 requests as from a transaction that never sent one. In a separate run, the client even kept its TCP connection. One program needs its next write inside the
 transaction and the other needs it outside, so the only safe reply would refuse every transaction of several requests.
 
-The [aborted baton](serverless-transaction-partly-saved.md) does not apply either, so the manual describes this as the client's behavior.
+The [aborted baton](serverless-transaction-partly-saved.md) does not apply either. The same holds for a statement that a proxy refuses: the node sees a transaction without it.
+`test_write_after_lost_rollback_is_saved` is an expected failure.
 
 ## A refusal renewed a stale baton
 

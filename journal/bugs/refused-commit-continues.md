@@ -31,5 +31,5 @@ SQLite 3.40.1, 200 on 3.54.1).
 local file (`test_failed_release_leaves_autocommit_off`). In `vdbe.c` of 3.40.1 and 3.54.1, it calls
 `sqlite3VdbeHalt`, which commits and rolls back, and then clears `autoCommit` for every result but success. Both releases
 show that on a local file whose write exceeds `RLIMIT_FSIZE`. Failing the next write instead would also fail correct programs,
-since their `ROLLBACK` and `BEGIN` make no call of the VFS. For `RETURNING` and for earlier local files, see
+since their `ROLLBACK` and `BEGIN` make no call of the VFS. `test_failed_release_restores_autocommit` is an expected failure. For `RETURNING` and for earlier local files, see
 [refusals that come too late](late-commit-refusal.md).

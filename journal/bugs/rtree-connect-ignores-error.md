@@ -26,4 +26,8 @@ and its `PRAGMA schema_version` is too high. After the failed read, its open cur
 The VFS sees none of them. With the authorizer, a local file loses the row too.
 `test_local_file_equivalence.py` shows the same result on a local file.
 
+A denial happens in the prepare, before any call of the VFS for that query. The later write changes no page, like a valid `INSERT OR IGNORE` of an existing id, so its commit cannot
+be refused. A connection has one authorizer and one progress handler, and SQLite returns neither, so the extension cannot wrap the host's.
+`test_rtree_write_after_denied_statistics_is_saved` is an expected failure.
+
 **Tests.** `test_rtree_saves_rows_after_failed_lock`, `test_rtree_saves_rows_after_failed_read`.

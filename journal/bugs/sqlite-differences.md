@@ -22,7 +22,7 @@ never pooled (`test_new_stream_defers_no_foreign_keys`).
 
 | Symptom | Why it stays |
 |---|---|
-| Deleting an old orphan offsets a new one. | SQLite keeps one count. A trial build ran `OrphanCheck` on all keys in each explicit transaction that changes a row. It refused the commit, but a one-row insert beside 1,000,000 cached child rows took 175 ms instead of 10 ms (medians of 7, one run), and a cold one would fetch every child key. It cannot cover a statement outside a transaction, which commits inside `sqlite3_step`. It was discarded: any fix also refuses a commit that SQLite accepts, and a stream must answer as SQLite does. A local file does the same (`test_deleted_orphan_offsets_new_orphan_as_in_local_file`). |
+| Deleting an old orphan offsets a new one. | SQLite keeps one count. A trial build ran `OrphanCheck` on all keys in each explicit transaction that changes a row. It refused the commit, but a one-row insert beside 1,000,000 cached child rows took 175 ms instead of 10 ms (medians of 7, one run), and a cold one would fetch every child key. It cannot cover a statement outside a transaction, which commits inside `sqlite3_step`. It was discarded: any fix also refuses a commit that SQLite accepts, and a stream must answer as SQLite does. A local file does the same (`test_deleted_orphan_offsets_new_orphan_as_in_local_file`). `test_deleted_orphan_admits_no_new_orphan` is an expected failure. |
 | `rows_read` omits key lookups. | The bundled SQLite has no `sqlite3_stmt_scanstatus`, and its counters cannot tell: all nine were equal for `SELECT 1 FROM t a, t b WHERE a.id = 1 AND b.id = 2` and `SELECT 1, 1, 1, 1 FROM t WHERE id = 1`. [usage.md](../usage.md) has the rejected options. |
 | Seeds 90313 and 5000196: a write succeeds where SQLite returns `SQLITE_BUSY`. | A `describe` of a virtual table [takes no snapshot](describe-takes-snapshot.md). The transaction has read nothing, so it stays serializable. |
 | Seeds 1401 and 1040691: after `BEGIN` and another stream's DDL, a write under `query_only` gets `no such table` instead of `SQLITE_READONLY`, and a `describe` has the new column types. | A stream [keeps no outdated schema](schema-before-first-read.md). |

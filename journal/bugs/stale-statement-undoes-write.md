@@ -25,5 +25,8 @@ own error with no write transaction.
 transaction, so SQLite skipped the busy handler (`write_beside_cursor_ignores_busy_timeout`). A schema load inside the lock
 crashed SQLite 3.40.1 (`write_beside_cursor_crashes_after_vacuum`). Both have tests of those names.
 
-**Tests.** `test_stale_statement_keeps_write_transaction`. For the loss in a host,
+**Why no later call helps.** The leaked savepoint is in the pager's memory. The rollback to it restores cached pages, so the commit's pages equal those of a valid
+program that ran `ROLLBACK TO`. Refusing every write lock beside an open cursor would refuse the ordinary loop that updates the rows of a query.
+
+**Tests.** `test_stale_statement_keeps_write_transaction`. For the loss in a host, `test_failed_statement_keeps_earlier_write` is an expected failure, and
 `test_local_file_equivalence.py` shows the same result on a local file.

@@ -26,7 +26,11 @@ schema name to an attached file. There, an error that lasts only for the prepare
 
 A model testing the fix found `table_list_cold`, with an FTS5 setting of 900 kB; ordinary ones were always cached. If a page read fails while the table connects,
 `pragma_table_list`, or the pragma beside a cursor or on an attached database with `lease=on`, reports 0 columns for a view. The check runs only when a
-`PRAGMA` statement takes a lock. No fix was tried. `test_local_file_equivalence.py` shows the same result on a local file.
+`PRAGMA` statement takes a lock. `test_local_file_equivalence.py` shows the same result on a local file.
+
+The VFS has already returned an error for that read, and SQLite discards it. In a transaction that has read, the statement takes no lock, so no later call is certain.
+That leaves `sqlite3_interrupt` at the failed read, which also stops the connection's other statements, and replaces the store's error by `SQLITE_INTERRUPT`. It was not
+tried. So this is a choice, and no proof that a fix is impossible. `test_table_list_reports_read_error` is an expected failure.
 
 ## Later reports
 

@@ -45,3 +45,4 @@ An extension that discards uncommitted state in its hook would thus keep it afte
 SQLite also has. SQLite's documentation also forbids a prepare in that hook.
 
 **Tests.** The regression tests of those names, and `ConnectionStateTest.FailedRtreeWriteLeavesNoStaleTransaction`.
+`test_read_after_rtree_error_is_current` is an expected failure.

@@ -19,4 +19,8 @@ store, busy machine) took 2.02, 2.26 and 2.11 s, against 1.94, 1.69 and 2.15 s w
 the transaction reads its damaged table, as on a local file (`test_result_equals_that_of_local_file[table_after_upsert]`).
 A page that is already out of order can no longer be changed.
 
-**Test.** `test_upsert_with_deleting_trigger_is_refused`.
+**Open: the reads before the commit.** The damaged page is in SQLite's cache, and the VFS first sees it at a spill or the commit. A node could flush and check the changed pages
+after each upsert, but a host of the extension gives no call there, and the upsert's own triggers would already have read them. That was not built, because SQLite 3.55.0 removes the cause.
+On 2027-01-10, conda-forge's newest build was still 3.54.1.
+
+**Tests.** `test_upsert_with_deleting_trigger_is_refused`. `test_upsert_with_deleting_trigger_keeps_row_order` is an expected failure.
