@@ -9,6 +9,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [finalization.md](finalization.md): A finalization missed a restarted node, or misreported its write
 - [key-forwarded-to-previous-release.md](key-forwarded-to-previous-release.md): A write with an idempotency key reached a node of the previous release
 - [old-backup-removed-marked-key.md](old-backup-removed-marked-key.md): A backup run of 0.4.0 removed a key that was only marked
+- [old-node-final-error.md](old-node-final-error.md): A node of 0.3.0 gives errors that are not final, and ignores `?version=` (open)
 - [old-node-repeats-key.md](old-node-repeats-key.md): A node of the previous release committed a saved idempotency key again
 - [old-release-ignores-settings.md](old-release-ignores-settings.md): The previous release ignored settings
 - [paused-old-node-outlasted-finalization.md](paused-old-node-outlasted-finalization.md): A paused node of 0.3.0 wrote after the finalization
@@ -146,6 +147,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [key-bypasses-quarantine.md](key-bypasses-quarantine.md): A write with an idempotency key crashed nodes despite a quarantine
 - [key-commits-after-empty-success.md](key-commits-after-empty-success.md): A delayed write committed after its repetition had changed nothing
 - [key-outcome-not-final.md](key-outcome-not-final.md): A reply about an idempotency key was not final
+- [limits-of-promises.md](limits-of-promises.md): Five limits of the promises had no test (open)
 - [long-first-request-expires.md](long-first-request-expires.md): The id of a long first request expired
 - [queued-commit-waits-twice.md](queued-commit-waits-twice.md): A commit behind a stalled write failed after 40 s
 - [read-with-committed-key.md](read-with-committed-key.md): A read on a held stream did not ignore its idempotency key
