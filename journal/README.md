@@ -28,6 +28,7 @@ describes the present.
 - [application-tail.md](application-tail.md): The slowest first statements
 - [plan-by-cost.md](plan-by-cost.md): Planning by cost
 - [fetch-policy.md](fetch-policy.md): One fetch policy, and the planner's own CPU time
+- [miss-bound.md](miss-bound.md): One bound for unpredicted reads
 - [prefetch-fallbacks.md](prefetch-fallbacks.md): Scans, unknown keys, unknown statements and FTS5
 - [partial-knowledge.md](partial-knowledge.md): Rows that the join index knows only in part
 - [write-prediction.md](write-prediction.md): Two rounds for small writes in aged files

@@ -267,6 +267,8 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [limited-token-changes-like.md](limited-token-changes-like.md): A limited token violated constraints through case_sensitive_like
 - [limited-token-commits-orphans.md](limited-token-commits-orphans.md): A limited token committed orphans
 - [observed-columns-full.md](observed-columns-full.md): One tenant could fill the fleet's observed columns for good
+- [planner-pins-frames.md](planner-pins-frames.md): The planner kept the frames of a large index in memory
+- [round-for-each-miss.md](round-for-each-miss.md): A statement without a prediction took a round for each page
 - [planner-replaces-module.md](planner-replaces-module.md): The planner freed SQLite's FTS5 module
 - [planner-unbounded-search.md](planner-unbounded-search.md): The planner's full-text work had no bound
 - [query-time-limit-misreports-outcome.md](query-time-limit-misreports-outcome.md): The query time limit reported the wrong error

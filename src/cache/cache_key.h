@@ -13,7 +13,7 @@ enum class EntryKind : uint64_t {
   kBootHint,
   kDecodedFrame,
   kDecodedDirectory,
-  kObjectBlock,  // On disk. `position` is the index of the block in its object.
+  kObjectBlock,  // `position` is the index of the block in its object.
   kBlockBuffer
 };
 

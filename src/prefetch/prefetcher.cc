@@ -79,6 +79,7 @@ class PlanningPrefetcher final : public Prefetcher {
 
   bool HandleRead(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
                   const FetchContext& context) override {
+    miss_history_.RecordRead(page_number);
     if (read_ahead_.IsRunning() && snapshot == snapshot_) {
       read_ahead_.HandleRead(page_number, context);
     }
@@ -95,6 +96,7 @@ class PlanningPrefetcher final : public Prefetcher {
     due_decode_count_.reset();
     if (!snapshot_) return;
     StartRequest({});
+    miss_history_ = {};
     connection_.Detach();
     snapshot_.reset();
   }
@@ -120,7 +122,6 @@ class PlanningPrefetcher final : public Prefetcher {
     std::optional<Pass> suspended_pass;
     // The CPU time of the passes that did not predict their miss.
     Duration failed_pass_time{0};
-    MissHistory miss_history;
   };
 
   // Returns false if nothing can be planned on `snapshot`.
@@ -166,6 +167,8 @@ class PlanningPrefetcher final : public Prefetcher {
   // Requests the batches of `pass`, each while the next one is planned, until the plan ends or the
   // first has probably arrived. Read-ahead continues from there.
   void FetchPass(Pass pass, const FetchContext& context);
+  // Requests what `miss_history_` adds to `page_number`, which is in flight.
+  void FetchAroundMiss(PageNumber page_number, MissKind kind, const FetchContext& context);
 
   FetchScheduler& scheduler_;
   FleetState& fleet_state_;
@@ -174,6 +177,7 @@ class PlanningPrefetcher final : public Prefetcher {
   PlannerConnection connection_;
   ReadAhead read_ahead_;  // Its stream refers to `connection_`.
   Request request_;
+  MissHistory miss_history_;                  // Of all statements on `snapshot_` until Reset.
   std::optional<uint64_t> due_decode_count_;  // From the first read until Reset.
 };
 
@@ -183,7 +187,7 @@ bool PlanningPrefetcher::SelectSnapshot(const std::shared_ptr<Snapshot>& snapsho
   if (snapshot != snapshot_) {
     read_ahead_.Stop();
     request_.suspended_pass.reset();
-    request_.miss_history = {};
+    miss_history_ = {};
   }
   snapshot_ = snapshot;
   return connection_.Attach(snapshot, context);
@@ -426,7 +430,8 @@ void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,
   const bool is_planned =
       statements.empty() ||
       std::ranges::count(request_.fingerprints, ComputeFingerprint(statements[0])) != 0;
-  if (is_planned && snapshot->IsPageRequested(page_number)) return;
+  const bool is_requested = snapshot->IsPageRequested(page_number);
+  if (is_planned && is_requested) return;
   if (!SelectSnapshot(snapshot, context)) return;
   if (!is_planned) StartRequest(statements);
   // A pass that keeps failing to predict the misses is repeated less and less often, and
@@ -436,22 +441,34 @@ void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,
       request_.failed_pass_time <= scheduler_.GetCostModel().EstimateRoundTime() * miss_count) {
     // The next hop's keys can be in any page of the previous round.
     WaitForRound();
-    if (RunPass(statements, page_number, context)) return;
+    if (RunPass(statements, page_number, context)) {
+      if (!is_requested) FetchAroundMiss(page_number, MissKind::kDependent, context);
+      return;
+    }
   }
   ++request_.unpredicted_miss_count;
   // The request overlaps the search for the page's tree.
   if (!snapshot->IsPageRequested(page_number)) {
     snapshot->FetchPages({&page_number, 1}, context.Derive(context.priority, "page not predicted"));
   }
-  auto [batch, stream, window_bytes] = request_.miss_history.RecordMiss(
-      connection_, scheduler_.GetCostModel(), page_number, request_.has_plan);
+  FetchAroundMiss(page_number, request_.has_plan ? MissKind::kUnpredicted : MissKind::kUnplanned,
+                  context);
+}
+
+void PlanningPrefetcher::FetchAroundMiss(PageNumber page_number, MissKind kind,
+                                         const FetchContext& context) {
+  auto [batch, blocks, stream, window_bytes] =
+      miss_history_.RecordMiss(connection_, scheduler_.GetCostModel(), page_number, kind);
+  const Priority priority = std::max(Priority::kSpeculative, context.priority);
   if (!batch.pages.empty()) {
-    snapshot->FetchPages(
-        batch.pages,
-        context.Derive(std::max(Priority::kSpeculative, context.priority), batch.reason));
+    snapshot_->FetchPages(batch.pages, context.Derive(priority, batch.reason));
+  }
+  if (!blocks.empty()) {
+    snapshot_->FetchBlocks(
+        blocks, context.Derive(priority, "blocks around a miss", /*new_is_read_ahead=*/true));
   }
   if (stream) {
-    read_ahead_.Start(snapshot, std::move(stream), {}, 0,
+    read_ahead_.Start(snapshot_, std::move(stream), {}, 0,
                       std::max(window_bytes, kUnplannedWindowBytes), context);
   }
 }

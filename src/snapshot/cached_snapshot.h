@@ -40,6 +40,9 @@ class CachedSnapshot final : public Snapshot {
                    const PageConsumer& consume_page);
   Future<Status> FetchPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
                             bool is_last_round) override;
+  void FetchBlocks(std::span<const ObjectRange> blocks, const FetchContext& context) override {
+    stores_.frames->FetchBlocks(GetContent(), blocks, context);
+  }
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override;
   FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override;
   uint64_t GetMaxPrefetchBytes() const override { return stores_.frames->GetMaxPrefetchBytes(); }

@@ -32,12 +32,13 @@ struct FrameRound {
   const FetchScope* scope = nullptr;  // Only compared, since the round can outlive it.
   Priority priority = Priority::kInteractive;
   bool is_read_ahead = false;
-  bool is_spill = false;  // Its ranges are whole blocks for the disk cache, and list no frames.
+  bool is_spill = false;        // Its ranges are whole blocks, and list no frames.
+  bool writes_to_disk = false;  // Of a spill. Otherwise its blocks go to the memory cache.
   RetentionClass retention = RetentionClass::kData;
   FetchOptions options;  // Set before the first range is started.
 
   // Guarded.
-  // Null unless it pins its frames. A spill reserves disk space instead, until it is written.
+  // Null unless it pins its frames. A spill reserves the space of its blocks until it has them.
   std::shared_ptr<ReservationQueue::Reservation> frame_memory;
   std::vector<std::weak_ptr<FrameRange>> waiting_ranges;  // Until `frame_memory` is granted.
   std::vector<std::weak_ptr<FrameExtent>> pinned_extents;

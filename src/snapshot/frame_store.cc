@@ -55,7 +55,7 @@ bool FrameStore::HasRecentMisses() const {
 
 bool FrameStore::IsFrameRequested(const FrameLocation& location) {
   const MutexLock lock(mutex_);
-  return in_flight_.contains(access_->MakeKey(location)) || cache_.Contains(location);
+  return FindRange(location) != nullptr || cache_.Contains(location);
 }
 
 Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& content,
@@ -77,7 +77,7 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
     FrameRange& range = *ranges.all.front();
     const Result<Bytes> body = WaitForFrame(location, range, context.scope.get());
     if (body.status().code() == StatusCode::kCancelled) return body.status();
-    if (range.round->is_spill) continue;  // A scope spills each object once at most.
+    if (range.round->is_spill) continue;  // A scope spills each block a few times at most.
     ++attempt_count;
     if (body.ok()) {
       if (auto frame = FindFrame(location)) return frame;

@@ -40,6 +40,9 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // `frames` is sorted by location and has no duplicates. See Snapshot::FetchPages.
   Future<Status> FetchFrames(const Content& content, std::span<const OrderedFrame> frames,
                              const FetchContext& context, bool is_last_round);
+  // See Snapshot::FetchBlocks. They go to disk, or to memory beyond the scope's share of the disk.
+  void FetchBlocks(const Content& content, std::span<const ObjectRange> blocks,
+                   const FetchContext& context);
 
   // See Snapshot::StartHydration.
   void StartHydration(const HydrationSource& source, bool is_transaction_end);
@@ -78,9 +81,11 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   std::vector<RangePointer> PlanRound(const Content& content, std::span<const OrderedFrame> frames,
                                       const FetchContext& context,
                                       std::vector<RangePointer>& spill_ranges) REQUIRES(mutex_);
-  // Appends the ranges of all of `object`, except those in flight, to the round `ranges`.
-  void PlanSpill(const Content& content, const ObjectRef& object, const FetchScope* scope,
-                 std::vector<RangePointer>& ranges) REQUIRES(mutex_);
+  // Returns the unfinished range of a spill that has the byte at `offset`, or null.
+  RangePointer FindSpillRange(uint64_t object_identity, uint64_t offset) const REQUIRES(mutex_);
+  // Returns the ranges of a new round for those of `blocks` that are not cached or in flight.
+  std::vector<RangePointer> PlanSpill(const Content& content, std::span<const ObjectRange> blocks,
+                                      FrameRound round) REQUIRES(mutex_);
   RangePointer AddRange(const Content& content, const ObjectRange& request,
                         const std::shared_ptr<FrameRound>& round) REQUIRES(mutex_);
   void StartRound(std::span<const RangePointer> ranges, const FetchContext& context,
@@ -90,7 +95,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // These two run on a transfer thread.
   static void DeliverRange(const RangePointer& range, Result<Bytes> body);
   void HandleReply(const RangePointer& range, Result<Bytes> body);
-  void WriteBlocksToDisk(const ObjectRange& range, const Bytes& body);
+  void CacheBlocks(const FrameRange& range, const Bytes& body);
   void FinishRange(const RangePointer& range, Result<Bytes> body);
   // The caller must hold a reference to `range`.
   void RemoveRange(FrameRange& range) REQUIRES(mutex_);
@@ -143,7 +148,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   const std::unique_ptr<Condition> state_changed_ = runtime_.CreateCondition();
   std::list<RangePointer> ranges_ GUARDED_BY(mutex_);  // The unfinished ones.
   boost::unordered_flat_map<CacheKey, RangePointer, CacheKeyHash> in_flight_ GUARDED_BY(mutex_);
-  // By object identity and index in the object.
+  // By object identity and end offset.
   std::map<std::pair<uint64_t, uint64_t>, RangePointer> spill_ranges_ GUARDED_BY(mutex_);
   std::map<const FetchScope*, SpillPolicy> scopes_ GUARDED_BY(mutex_);
   std::list<std::shared_ptr<FrameRound>> pinning_rounds_ GUARDED_BY(mutex_);

@@ -36,11 +36,18 @@ Bytes ExtractAwaitedBytes(const FrameRange& range, const Bytes& body) {
 FrameStore::RangePointer FrameStore::FindRange(const FrameLocation& location) const {
   const auto found = in_flight_.find(access_->MakeKey(location));
   if (found != in_flight_.end()) return found->second;
-  for (const uint64_t offset : {location.offset, location.offset + location.length - 1}) {
-    const auto spill = spill_ranges_.find({location.object_identity, offset / kSpillRangeBytes});
-    if (spill != spill_ranges_.end()) return spill->second;
-  }
-  return nullptr;
+  const RangePointer range = FindSpillRange(location.object_identity, location.offset);
+  return range ? range
+               : FindSpillRange(location.object_identity, location.offset + location.length - 1);
+}
+
+FrameStore::RangePointer FrameStore::FindSpillRange(uint64_t object_identity,
+                                                    uint64_t offset) const {
+  const auto next = spill_ranges_.upper_bound({object_identity, offset});
+  if (next == spill_ranges_.end()) return nullptr;
+  const ObjectRange& range = next->second->range;
+  return range.object_id == object_identity && range.range.offset <= offset ? next->second
+                                                                            : nullptr;
 }
 
 FrameStore::RangeSet FrameStore::RequestFrames(const Content& content,
@@ -128,14 +135,22 @@ std::vector<FrameStore::RangePointer> FrameStore::PlanRound(
       access_->scheduler.MergeRanges(frame_ranges, context.priority);
   if (context.scope) {
     const bool is_contended = access_->cache->HasOtherWaiters(access_->database_name);
+    std::vector<ObjectRange> blocks;
     for (const ObjectRef* object :
          RegisterScope(*context.scope)
              .SelectObjects(content, frame_ranges, requests, is_contended)) {
-      PlanSpill(content, *object, context.scope.get(), spill_ranges);
+      const uint64_t end_offset = GetObjectFrameBytes(*object);
+      for (uint64_t offset = 0; offset < end_offset; offset += kHydrationBlockBytes) {
+        blocks.push_back(
+            {object->identity(), {offset, std::min(kHydrationBlockBytes, end_offset - offset)}});
+      }
       std::erase_if(requests, [&](const ObjectRange& request) {
         return request.object_id == object->identity();
       });
     }
+    spill_ranges = PlanSpill(
+        content, blocks,
+        {.scope = context.scope.get(), .priority = Priority::kLarge, .writes_to_disk = true});
   }
   const bool is_scan =
       context.priority >= Priority::kSpeculative || frame_bytes > kMaxDataRoundBytes;
@@ -159,23 +174,43 @@ std::vector<FrameStore::RangePointer> FrameStore::PlanRound(
   return ranges;
 }
 
-void FrameStore::PlanSpill(const Content& content, const ObjectRef& object, const FetchScope* scope,
-                           std::vector<RangePointer>& ranges) {
-  const auto round = !ranges.empty()
-                         ? ranges.front()->round
-                         : std::make_shared<FrameRound>(FrameRound{.scope = scope,
-                                                                   .priority = Priority::kLarge,
-                                                                   .is_read_ahead = true,
-                                                                   .is_spill = true});
-  const uint64_t end_offset = GetObjectFrameBytes(object);
-  for (uint64_t offset = 0; offset < end_offset; offset += kSpillRangeBytes) {
-    RangePointer& range = spill_ranges_[{object.identity(), offset / kSpillRangeBytes}];
-    if (!range) {
-      const ByteRange bytes{offset, std::min(kSpillRangeBytes, end_offset - offset)};
-      range = ranges.emplace_back(AddRange(content, {object.identity(), bytes}, round));
+std::vector<FrameStore::RangePointer> FrameStore::PlanSpill(const Content& content,
+                                                            std::span<const ObjectRange> blocks,
+                                                            FrameRound round) {
+  std::vector<ObjectRange> requests;
+  for (const ObjectRange& block : blocks) {
+    if (const RangePointer range = FindSpillRange(block.object_id, block.range.offset)) {
+      if (std::ranges::count(range->scopes, round.scope) == 0) range->scopes.push_back(round.scope);
+    } else if (!hydrator_->Contains({block.object_id, block.range.offset,
+                                     static_cast<uint32_t>(block.range.length)})) {
+      AppendBlock(requests, block, kSpillRangeBytes);
     }
-    range->scopes.push_back(scope);
   }
+  if (requests.empty()) return {};
+  round.is_read_ahead = true;
+  round.is_spill = true;
+  const auto shared_round = std::make_shared<FrameRound>(std::move(round));
+  std::vector<RangePointer> ranges;
+  for (const ObjectRange& request : requests) {
+    const RangePointer& range = ranges.emplace_back(AddRange(content, request, shared_round));
+    range->scopes.push_back(shared_round->scope);
+    spill_ranges_[{request.object_id, request.range.offset + request.range.length}] = range;
+  }
+  return ranges;
+}
+
+void FrameStore::FetchBlocks(const Content& content, std::span<const ObjectRange> blocks,
+                             const FetchContext& context) {
+  if (!context.scope) return;
+  MutexLock lock(mutex_);
+  const bool writes_to_disk =
+      RegisterScope(*context.scope).TryReserveDiskBytes(GetFetchSize(blocks).byte_count);
+  const std::vector<RangePointer> ranges = PlanSpill(content, blocks,
+                                                     {.scope = context.scope.get(),
+                                                      .priority = context.priority,
+                                                      .writes_to_disk = writes_to_disk});
+  lock.unlock();
+  if (!ranges.empty()) StartRound(ranges, context, /*is_last_round=*/true);
 }
 
 FrameStore::RangePointer FrameStore::AddRange(const Content& content, const ObjectRange& request,
@@ -257,7 +292,7 @@ void FrameStore::HandleReply(const RangePointer& range, Result<Bytes> body) {
   }
   if (body.ok() && range->round->is_spill) {
     return runtime_.Spawn([self = shared_from_this(), range, bytes = *std::move(body)] {
-      self->WriteBlocksToDisk(range->range, bytes);
+      self->CacheBlocks(*range, bytes);
       self->FinishRange(range, Bytes());
     });
   }
@@ -271,13 +306,20 @@ void FrameStore::HandleReply(const RangePointer& range, Result<Bytes> body) {
   if (worker_count_ == 0) RunNextJob();
 }
 
-void FrameStore::WriteBlocksToDisk(const ObjectRange& range, const Bytes& body) {
+void FrameStore::CacheBlocks(const FrameRange& range, const Bytes& body) {
+  const auto& [object_identity, byte_range] = range.range;
   std::vector<CacheFile::KeyedValue> blocks;
   for (uint64_t offset = 0; offset < body.size(); offset += kHydrationBlockBytes) {
-    blocks.emplace_back(MakeBlockKey(*access_, range.object_id, range.range.offset + offset),
+    blocks.emplace_back(MakeBlockKey(*access_, object_identity, byte_range.offset + offset),
                         body.Slice(offset, kHydrationBlockBytes));
   }
-  access_->cache->WriteOnDisk(std::move(blocks));
+  if (range.round->writes_to_disk) return access_->cache->WriteOnDisk(std::move(blocks));
+  for (const auto& [key, block] : blocks) {
+    // A slice would keep the whole reply in memory without being charged for it.
+    access_->cache->GetMemory().Insert(key,
+                                       std::make_shared<const Bytes>(std::string(block.view())),
+                                       block.size(), RetentionClass::kReadAhead);
+  }
 }
 
 void FrameStore::FinishRange(const RangePointer& range, Result<Bytes> body) {
@@ -314,7 +356,8 @@ void FrameStore::RemoveRange(FrameRange& range) {
   if (in_flight_.empty()) in_flight_.rehash(0);  // An idle database keeps no table.
   FrameRound& round = *range.round;
   if (round.is_spill) {
-    spill_ranges_.erase({range.range.object_id, range.range.range.offset / kSpillRangeBytes});
+    spill_ranges_.erase(
+        {range.range.object_id, range.range.range.offset + range.range.range.length});
   }
   if (IsScanPriority(round.priority)) --scan_range_count_;
   round.last_reply_time = runtime_.GetTime();

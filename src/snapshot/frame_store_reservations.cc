@@ -41,7 +41,7 @@ bool FrameStore::ReserveFrameMemory(std::span<const RangePointer> ranges) {
   }
   const bool is_high_priority = round->retention == RetentionClass::kData;
   ReservationQueue& queue =
-      round->is_spill ? access_->cache->GetSpillSpace() : access_->cache->GetFrameMemory();
+      round->writes_to_disk ? access_->cache->GetSpillSpace() : access_->cache->GetFrameMemory();
   const MutexLock lock(mutex_);
   round->frame_memory =
       queue.Reserve(access_->database_name, byte_count, is_high_priority,

@@ -46,7 +46,7 @@ bool HydratedBlocks::Contains(const ObjectRange& range) const {
   return std::ranges::all_of(ListBlockKeys(range), [this](const CacheKey& key) {
     const auto found = blocks_.find(key);
     return (found != blocks_.end() && !found->second.owner.expired()) ||
-           access_.cache->ContainsOnDisk(key);
+           access_.cache->Contains(key);
   });
 }
 
@@ -93,6 +93,9 @@ Bytes HydratedBlocks::ReadBlock(const CacheKey& key, bool reads_disk, ByteRange 
       return block.decryptor ? (*block.decryptor)(part) : Bytes(std::move(owner), part);
     }
     blocks_.erase(found);
+  }
+  if (const auto block = access_.cache->GetMemory().Find<Bytes>(key)) {  // Of a spill.
+    return block->Slice(select_range(block->view()));
   }
   std::optional<Bytes> bytes = reads_disk ? access_.cache->FindOnDisk(key) : std::nullopt;
   if (!bytes) return {};

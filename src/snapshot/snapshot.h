@@ -39,6 +39,9 @@ class Snapshot {
   // round that waits for earlier frames to be read. Does not block.
   virtual Future<Status> FetchPages(std::span<const PageNumber> page_numbers,
                                     const FetchContext& context, bool is_last_round = true) = 0;
+  // Starts to cache those of `blocks` that are not yet requested, until `context.scope` ends. They
+  // have kHydrationBlockBytes, and those of one object are in order. Does not block.
+  virtual void FetchBlocks(std::span<const ObjectRange> blocks, const FetchContext& context) = 0;
   // Returns the stored bytes of the frames that FetchPages would request, without gaps.
   virtual uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) = 0;
   // Returns the requests that FetchPages would send, and their bytes with gaps.

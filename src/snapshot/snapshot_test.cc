@@ -428,6 +428,31 @@ TEST_F(SnapshotTest, FrameIsFetchedIfItsCachedBlockIsTruncated) {
   ExpectPage(*snapshot, 100);
 }
 
+TEST_F(SnapshotTest, BlocksAreFetchedOnceAndServeEveryPage) {
+  std::vector<ObjectRange> blocks;
+  for (const ObjectRef& object : database_.GetContent().objects()) {
+    const uint64_t end_offset = GetObjectFrameBytes(object);
+    for (uint64_t offset = 0; offset < end_offset; offset += kHydrationBlockBytes) {
+      blocks.push_back(
+          {object.identity(), {offset, std::min(kHydrationBlockBytes, end_offset - offset)}});
+    }
+  }
+  for (const std::string& disk_directory : {std::string(), directory_.GetPath("cache")}) {
+    const auto snapshot = Wake({.disk_directory = disk_directory, .hydrates = false});
+    const FetchContext context = MakeScopedContext();
+    store_.ResetCounters();
+    snapshot->FetchBlocks(blocks, context);
+    snapshot->FetchBlocks(blocks, context);
+    EXPECT_TRUE(snapshot->IsPageRequested(100));
+    for (PageNumber page_number = 1; page_number <= snapshot->GetPageCount(); ++page_number) {
+      EXPECT_EQ(GetValueOrThrow(snapshot->ReadPage(page_number, context)).view(),
+                file_.substr((page_number - 1) * kPageSize, kPageSize));
+    }
+    snapshot->FetchBlocks(blocks, context);
+    EXPECT_EQ(store_.GetCounters().request_count, 1);
+  }
+}
+
 TEST_F(SnapshotTest, DiskCacheSuppliesContentBeforeAnyReply) {
   ExpectPage(*Wake({.disk_directory = directory_.GetPath("cache")}), 100);
   cache_->ClearMemory();

@@ -7,8 +7,6 @@ namespace {
 
 // A request takes as much CPU time as receiving this many bytes.
 constexpr uint64_t kRequestCostBytes = 64 * kKiB;
-// A small part of what could be received during a round that a statement waits for.
-constexpr uint64_t kAwaitedRoundCostBytes = kMiB;
 // A spill also costs a disk write and many disk reads.
 constexpr uint64_t kWasteToObjectSizeRatio = 2;
 // While replies wait for memory, every wasted byte delays other requests.
@@ -32,6 +30,12 @@ uint64_t ComputeWastedBytes(std::span<const ObjectRange> frames,
 
 }  // namespace
 
+bool SpillPolicy::TryReserveDiskBytes(uint64_t byte_count) {
+  if (byte_count > remaining_bytes_) return false;
+  remaining_bytes_ -= byte_count;
+  return true;
+}
+
 std::vector<const ObjectRef*> SpillPolicy::SelectObjects(const Content& content,
                                                          std::span<const ObjectRange> frames,
                                                          std::span<const ObjectRange> requests,
@@ -43,8 +47,6 @@ std::vector<const ObjectRef*> SpillPolicy::SelectObjects(const Content& content,
     uint64_t wasted_bytes =
         ComputeWastedBytes(SelectRangesOfObject(frames, object.identity()), object_requests);
     if (is_memory_contended) wasted_bytes *= kContendedWasteFactor;
-    if (frames.size() == 1 && total_wasted_bytes_ >= min_wasted_bytes_)
-      wasted_bytes += kAwaitedRoundCostBytes;
     objects_[object.identity()].wasted_bytes += wasted_bytes;
     total_wasted_bytes_ += wasted_bytes;
     candidates.push_back(&object);
@@ -53,10 +55,9 @@ std::vector<const ObjectRef*> SpillPolicy::SelectObjects(const Content& content,
   std::vector<const ObjectRef*> selected_objects;
   for (const ObjectRef* object : candidates) {
     ObjectState& state = objects_[object->identity()];
-    if (!state.is_spilled && object->size() <= remaining_bytes_ &&
-        state.wasted_bytes >= kWasteToObjectSizeRatio * object->size()) {
+    if (!state.is_spilled && state.wasted_bytes >= kWasteToObjectSizeRatio * object->size() &&
+        TryReserveDiskBytes(object->size())) {
       state.is_spilled = true;
-      remaining_bytes_ -= object->size();
       selected_objects.push_back(object);
     }
   }

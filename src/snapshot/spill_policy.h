@@ -21,10 +21,12 @@ class SpillPolicy {
                                               std::span<const ObjectRange> frames,
                                               std::span<const ObjectRange> requests,
                                               bool is_memory_contended);
+  // Returns false unless `byte_count` fits the rest of `max_spilled_bytes`.
+  bool TryReserveDiskBytes(uint64_t byte_count);
 
  private:
   struct ObjectState {
-    uint64_t wasted_bytes = 0;  // Gaps, and the equivalent of requests and rounds.
+    uint64_t wasted_bytes = 0;  // Gaps, and the equivalent of requests.
     bool is_spilled = false;
   };
 

@@ -20,12 +20,13 @@ TestDatabase& GetChunkDatabase() {
   return database;
 }
 
-ReplayResult ReplayRandomLookups(int lookup_count) {
+ReplayResult ReplayRandomLookups(int lookup_count,
+                                 const ReplayOptions& options = kUnplannedOptions) {
   return GetChunkDatabase().Replay(
       {{fmt::format("WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series "
                     "LIMIT {}) SELECT bytes FROM series CROSS JOIN chunks ON id = n * 2473 % 4000",
                     lookup_count)}},
-      kUnplannedOptions);
+      options);
 }
 
 TEST(MissHistoryTest, FetchesALargeTreeInPartsForManyRandomLookups) {
@@ -45,6 +46,69 @@ TEST(MissHistoryTest, ReadsAheadInLongOverflowChains) {
       GetChunkDatabase().Replay({{"SELECT bytes FROM vectors"}}, kUnplannedOptions);
   EXPECT_GT(result.read_page_count, 1900U);
   EXPECT_LE(result.round_count, 7) << result;
+}
+
+// The table `chunks` is four times as large as the memory for prefetched frames.
+constexpr ReplayOptions kSmallMemoryOptions{.costs = kUnplannedOptions.costs,
+                                            .max_prefetch_bytes = 2 * kMiB};
+
+// Returns the rounds that a download of `byte_count` is worth.
+double GetDownloadRoundCount(uint64_t byte_count) {
+  const CostModel model(kSmallMemoryOptions.costs);
+  return static_cast<double>(byte_count) /
+         static_cast<double>(model.GetSpeculationBudget(model.EstimateRoundTime()));
+}
+
+void ExpectRoundsBoundedByDownload(const std::vector<BoundStatement>& statements) {
+  constexpr int kMaxFixedRoundCount = 9;  // Round 1, the dependent rounds and the first misses.
+  const ReplayResult result = GetChunkDatabase().Replay(statements, kSmallMemoryOptions);
+  EXPECT_GT(result.read_page_count, 250U);
+  EXPECT_LE(result.round_count, kMaxFixedRoundCount + GetDownloadRoundCount(result.requested_bytes))
+      << result;
+}
+
+TEST(MissHistoryTest, DownloadsATreeThatExceedsMemoryForUnknownKeys) {
+  ExpectRoundsBoundedByDownload({{R"(
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 500)
+    SELECT bytes FROM series CROSS JOIN chunks ON id = n * 2473 % 4000 + changes())"}});
+}
+
+TEST(MissHistoryTest, UsesTheSpareBandwidthUnderLoadOnlyAfterSeveralMisses) {
+  constexpr ReplayOptions kOptions{.knows_statements = false,
+                                   .costs = {.spare_fraction = 1.0 / 32}};
+  EXPECT_LT(ReplayRandomLookups(3, kOptions).requested_bytes, 2 * kMiB);
+  EXPECT_LE(ReplayRandomLookups(1000, kOptions).round_count, 12);
+}
+
+TEST(MissHistoryTest, CountsTheDependentRoundsOfARecursion) {
+  ExpectRoundsBoundedByDownload({{R"(
+    WITH RECURSIVE path(next_id) AS (SELECT 1 UNION ALL
+      SELECT (id * 2473 + length(bytes) / 1000) % 3989 + 1 FROM path JOIN chunks ON id = next_id
+      LIMIT 500)
+    SELECT * FROM path)"}});
+}
+
+TEST(MissHistoryTest, DownloadsNoMoreThanTheMissesAreWorth) {
+  for (const int lookup_count : {1, 3, 5, 8}) {
+    const ReplayResult result = ReplayRandomLookups(lookup_count);
+    // A whole tree is fetched once the misses are worth its remaining pages too.
+    EXPECT_LE(GetDownloadRoundCount(result.requested_bytes), 2 * (result.round_count - 1))
+        << result;
+  }
+}
+
+TEST(MissHistoryTest, FetchesAValueInReusedPagesByStorageOrder) {
+  TestDatabase database(R"(
+    PRAGMA page_size = 1024;
+    CREATE TABLE files(id INTEGER PRIMARY KEY, bytes BLOB);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 12000)
+    INSERT INTO files SELECT n, randomblob(1300) FROM series;
+    DELETE FROM files WHERE id * id % 99991 < 5250;
+    INSERT INTO files VALUES (0, randomblob(500000));)");
+  const ReplayResult result =
+      database.Replay({{"SELECT hex(bytes) FROM files WHERE id = 0"}}, kSmallMemoryOptions);
+  EXPECT_GT(result.read_page_count, 450U);
+  EXPECT_LE(result.round_count, 9) << result;
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "format/keys.h"
+#include "snapshot/hydrated_blocks.h"
 #include "tests/prefetch/page_trace.h"
 #include "util/cancellable_wait.h"
 
@@ -42,10 +43,12 @@ class RecordingFleetState final : public FleetState {
 
 class RoundCountingSnapshot final : public Snapshot, private SectionSource {
  public:
-  RoundCountingSnapshot(PackedDatabase& database, bool has_sections, ReplayResult& result)
+  RoundCountingSnapshot(PackedDatabase& database, const ReplayOptions& options,
+                        ReplayResult& result)
       : database_(database),
         cold_(database.LoadColdSnapshot()),
-        has_sections_(has_sections),
+        has_sections_(options.has_sections),
+        max_prefetch_bytes_(std::min(options.max_prefetch_bytes, cold_->GetMaxPrefetchBytes())),
         result_(result) {}
 
   const std::string& GetDatabaseName() const override { return cold_->GetDatabaseName(); }
@@ -83,13 +86,27 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
     }
     return CreateReadyFuture();
   }
+  void FetchBlocks(std::span<const ObjectRange> blocks, const FetchContext& context) override {
+    for (const ObjectRange& block : blocks) blocks_.emplace(block.object_id, block.range.offset);
+    std::vector<PageNumber> pages;
+    for (PageNumber page_number = 1; page_number <= GetPageCount(); ++page_number) {
+      const std::optional<FrameLocation> frame = *GetView().FindFrame(page_number);
+      const auto has_block = [&](uint64_t offset) {
+        return blocks_.contains({frame->object_identity, offset - offset % kHydrationBlockBytes});
+      };
+      if (frame && has_block(frame->offset) && has_block(frame->offset + frame->length - 1)) {
+        pages.push_back(page_number);
+      }
+    }
+    FetchPages(pages, context, true);
+  }
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override {
     return cold_->EstimateFetchBytes(ListUnrequestedPages(page_numbers));
   }
   FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override {
     return cold_->EstimateFetchSize(ListUnrequestedPages(page_numbers));
   }
-  uint64_t GetMaxPrefetchBytes() const override { return cold_->GetMaxPrefetchBytes(); }
+  uint64_t GetMaxPrefetchBytes() const override { return max_prefetch_bytes_; }
   std::vector<PageNumber> ListUnrequestedPages(std::span<const PageNumber> page_numbers) const {
     std::vector<PageNumber> pages(page_numbers.begin(), page_numbers.end());
     std::erase_if(pages,
@@ -152,8 +169,10 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
   PackedDatabase& database_;
   std::shared_ptr<Snapshot> cold_;  // Nothing is fetched through it.
   bool has_sections_;
+  uint64_t max_prefetch_bytes_;
   ReplayResult& result_;
   std::unordered_map<PageNumber, int> page_rounds_;
+  std::set<std::pair<uint64_t, uint64_t>> blocks_;  // By object identity and offset.
   std::set<std::string> fetched_sections_;
   const Future<Status> section_arrival_{GetSystemRuntime()};
   bool has_requests_in_flight_ = false;
@@ -176,8 +195,7 @@ ReplayResult ReplayStatements(PackedDatabase& database, const std::string& path,
   const std::vector<PageRead> reads =
       TracePageReads(path, database.GetContent().page_size(), statements);
   ReplayResult result;
-  const auto counter =
-      std::make_shared<RoundCountingSnapshot>(database, options.has_sections, result);
+  const auto counter = std::make_shared<RoundCountingSnapshot>(database, options, result);
   const std::shared_ptr<Snapshot> snapshot = counter;
   if (!options.delays_sections) counter->DeliverSections();
   // A wait polls this check.

@@ -18,6 +18,7 @@ struct ReplayOptions {
   bool has_sections = true;  // Round 1 has delivered the join index sections.
   bool knows_statements = true;
   CostInputs costs = kIdleNodeCosts;
+  uint64_t max_prefetch_bytes = UINT64_MAX;  // Lowers Snapshot::GetMaxPrefetchBytes.
   // Replaces `costs` with those of an idle node, on which a surge starts during the first pass.
   bool starts_surge = false;
   // The sections of round 1 arrive only when the prefetcher waits for them.

@@ -77,6 +77,26 @@ TEST_F(WorkLimitTest, PlanThatNamesNoPageEndsWithinTheCostOfARound) {
   EXPECT_LT(step_time, model.EstimateRoundTime());
 }
 
+TEST_F(WorkLimitTest, KeptPageDoesNotHoldTheBufferOfItsFrame) {
+  PageReader& reader = plan_->GetState().reader;
+  const Bytes image = reader.LoadImage(1);
+  const BtreePage* page = reader.FindPage(1);
+  ASSERT_NE(page, nullptr);
+  const char* cell_start = page->GetCell(0).value_or(Cell()).bytes.data();
+  ASSERT_NE(cell_start, nullptr);
+  EXPECT_TRUE(std::less()(cell_start, image.data()) ||
+              std::greater_equal()(cell_start, image.data() + image.size()));
+}
+
+TEST_F(WorkLimitTest, WalkOfATreeEndsAtTheMemoryLimit) {
+  PlanState& state = plan_->GetState();
+  TreePath path(state.reader, connection_.FindSchemaEntry("orders")->root_page);
+  path.DescendToEnd(false);
+  EXPECT_TRUE(path.Advance(false));
+  state.budget.AddPageEntry(40 * kMiB);
+  EXPECT_FALSE(path.Advance(false));
+}
+
 TEST_F(WorkLimitTest, DoesNotListAResidentTreeThatTakesLongerThanARound) {
   // Each interior page has about five children.
   static TestDatabase database(R"(

@@ -42,8 +42,8 @@ Bytes PageReader::LoadImage(PageNumber page_number) {
   return image;
 }
 
-ResidentPage PageReader::LoadPage(PageNumber page_number) {
-  ResidentPage resident{LoadImage(page_number)};
+ResidentPage PageReader::ParsePage(PageNumber page_number, Bytes image) const {
+  ResidentPage resident{std::move(image)};
   if (resident.image.empty()) return {};
   resident.page = BtreePage::Parse(resident.image.view(), page_number, header_.usable_size);
   return resident;
@@ -52,7 +52,10 @@ ResidentPage PageReader::LoadPage(PageNumber page_number) {
 const BtreePage* PageReader::FindPage(PageNumber page_number) {
   const auto [entry, is_new] = pages_.try_emplace(page_number);
   if (is_new) {
-    ResidentPage resident = LoadPage(page_number);
+    // The image shares its buffer with up to megabytes of other pages, which the cache can evict.
+    const Bytes image = LoadImage(page_number);
+    ResidentPage resident =
+        image.empty() ? ResidentPage() : ParsePage(page_number, Bytes(std::string(image.view())));
     budget_.AddPageEntry(resident.image.size());
     if (resident.page) entry->second = std::make_unique<ResidentPage>(std::move(resident));
   }
@@ -71,7 +74,7 @@ const BtreePage* PageReader::FindLeaf(PageNumber page_number, ResidentPage& buff
     }
     return leaf;
   }
-  buffer = LoadPage(page_number);
+  buffer = ParsePage(page_number, LoadImage(page_number));
   return buffer.page ? &*buffer.page : nullptr;
 }
 

@@ -54,7 +54,7 @@ class PageReader {
   bool IsTreeEmbedded(PageNumber root_page);
 
  private:
-  ResidentPage LoadPage(PageNumber page_number);
+  ResidentPage ParsePage(PageNumber page_number, Bytes image) const;
 
   Snapshot& snapshot_;
   DatabaseHeader header_;

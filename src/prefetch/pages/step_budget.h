@@ -25,7 +25,10 @@ class StepBudget {
   uint64_t GetTotalStepCount() const { return GetStepCount() + query_step_count_; }
 
   // Charges an entry of a hash table, and the page of `image_bytes` that it keeps in memory.
-  void AddPageEntry(size_t image_bytes) { page_bytes_ += kPageEntryBytes + image_bytes; }
+  void AddPageEntry(size_t image_bytes) {
+    page_bytes_ += kPageEntryBytes + image_bytes;
+    if (page_bytes_ >= kMaxPageBytes) max_step_count_ = 0;
+  }
   bool CanKeepLeaves() const { return page_bytes_ < kMaxMemoryBytes / 8; }
   // Charges the decoding and the memory of the join index, which has `total_bytes` decoded.
   void RaiseJoinIndexBytes(size_t total_bytes) {
@@ -51,6 +54,8 @@ class StepBudget {
 
  private:
   static constexpr size_t kMaxMemoryBytes = 32 * kMiB;
+  // A full pass can still list the ranges that it would reach. This ends a walk of a tree too.
+  static constexpr size_t kMaxPageBytes = kMaxMemoryBytes + 8 * kMiB;
   static constexpr size_t kPageEntryBytes = 32;
   static constexpr uint64_t kMaxStepsPerBatch = 5'000'000;  // About 0.15 s.
   static constexpr uint64_t kBytesPerStep = 64;

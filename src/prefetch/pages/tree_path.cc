@@ -69,23 +69,6 @@ void TreePath::SkipLeaves(uint64_t leaf_count) {
   });
 }
 
-bool TreePath::FindLeaf(PageNumber leaf_page) {
-  DescendToEnd(false);
-  while (!reader_->GetBudget().IsExhausted()) {
-    if (levels_.empty()) return leaf_.leaf_page == leaf_page;
-    Level& parent = levels_.back();
-    reader_->GetBudget().AddSteps(parent.page->GetCellCount() / 8);
-    for (size_t index = 0; index <= parent.page->GetCellCount(); ++index) {
-      parent.child_index = index;
-      if (parent.page->GetChild(index) != leaf_page) continue;
-      ExtendToLeaf([](const BtreePage&) { return 0; });
-      return true;
-    }
-    if (!Advance(false)) break;
-  }
-  return false;
-}
-
 std::optional<Cell> TreePath::GetSeparator(bool is_backward) const {
   const size_t depth = FindTurningDepth(is_backward);
   if (depth == 0) return std::nullopt;

@@ -21,8 +21,6 @@ class TreePath {
   bool Advance(bool is_backward);
   // Moves forward by about `leaf_count` leaves, in the measure of EstimateDistance.
   void SkipLeaves(uint64_t leaf_count);
-  // Moves to `leaf_page` by searching the interior pages. Returns false if the tree lacks it.
-  bool FindLeaf(PageNumber leaf_page);
 
   const LeafAddress& GetLeaf() const { return leaf_; }
   // Returns the interior cell between this leaf and the adjacent one, if there is one.

@@ -24,8 +24,7 @@ inline constexpr double kSelectivityFactor = 32;
 inline constexpr double kSavedRoundFactorPerPass = 4;
 // A scan that has lasted for several rounds saves this many more with a full read-ahead window.
 inline constexpr double kSavedRoundsPerWindow = 3;
-// A statement misses as often again as it has missed so far. With a plan, it does so with this
-// probability.
+// That a statement whose plan has failed once or twice misses as often again.
 inline constexpr double kPlannedMissProbability = 0.5;
 
 // Returns the probability that fewer than `required_row_count` of `row_count` rows pass a filter.

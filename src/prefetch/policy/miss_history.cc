@@ -6,12 +6,15 @@
 namespace coldpage {
 namespace {
 
-// Neighbors of a missed page arrive with it, so the next miss of a scan is up to this far away.
-constexpr int64_t kMaxScanStride = 128;
-// Parts grow by this factor and reach the budget at the third miss, so a short descent through a
-// large tree wastes little.
-constexpr double kPartGrowthFactor = 4;
-constexpr int kFullPartMissCount = 3;
+// The leaves that a scan with a filter on an index can skip.
+constexpr size_t kMaxScanStride = 128;
+// A pointer map page can lie between two pages of an overflow chain.
+constexpr PageNumber kMaxFileScanStride = 2;
+// A join without sections, or a LIMIT behind an unknown filter, needs this many dependent rounds.
+constexpr int kExpectedDependentMissCount = 4;
+// The first misses spend less by a power of this factor, so a short descent wastes little.
+constexpr double kSpendingGrowthFactor = 4;
+constexpr int kFullSpendingMissCount = 3;
 // Bounds the search for absent pages in a range that is mostly resident.
 constexpr size_t kVisitsPerPage = 16;
 
@@ -34,16 +37,18 @@ class LeafScan : public PageStream {
       : state_(connection),
         path_(state_.reader, start.root_page),
         reason_(connection.FindSchemaEntry(start.root_page)->name + ": read-ahead"),
-        is_backward_(is_backward),
-        has_leaf_(path_.FindLeaf(start.leaf_page)) {}
-
-  int64_t GetLeafCount() const { return leaf_count_; }
+        is_backward_(is_backward) {
+    path_.Descend([&, depth = size_t{0}](const BtreePage& page) mutable {
+      const size_t index = depth < start.child_indexes.size() ? start.child_indexes[depth++] : 0;
+      return std::min<size_t>(index, page.GetCellCount());
+    });
+  }
 
   PageBatch PredictBatch(size_t page_count) override {
     for (size_t count = 0;
          has_leaf_ && pages_.size() + state_.prediction.GetNewPageCount() < page_count &&
          count < kVisitsPerPage * page_count;
-         ++count, ++leaf_count_) {
+         ++count) {
       state_.prediction.PredictPage(path_.GetLeaf().root_page, path_.GetLeaf().leaf_page);
       state_.prediction.PredictOverflow(path_.GetLeaf(), std::nullopt, INT_MAX);
       has_leaf_ = path_.Advance(is_backward_) && !state_.budget.IsFull();
@@ -62,8 +67,7 @@ class LeafScan : public PageStream {
   TreePath path_;
   std::string reason_;
   bool is_backward_;
-  bool has_leaf_;
-  int64_t leaf_count_ = 0;
+  bool has_leaf_ = true;
   std::vector<PageNumber> pages_;  // One leaf can have more overflow pages than a batch.
 };
 
@@ -89,16 +93,32 @@ class FileScan : public PageStream {
   PageNumber last_page_;
 };
 
-// The trees share `benefit`. Returns whether `tree` itself is among them.
-bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree, FetchPolicy& policy,
-                       FetchBenefit benefit, PageBatch& batch) {
+// Returns the bytes that a round is worth. Load raises their price steeply, which protects the
+// ordinary wakes of a herd. After the first misses it only lowers the bandwidth that they can use.
+double GetBytesPerMiss(const CostModel& model, int miss_count) {
+  const Duration round_time = model.EstimateRoundTime();
+  CostInputs inputs = model.GetInputs();
+  if (miss_count > kFullSpendingMissCount) inputs.spare_fraction = 1;
+  const double transfer_bytes =
+      kMiB * ToSeconds(round_time) / ToSeconds(model.EstimateTransferTime(kMiB));
+  const auto priced_bytes = static_cast<double>(CostModel(inputs).GetSpeculationBudget(round_time));
+  return std::max(std::min(priced_bytes, transfer_bytes), 1.0);
+}
+
+}  // namespace
+
+bool MissHistory::PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree,
+                                    FetchPolicy& policy, PageBatch& batch) {
   UnplannedPrediction state(connection);
+  FetchBenefit benefit{.saved_round_count = earned_round_count_};
   const auto predict_tree = [&](PageNumber root_page) {
+    if (fetched_root_pages_.contains(root_page)) return false;
     ReachableRange range{GetWholeTreeRange(state.reader, root_page), INT_MAX};
     range.size = EstimateRangeSize(state.prediction, range.leaves, range.max_column);
     const FetchLoad load = FetchLoad::CreateSpeculative(range.size);
     if (!policy.TrySelect({load, benefit})) return false;
     benefit.saved_cost -= policy.EstimateCost(load);
+    fetched_root_pages_.insert(root_page);
     return PredictLeafRange(state.prediction, range);
   };
   const bool is_whole = predict_tree(tree.root_page);
@@ -117,74 +137,71 @@ bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree, F
   return is_whole;
 }
 
-}  // namespace
-
-FetchBenefit MissHistory::CountMiss(PageNumber page_number, bool expects_more_misses) {
-  const double miss_count = ++miss_count_;
-  if (page_number < is_requested_.size() && is_requested_[page_number]) ++eviction_count_;
-  // A plan that has failed once is usually right about the rest.
-  return expects_more_misses ? FetchBenefit{1, miss_count}
-                             : FetchBenefit{kPlannedMissProbability, miss_count - 1};
-}
-
-std::shared_ptr<PageStream> MissHistory::DetectLeafScan(
-    PlannerConnection& connection, const std::optional<LeafPosition>& previous_leaf) const {
-  if (!previous_leaf || previous_leaf->root_page != last_leaf_->root_page) return nullptr;
-  const int64_t stride = last_leaf_->leaf_index - previous_leaf->leaf_index;
-  if (stride < -kMaxScanStride || stride > last_part_leaf_count_ + kMaxScanStride) return nullptr;
-  return std::make_shared<LeafScan>(connection, *last_leaf_, stride < 0);
-}
-
-void MissHistory::AppendPart(PlannerConnection& connection, const std::optional<LeafPosition>& leaf,
-                             uint64_t part_bytes, PageBatch& batch) {
-  const size_t page_count = part_bytes / connection.GetHeader().page_size;
-  PageBatch part;
-  if (leaf) {
-    LeafScan scan(connection, *leaf, false);
-    part = scan.PredictBatch(page_count);
-    last_part_leaf_count_ = scan.GetLeafCount();
-  } else {
-    part = FileScan(connection.GetSnapshot(), last_page_).PredictBatch(page_count);
+std::shared_ptr<PageStream> MissHistory::DetectScan(PlannerConnection& connection,
+                                                    PageNumber page_number,
+                                                    const std::optional<LeafPosition>& leaf) const {
+  const auto get_earlier_page = [&](size_t age) {
+    return recent_pages_[(read_count_ - age) % recent_pages_.size()];
+  };
+  for (size_t age = 1; leaf && age < recent_pages_.size(); ++age) {
+    const std::optional<ptrdiff_t> distance =
+        locator_.FindLeafDistance(*leaf, get_earlier_page(age), kMaxScanStride);
+    if (distance.value_or(0) != 0) {
+      return std::make_shared<LeafScan>(connection, *leaf, /*is_backward=*/*distance > 0);
+    }
   }
-  total_part_bytes_ += connection.GetSnapshot().EstimateFetchBytes(part.pages);
-  batch.pages.insert(batch.pages.begin(), part.pages.begin(), part.pages.end());
-  if (!part.pages.empty()) batch.reason = part.reason;
+  const PageNumber previous_page = get_earlier_page(1);
+  if (previous_page <= 1 || page_number - previous_page > kMaxFileScanStride) return nullptr;
+  return std::make_shared<FileScan>(connection.GetSnapshot(), page_number);
 }
 
 MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostModel& model,
-                                     PageNumber page_number, bool has_plan) {
+                                     PageNumber page_number, MissKind kind) {
+  if (kind == MissKind::kDependent && ++dependent_miss_count_ <= kExpectedDependentMissCount)
+    return {};
   Snapshot& snapshot = connection.GetSnapshot();
-  const PageNumber previous_page = std::exchange(last_page_, page_number);
-  const std::optional<LeafPosition> previous_leaf = last_leaf_;
   const std::optional<LeafPosition> leaf = locator_.FindLeaf(connection, page_number);
   // Any other page is taken to be an overflow page in the tree of the last missed leaf.
-  if (leaf) last_leaf_ = leaf;
+  if (leaf) last_root_page_ = leaf->root_page;
   const SchemaEntry* tree =
-      last_leaf_ ? connection.FindSchemaEntry(last_leaf_->root_page) : nullptr;
-  const SchemaEntry* owner = tree != nullptr ? connection.FindOwningVirtualTable(*tree) : nullptr;
-  if (tree != nullptr) missed_names_.insert((owner != nullptr ? owner : tree)->name);
-  const FetchBenefit benefit = CountMiss(page_number, !has_plan || owner != nullptr);
-  // Speculation on a working set that exceeds the cache only evicts other pages of it.
+      last_root_page_ != 0 ? connection.FindSchemaEntry(last_root_page_) : nullptr;
+  // A plan that has failed once is usually right about the rest.
+  const bool is_plan_trusted =
+      ++miss_count_ <= kFullSpendingMissCount && kind == MissKind::kUnpredicted &&
+      (tree == nullptr || connection.FindOwningVirtualTable(*tree) == nullptr);
+  earned_round_count_ += !is_plan_trusted ? 1 : miss_count_ > 1 ? kPlannedMissProbability : 0;
+
+  if (!block_selector_) block_selector_ = std::make_unique<BlockSelector>(snapshot.GetContent());
+  const Result<std::optional<FrameLocation>> location = snapshot.GetView().FindFrame(page_number);
+  const FrameLocation frame = location.ok() ? location->value_or(FrameLocation()) : FrameLocation();
+  if (block_selector_->IsSelected(frame)) ++eviction_count_;
+  // A download of a working set that exceeds the caches only evicts other pages of it.
   FetchPolicy policy(model, snapshot.GetMaxPrefetchBytes() >> std::min(2 * eviction_count_, 63));
-  const uint64_t budget_bytes = policy.GetMaxBytes(benefit);
+  const double round_bytes = GetBytesPerMiss(model, miss_count_);
+  double max_bytes = std::min((earned_round_count_ - spent_round_count_) * round_bytes,
+                              static_cast<double>(policy.GetBudgetBytes()));
+
   MissResponse response;
-  if (missed_names_.size() > 1 && GetObjectBytes(snapshot.GetContent()) <= budget_bytes) {
-    response.batch = FileScan(snapshot, 0).PredictBatch(snapshot.GetPageCount());
-  } else if (tree == nullptr ||
-             !PredictWholeTrees(connection, *tree, policy, benefit, response.batch) || !leaf) {
-    const auto part_bytes = static_cast<uint64_t>(
-        static_cast<double>(budget_bytes - std::min(budget_bytes, total_part_bytes_)) *
-        std::pow(kPartGrowthFactor, std::min(miss_count_ - kFullPartMissCount, 0)));
-    const bool is_file_scan = previous_page != 0 && page_number - previous_page <= kMaxScanStride;
-    response.stream = leaf ? DetectLeafScan(connection, previous_leaf) : nullptr;
-    if (!response.stream && is_file_scan) {
-      response.stream = std::make_shared<FileScan>(snapshot, page_number);
-    }
-    response.window_bytes = part_bytes;
-    if (!response.stream) AppendPart(connection, leaf, part_bytes, response.batch);
+  const bool is_tree_whole =
+      tree != nullptr && PredictWholeTrees(connection, *tree, policy, response.batch) && leaf;
+  const bool completes_database =
+      miss_count_ > 1 && static_cast<double>(GetObjectBytes(snapshot.GetContent())) <= max_bytes;
+  if (miss_count_ < kFullSpendingMissCount && !completes_database) {
+    max_bytes *=
+        is_tree_whole ? 0 : std::pow(kSpendingGrowthFactor, miss_count_ - kFullSpendingMissCount);
   }
-  is_requested_.resize(size_t{snapshot.GetPageCount()} + 1);
-  for (const PageNumber page : response.batch.pages) is_requested_[page] = true;
+  // A dependent round has the read-ahead of its own plan.
+  if (!is_tree_whole && !completes_database && kind != MissKind::kDependent) {
+    response.stream = DetectScan(connection, page_number, leaf);
+  }
+  const auto byte_count = static_cast<uint64_t>(std::max(max_bytes, 0.0));
+  if (response.stream) {
+    response.window_bytes = byte_count;
+  } else {
+    response.blocks = block_selector_->SelectNearestBlocks(frame, byte_count);
+  }
+  const uint64_t spent_bytes = response.window_bytes + GetFetchSize(response.blocks).byte_count;
+  spent_round_count_ += static_cast<double>(spent_bytes) / round_bytes;
   return response;
 }
 

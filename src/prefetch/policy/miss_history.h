@@ -1,52 +1,66 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <set>
 
 #include "prefetch/pages/leaf_locator.h"
 #include "prefetch/pages/page_stream.h"
+#include "prefetch/policy/block_selector.h"
 #include "prefetch/policy/fetch_policy.h"
 
 namespace coldpage {
 
 // What to fetch in addition to a missed page.
 struct MissResponse {
-  PageBatch batch;
-  std::shared_ptr<PageStream> stream;  // For read-ahead, if the misses look like a scan.
+  PageBatch batch;  // Whole trees.
+  std::vector<ObjectRange> blocks;
+  std::shared_ptr<PageStream> stream;  // For read-ahead, if the reads look like a scan.
   uint64_t window_bytes = 0;           // The first window of `stream`.
 };
 
-// Predicts pages from the misses that no plan explains: those of an unknown statement, an unknown
-// virtual table, the backup API or a key from an application function.
+enum class MissKind {
+  kDependent,    // A new planning pass has predicted the page.
+  kUnpredicted,  // The statement's plan lacks the page.
+  kUnplanned,    // The statement has no plan.
+};
+
+// Bounds the rounds of a request or transaction, whatever its SQL (journal/miss-bound.md).
 //
-// A statement is expected to miss about as often again as it has missed so far. It may spend the
-// time of those rounds on the whole tree, on related trees and on the whole database. A tree that
-// exceeds this budget is fetched in growing parts. One history serves one snapshot.
+// Each round that SQLite waits for earns the bytes that the cost model equates with one round, and
+// they are fetched from around the missed page. So the misses end once they have cost as much as a
+// download of what SQLite reads, and that download never costs more than the misses. One history
+// serves one snapshot.
 class MissHistory {
  public:
-  // `connection` is attached. `has_plan` is whether the running statement was planned.
+  // Call it for each page that SQLite reads, before RecordMiss.
+  void RecordRead(PageNumber page_number) {
+    recent_pages_[++read_count_ % recent_pages_.size()] = page_number;
+  }
+  // `connection` is attached.
   MissResponse RecordMiss(PlannerConnection& connection, const CostModel& model,
-                          PageNumber page_number, bool has_plan);
+                          PageNumber page_number, MissKind kind);
 
  private:
-  // Updates the counters, and returns the benefit of avoiding the expected misses.
-  FetchBenefit CountMiss(PageNumber page_number, bool expects_more_misses);
-  // Returns a stream from `last_leaf_` on, if that is close to `previous_leaf` or to its part.
-  std::shared_ptr<PageStream> DetectLeafScan(
-      PlannerConnection& connection, const std::optional<LeafPosition>& previous_leaf) const;
-  // Adds the pages that follow the last miss: in its tree if it is `leaf`, or else in the file.
-  void AppendPart(PlannerConnection& connection, const std::optional<LeafPosition>& leaf,
-                  uint64_t part_bytes, PageBatch& batch);
+  // Returns a stream from the missed page on, if SQLite has just read a page close to it.
+  std::shared_ptr<PageStream> DetectScan(PlannerConnection& connection, PageNumber page_number,
+                                         const std::optional<LeafPosition>& leaf) const;
+  // Adds `tree` and its related trees to `batch` if the earned rounds are worth them. Returns
+  // whether `tree` itself is among them.
+  bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree,
+                         FetchPolicy& policy, PageBatch& batch);
 
   LeafLocator locator_;
+  std::unique_ptr<BlockSelector> block_selector_;
+  std::array<PageNumber, 16> recent_pages_{};
+  size_t read_count_ = 0;
+  int dependent_miss_count_ = 0;
   int miss_count_ = 0;
-  PageNumber last_page_ = 0;
-  std::optional<LeafPosition> last_leaf_;
-  int64_t last_part_leaf_count_ = 0;
-  uint64_t total_part_bytes_ = 0;
-  std::set<std::string> missed_names_;  // Of tables, indexes and virtual tables.
-  std::vector<bool> is_requested_;      // By page number.
-  int eviction_count_ = 0;              // Misses on pages that this history has requested.
+  int eviction_count_ = 0;  // Misses on blocks that this history has selected.
+  double earned_round_count_ = 0;
+  double spent_round_count_ = 0;  // On blocks and on read-ahead.
+  PageNumber last_root_page_ = 0;
+  std::set<PageNumber> fetched_root_pages_;
 };
 
 }  // namespace coldpage
