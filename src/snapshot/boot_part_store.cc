@@ -71,13 +71,38 @@ TableBucketSet BootPartStore::ListBucketsInFlight(const ContentView& view) {
   return missing_parts;
 }
 
+Status BootPartStore::WaitForArrival(const Future<Status>& arrival, const FetchContext& context) {
+  if (context.scope) return WaitUnlessCancelled(access_->GetRuntime(), arrival);
+  std::ignore = arrival.WaitForValue();
+  return {};
+}
+
+Status BootPartStore::LoadMoreParts(const ContentView& view, const FetchContext& context) {
+  const BootParts* parts = view.GetBootParts();
+  if (parts == nullptr) return {};
+  const BootPartSet missing_parts = parts->ListMissingParts();
+  std::vector<SectionInfo> hints;
+  for (size_t index = 0; index < parts->GetReferences().size(); ++index) {
+    if (missing_parts[index]) hints.push_back(DescribePart(parts->GetReferences(), index));
+  }
+  const auto requests = sections_->ListRequestsInFlight(hints);
+  // A hint is cached before its request ends, so the cache is tested after the requests.
+  if (InstallCachedParts(view, TableBucketSet().set()) != missing_parts) return {};
+  if (requests.empty()) {
+    const TableBucketSet buckets = ListBucketsInFlight(view);
+    return LoadParts(view, buckets.any() ? buckets : TableBucketSet().set(), context);
+  }
+  // The bundle has requests for all parts, but arrives about half a round after the predicted ones.
+  const Future<Status> first_arrival(access_->GetRuntime());
+  for (const auto& request : requests) {
+    SharedRequest::CallWhenFinished({request},
+                                    [first_arrival](const Status&) { first_arrival.SetValue({}); });
+  }
+  return WaitForArrival(first_arrival, context);
+}
+
 Status BootPartStore::LoadParts(const ContentView& view, const TableBucketSet& buckets,
                                 const FetchContext& context) {
-  const auto wait_for_arrival = [&](const Future<Status>& arrival) {
-    if (context.scope) return WaitUnlessCancelled(access_->GetRuntime(), arrival);
-    std::ignore = arrival.WaitForValue();
-    return Status();
-  };
   // A part whose hint is stale takes another iteration, and so does a damaged reply.
   for (int damaged_count = 0;;) {
     const BootPartSet missing_parts = InstallCachedParts(view, buckets);
@@ -87,11 +112,12 @@ Status BootPartStore::LoadParts(const ContentView& view, const TableBucketSet& b
     if (!requests.reads.empty() && access_->scheduler.AllowsOptionalWork()) {
       PrefetchParts(view, {.priority = Priority::kLarge});
     }
-    RETURN_IF_ERROR(wait_for_arrival(sections_->JoinSectionsInFlight(requests.hints)));
+    RETURN_IF_ERROR(WaitForArrival(sections_->JoinSectionsInFlight(requests.hints), context));
     Status damage;
     ObjectName damaged_object;
     for (const auto& [index, request] : requests.reads) {
-      RETURN_IF_ERROR(wait_for_arrival(SharedRequest::JoinAll(access_->GetRuntime(), {request})));
+      RETURN_IF_ERROR(
+          WaitForArrival(SharedRequest::JoinAll(access_->GetRuntime(), {request}), context));
       const SegmentRef& reference = view.GetBootParts()->GetReferences()[index];
       ASSIGN_OR_RETURN(const ObjectName name,
                        FindObjectName(view.GetContent(), reference.object_identity()));

@@ -26,6 +26,9 @@ class BootPartStore : public std::enable_shared_from_this<BootPartStore> {
   // Blocks until the parts of `buckets` are installed.
   Status LoadParts(const ContentView& view, const TableBucketSet& buckets,
                    const FetchContext& context);
+  // For a reader that does not know its part, and calls this until it has it. Blocks until the
+  // first hint in flight ends. Without one, loads the parts in flight, or else all.
+  Status LoadMoreParts(const ContentView& view, const FetchContext& context);
   // Returns a bucket of each missing part that is in flight.
   TableBucketSet ListBucketsInFlight(const ContentView& view);
   // See SnapshotLoader::StoreBootPartHints.
@@ -38,6 +41,7 @@ class BootPartStore : public std::enable_shared_from_this<BootPartStore> {
     std::map<size_t, std::shared_ptr<SharedRequest>> reads;  // By part index.
   };
 
+  Status WaitForArrival(const Future<Status>& arrival, const FetchContext& context);
   // Returns false unless a cache has the part.
   bool InstallCachedPart(const BootParts& parts, size_t part_index);
   // Joins the requests in flight, and starts reads of the other `missing_parts`.

@@ -121,8 +121,7 @@ bool CachedSnapshot::NeedsPartRequest(PageNumber page_number) const {
 }
 
 Status CachedSnapshot::LoadMoreParts(const FetchContext& context) {
-  const TableBucketSet buckets = stores_.boot_parts->ListBucketsInFlight(*view_);
-  return buckets.any() ? LoadTableParts(buckets, context) : LoadBootParts(context);
+  return stores_.boot_parts->LoadMoreParts(*view_, context);
 }
 
 void CachedSnapshot::StartHydration(bool is_transaction_end) {

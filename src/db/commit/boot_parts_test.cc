@@ -125,6 +125,47 @@ TEST_F(BootPartsTest, PredictedPartComesFromTheBundleIfItsOwnKeyIsSlower) {
   EXPECT_EQ(CountRoundsUntilPartArrives(hint, "t7"), 1);
 }
 
+TEST_F(BootPartsTest, PageOfAPredictedPartDoesNotWaitForTheBundle) {
+  const auto reference = BeginRead(StartProcess(), MakeHint("t7"));
+  runtime_.SleepFor(kStoreDelay);
+  const auto list_located_pages = [&] {
+    std::set<PageNumber> page_numbers;
+    for (PageNumber page_number = 1; page_number <= reference->GetPageCount(); ++page_number) {
+      if (reference->GetView().FindFrame(page_number).ok()) page_numbers.insert(page_number);
+    }
+    return page_numbers;
+  };
+  const std::set<PageNumber> core_pages = list_located_pages();
+  ASSERT_OK(reference->LoadTableParts(GetBuckets("t7"), {}));
+  std::set<PageNumber> part_pages = list_located_pages();
+  std::erase_if(part_pages, [&](PageNumber number) { return core_pages.contains(number); });
+  ASSERT_FALSE(part_pages.empty());
+
+  ColdStartHint hint = MakeHint("t7");
+  hint.copy_stripe_count = 1;
+  const TestProcess& process = StartProcess();
+  process.store->SetDelayFunction([](const StoreRequest& request) {
+    if (request.key.ends_with(kBundleSectionName)) return 9 * kStoreDelay;
+    return request.key.ends_with(GetPartName("t7")) ? 2 * kStoreDelay : kStoreDelay;
+  });
+  const TimePoint start_time = runtime_.GetTime();
+  ASSERT_OK(BeginRead(process, hint)->ReadPage(*part_pages.begin(), {}));
+  EXPECT_LE((runtime_.GetTime() - start_time) / kStoreDelay, 3);
+  EXPECT_GT(process.CountRequests(StoreMethod::kGet, std::string(kBundleSectionName)), 0);
+  runtime_.SleepFor(9 * kStoreDelay);
+}
+
+TEST_F(BootPartsTest, BundleForLaterStatementsHasNoDuplicates) {
+  options_.fetch.max_copy_count = kMaxCopyCount;
+  ColdStartHint hint = MakeHint("t7");
+  hint.copy_stripe_count = 1;
+  const TestProcess& process = StartProcess();
+  BeginRead(process, hint);
+  runtime_.SleepFor(2 * kStoreDelay);
+  EXPECT_GT(process.CountRequests(StoreMethod::kGet, GetPartName("t7")), 1);
+  EXPECT_EQ(process.CountRequests(StoreMethod::kGet, std::string(kBundleSectionName)), 1);
+}
+
 TEST_F(BootPartsTest, PartThatHasArrivedIsInstalledAndNotRequestedAgain) {
   const TestProcess& process = StartProcess();
   process.store->SetDelayFunction([](const StoreRequest& request) {
