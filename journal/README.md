@@ -171,6 +171,7 @@ describes the present.
 - [final-measurements.md](final-measurements.md): Version 0.4.0 beside 0.3.0 and `baseline`
 - [fix-costs.md](fix-costs.md): The cost of the fixes since 68d8f78
 - [scale.md](scale.md): Running at 2 million tenants and 200 nodes
+- [wide-schema-copies.md](wide-schema-copies.md): Copies for steady wakes with over 150 tables
 - [where-the-time-goes.md](where-the-time-goes.md): Where the time of a cold first query goes
 
 ## Bugs

@@ -153,7 +153,7 @@ void AddPrefetchOptions(CLI::App& command, ServeArguments& arguments) {
       ->check(CLI::Range(1, kMaxCopyCount));
   command
       .add_option("--request-budget", options.engine.fetch.query_request_budget,
-                  "Mean store reads of a cold query above which hedging is reduced. Default: 18")
+                  "Mean store reads of a cold query above which hedging is reduced. Default: 32")
       ->check(CLI::PositiveNumber);
   command.add_flag_callback(
       "--no-learning", [&options] { options.engine.cache.learns_hot_frames = false; },

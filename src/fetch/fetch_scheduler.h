@@ -80,8 +80,9 @@ FetchSize GetFetchSize(std::span<const ObjectRange> requests);
 
 struct FetchSchedulerOptions {
   int max_copy_count = kMaxCopyCount;  // Lowers that of TrafficBudget. 1 turns hedging off.
-  // Hedging decreases while the traced queries send more GETs than this on average.
-  double query_request_budget = 18;
+  // Hedging decreases while the traced queries send more GETs than this on average. A wake with
+  // over 150 tables sends about 28 (journal/wide-schema-copies.md).
+  double query_request_budget = 32;
   // Without load, the pool grows up to this size when duplicates lack connections.
   size_t max_hedging_connection_count = 0;
   // Failed connections are retried for only this long until the store's first reply, so that a

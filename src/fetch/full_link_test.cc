@@ -70,6 +70,8 @@ TEST_F(FullLinkTest, PrefersRequestsToGapsUnlessTheCpusAreBusyToo) {
 TEST_F(FullLinkTest, OnlyLaterRoundsGetMoreThanThreeCopies) {
   RoundDescription round{.request_count = 9, .byte_count = 100 * kKiB, .is_last_round = false};
   round.elapsed_time = 110ms;
+  EXPECT_EQ(scheduler_.ChooseCopyCount(round), 6);
+  monitor_.ReportLoad(LoadState::kBusy);
   EXPECT_EQ(scheduler_.ChooseCopyCount(round), 3);
   monitor_.ReportSurge();
   EXPECT_EQ(scheduler_.ChooseCopyCount(round), 6);

@@ -11,10 +11,10 @@ namespace {
 constexpr double kLastRoundQuantile = 0.95;
 // Without load, a query is in the tail once it ends after a first round of this quantile and a last
 // one of kLastRoundQuantile. Only that delay is worth the copies of a wide round.
-constexpr double kTailFirstRoundQuantile = 0.55;
+constexpr double kTailFirstRoundQuantile = 0.4;
 constexpr double kTailTimeWeight = 4;
 // The weight of a round's mean time, relative to its time past the target.
-constexpr double kMeanTimeWeight = 0.2;
+constexpr double kMeanTimeWeight = 0.1;
 constexpr double kMaxMeanTimeExcessRequestCount = 200;
 // A copy of the first round saves as much time as one of a wide second round, for fewer requests.
 // Only the slowest queries get more than this, since they form the tail (journal/steady-tail.md).
@@ -94,7 +94,7 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
         round.request_count <= 2 && ++correlated_round_count_ % kCorrelatedRoundsPerProbe == 0;
     return is_probe ? 2 : 1;
   }
-  if (IsFirstRound(round) && !is_miss) max_copy_count = GetMaxFirstRoundCopyCount(round, budget);
+  if (!is_miss) max_copy_count = GetMaxRoundCopyCount(round, budget);
   const double copy_price_ms = GetCopyPriceMs(size, cost_model, budget);
   // The mean gets only the part of the request budget that the tail leaves. Under load it has no
   // weight, because the CPU time of its duplicates raises the tail latency.
@@ -125,8 +125,11 @@ int HedgingPolicy::GetUsefulCopyCount(const TrafficBudget& budget) const {
   return can_hedge ? GetMaxCopyCount(budget) : 1;
 }
 
-int HedgingPolicy::GetMaxFirstRoundCopyCount(const RoundDescription& round,
-                                             const TrafficBudget& budget) const {
+int HedgingPolicy::GetMaxRoundCopyCount(const RoundDescription& round,
+                                        const TrafficBudget& budget) const {
+  if (!IsFirstRound(round)) {
+    return std::min(options_.max_copy_count, budget.max_later_round_copy_count);
+  }
   const size_t max_copy_count =
       std::min(options_.max_copy_count, budget.max_first_round_copy_count);
   if (round.has_long_statement) return max_copy_count;

@@ -42,7 +42,7 @@ class HedgingPolicy {
     double mean_time_weight = 0;
   };
 
-  int GetMaxFirstRoundCopyCount(const RoundDescription& round, const TrafficBudget& budget) const;
+  int GetMaxRoundCopyCount(const RoundDescription& round, const TrafficBudget& budget) const;
   double GetCopyPriceMs(FetchSize size, const CostModel& cost_model,
                         const TrafficBudget& budget) const;
   double GetExcessRequestCount() const { return std::max(excess_request_count_, 0.0); }

@@ -51,6 +51,8 @@ class QuerySimulation {
   // Leaves only the duplicates of stragglers, as a lack of ready connections does.
   void DisableInitialDuplicates() { sends_initial_duplicates_ = false; }
 
+  void AddBootParts(size_t part_count) { boot_part_count_ = part_count; }
+
   FetchScheduler& GetScheduler() { return scheduler_; }
 
   Outcome RunQueries(size_t query_count) {
@@ -94,7 +96,7 @@ class QuerySimulation {
   Duration RunQuery(size_t range_count) {
     trace_ = std::make_shared<QueryTrace>(runtime_.GetTime());
     const Future<bool> manifest = StartRound("manifest", 1, true);
-    StartRound("boot", range_count > 5 ? 3 : 1, false).WaitForValue();
+    StartRound("boot", boot_part_count_ + (range_count > 5 ? 3 : 1), false).WaitForValue();
     runtime_.SleepFor(kPlanningTime);
     StartRound("group", range_count, true).WaitForValue();
     manifest.WaitForValue();
@@ -103,6 +105,7 @@ class QuerySimulation {
 
   const std::vector<size_t> range_counts_;  // Of the last round of successive queries.
   bool sends_initial_duplicates_ = true;
+  size_t boot_part_count_ = 0;
   ManualRuntime runtime_;
   const std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>(runtime_);
   FetchScheduler scheduler_;
@@ -132,13 +135,22 @@ class PooledStore final : public ObjectStore {
 TEST(HedgingPolicyTest, CutsUniformTailWithinRequestBudget) {
   const Outcome unhedged = Simulate(Profile::kUniform, {.max_copy_count = 1});
   EXPECT_EQ(unhedged.mean_duplicate_count, 0);
-  const Outcome hedged = Simulate(Profile::kUniform);
+  const Outcome hedged = Simulate(Profile::kUniform, {.query_request_budget = 18});
   EXPECT_LT(hedged.p99_ms, unhedged.p99_ms - 30);
   EXPECT_LT(hedged.mean_request_count, 18.5);
 }
 
 TEST(HedgingPolicyTest, FollowsSmallerRequestBudget) {
   EXPECT_LT(Simulate(Profile::kUniform, {.query_request_budget = 14}).mean_request_count, 14.5);
+}
+
+// Round 1 of such a wake has five to seven objects, whose copies must leave some of the budget.
+TEST(HedgingPolicyTest, CutsTheTailOfAWideSchemaWithinTheDefaultBudget) {
+  QuerySimulation simulation(Profile::kUniform, {}, {1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 4, 5, 8, 20});
+  simulation.AddBootParts(3);
+  const Outcome outcome = simulation.RunQueries(4500);
+  EXPECT_LT(outcome.p99_ms, 240);
+  EXPECT_LT(outcome.mean_request_count, FetchSchedulerOptions().query_request_budget);
 }
 
 TEST(HedgingPolicyTest, ExtendsBudgetIfMostQueriesAreWide) {
@@ -183,7 +195,7 @@ TEST(HedgingPolicyTest, FirstRoundOfAWideQueryDoesNotRaiseThePriceOfItsSecond) {
   record_query(40, 6);
   EXPECT_EQ(policy.ChooseCopyCount({.request_count = 80, .byte_count = kMiB, .elapsed_time = 135ms},
                                    CostModel(), kIdleBudget),
-            3);
+            5);
 }
 
 TEST(HedgingPolicyTest, ExceededRequestBudgetRaisesOnlyThePriceOfRequests) {
@@ -209,10 +221,17 @@ TEST(HedgingPolicyTest, WideLastRoundGetsCopiesOnlyIfItsQueryWouldEndInTheTail) 
   RoundDescription round{.request_count = 90, .byte_count = kMiB, .elapsed_time = 80ms};
   EXPECT_EQ(ChooseIdleCopyCount(round), 1);
   round.elapsed_time = 115ms;
-  EXPECT_EQ(ChooseIdleCopyCount(round), 3);
+  EXPECT_EQ(ChooseIdleCopyCount(round), 4);
   round.elapsed_time = 80ms;
   round.processing_time = 35ms;
-  EXPECT_EQ(ChooseIdleCopyCount(round), 3);
+  EXPECT_EQ(ChooseIdleCopyCount(round), 4);
+}
+
+TEST(HedgingPolicyTest, NarrowLastRoundGetsMoreThanThreeCopiesOnlyIfItsQueryIsLate) {
+  RoundDescription round{.request_count = 4, .byte_count = 256 * kKiB, .elapsed_time = 60ms};
+  EXPECT_LE(ChooseIdleCopyCount(round), 3);
+  round.elapsed_time = 130ms;
+  EXPECT_EQ(ChooseIdleCopyCount(round), 6);
 }
 
 TEST(HedgingPolicyTest, CopiesLeaveTheLinkIdleForMostOfARound) {
@@ -225,7 +244,7 @@ TEST(HedgingPolicyTest, CopiesLeaveTheLinkIdleForMostOfARound) {
 
 TEST(HedgingPolicyTest, CutsHeavyTail) {
   EXPECT_GT(Simulate(Profile::kHeavyTail, {.max_copy_count = 1}).p99_ms, 800);
-  const Outcome hedged = Simulate(Profile::kHeavyTail);
+  const Outcome hedged = Simulate(Profile::kHeavyTail, {.query_request_budget = 18});
   EXPECT_LT(hedged.p99_ms, 300);
   EXPECT_LT(hedged.mean_request_count, 18.5);
 }

@@ -22,10 +22,12 @@ struct TrafficBudget {
   // join would otherwise wait with the scans of a surge.
   uint64_t max_interactive_bytes = 0;
 
-  // Copies of one GET, after a query's first round.
+  // Copies that a plan expects for a GET, and that a straggler can get.
   int max_copy_count = 3;
   // In the first round of a slow query. The wakes of a surge share the ready connections.
   int max_first_round_copy_count = 3;
+  // In a later round. Only a late query is worth that many.
+  int max_later_round_copy_count = 3;
   // Copies aim to end a query by a first round of this latency quantile and a slow last round. A
   // later target leaves the connections to the queries that are late.
   double target_first_round_quantile = 0.25;
@@ -37,7 +39,8 @@ struct TrafficBudget {
   size_t reserved_connection_count = 0;
 };
 
-inline constexpr TrafficBudget kIdleBudget{.max_first_round_copy_count = kMaxCopyCount};
+inline constexpr TrafficBudget kIdleBudget{.max_first_round_copy_count = kMaxCopyCount,
+                                           .max_later_round_copy_count = kMaxCopyCount};
 inline constexpr TrafficBudget kBusyBudget{.spare_fraction = 2.0 / 3};
 // Bytes are too expensive for speculation, and a request costs about as much as a gap of 16 KiB.
 // Duplicates add few bytes, so the ready connections limit them.
@@ -47,6 +50,7 @@ inline constexpr TrafficBudget kFullLinkBudget{.spare_fraction = 1.0 / 32,
                                                .max_initial_scan_bytes = 8 * kMiB,
                                                .max_interactive_bytes = 3 * kMiB,
                                                .max_copy_count = kMaxCopyCount,
+                                               .max_later_round_copy_count = kMaxCopyCount,
                                                .target_first_round_quantile = 0.45,
                                                .duplicate_price_fraction = 0.04,
                                                .max_drain_bytes = 32 * kKiB,
