@@ -3,7 +3,7 @@
 namespace coldpage {
 namespace {
 
-// A session takes under a millisecond to open again.
+// A session with an ordinary schema takes under a millisecond to open again.
 constexpr Duration kSessionIdleTimeout = std::chrono::seconds(30);
 // An estimate for the VFS file and the prefetcher, which SQLite's allocator does not see.
 constexpr uint64_t kSessionOverheadBytes = 8 * kKiB;
@@ -33,8 +33,11 @@ void SessionPool::ReleaseSession(std::unique_ptr<SqlSession> session) {
     return;
   }
   if (session->GetOpenTime() < analysis_time.load() || !session->ResetForNextStream()) return;
-  const std::string& database_name = session->GetDatabaseName();
+  if (EstimateSessionBytes(*session) > max_bytes_) session->ReleasePages();
   const uint64_t byte_count = EstimateSessionBytes(*session);
+  // It would displace all other sessions, and then be closed too.
+  if (byte_count > max_bytes_) return;
+  const std::string& database_name = session->GetDatabaseName();
   sessions_.Add(database_name, std::move(session), byte_count);
   // Pages are most of a session's memory, and the node's cache has them too.
   sessions_.ShrinkOldest(max_bytes_, max_bytes_ / kPagedSessionShareDivisor, [](SqlSession& idle) {

@@ -21,8 +21,6 @@ namespace coldpage {
 namespace {
 
 constexpr int kProgressInstructionCount = 500;
-// An idle SQLite connection above this size is not kept for later requests.
-constexpr int64_t kMaxReusedSessionBytes = 4 * kMiB;
 // A shorter request is not counted in ReaderSnapshots, unless its transaction stays open.
 constexpr Duration kMinReaderDuration = std::chrono::milliseconds(20);
 // A message can quote any value.
@@ -852,9 +850,7 @@ bool SqlSession::ResetForNextStream() {
   if (!IsAutocommit() && !RunInternalSql("ROLLBACK").ok()) return false;
   if (sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_NONE) return false;
   reader_.reset();
-  if (account_.GetUsedBytes() <= kMaxReusedSessionBytes) return true;
-  ReleasePages();
-  return account_.GetUsedBytes() <= kMaxReusedSessionBytes;
+  return true;
 }
 
 void SqlSession::ReleasePages() {

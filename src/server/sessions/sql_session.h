@@ -132,7 +132,7 @@ class SqlSession {
   Status SetPortableState(const PortableStreamState& state);
   TimePoint GetOpenTime() const { return open_time_; }
   bool HasPreparedAnalyze() const { return sandbox_.HasPreparedAnalyze(); }
-  // Releases memory. Returns false if the session cannot be reused.
+  // Rolls back the transaction. Returns false if the session cannot be reused.
   bool ResetForNextStream();
   // Empties SQLite's page cache. Does not block.
   void ReleasePages();
