@@ -64,17 +64,27 @@ void KeyRing::MergeSourceRing(const KeyRing& source) {
   if (source.AllowsPlaintext()) state = State::kEncrypting;
   // Until a destruction has added its key, the source can still have the database.
   if (!source.IsMarked(source.keys.back().id)) {
-    const bool has_new_mark = std::ranges::any_of(source.destroyed_key_ids,
-                                                  [&](KeyId key_id) { return !IsMarked(key_id); });
     for (const KeyId key_id : source.destroyed_key_ids) MarkKey(key_id);
-    // An earlier key that the source lacks, as after a recovery of the database, has the same data.
-    for (const DataKey& key : keys) {
-      if (!has_new_mark || (source.FindKey(key.id) && !source.IsMarked(key.id))) break;
-      if (key != keys.back()) MarkKey(key.id);
-    }
   }
   // Not an earlier key, whose objects a paused run would rewrite with the marked one.
   if (!IsEncrypted() || IsMarked(keys.back().id)) AddRandomKey();
+}
+
+std::vector<KeyId> KeyRing::ListKeysDestroyedInSource(const KeyRing& source) const {
+  const auto first_live_key = std::ranges::find_if(keys, [&](const DataKey& key) {
+    return source.FindKey(key.id) != nullptr && !source.IsMarked(key.id) && !IsMarked(key.id);
+  });
+  // An earlier key that the source lacks, as after a recovery of the database, has the same data.
+  const bool destroys_earlier_keys =
+      !source.destroyed_key_ids.empty() && first_live_key != keys.end();
+  std::vector<KeyId> key_ids;
+  for (auto key = keys.begin(); key != keys.end(); ++key) {
+    if (source.FindKey(key->id) != nullptr) continue;
+    if (IsMarked(key->id) || (destroys_earlier_keys && key < first_live_key)) {
+      key_ids.push_back(key->id);
+    }
+  }
+  return key_ids;
 }
 
 std::optional<std::string> FindRingName(std::string_view object_key) {

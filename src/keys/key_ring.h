@@ -54,6 +54,9 @@ struct KeyRing {
   // Gives this ring of a backup the keys and marks of `source`, which can be outdated. Afterwards,
   // the current key is not marked.
   void MergeSourceRing(const KeyRing& source);
+  // Requires MergeSourceRing(source). Returns the keys that this ring of a backup must lose once
+  // its objects are those of `source`, and have the current key.
+  std::vector<KeyId> ListKeysDestroyedInSource(const KeyRing& source) const;
 
   bool operator==(const KeyRing&) const = default;
 

@@ -74,20 +74,30 @@ TEST(KeyRingTest, MergesOfOutdatedSourcesLeaveNoDestroyedKeyCurrent) {
       destroyed_ids.insert(merged.destroyed_key_ids.begin(), merged.destroyed_key_ids.end());
       ASSERT_FALSE(destroyed_ids.contains(copy.keys.back().id)) << trial;
       for (const DataKey& key : source.keys) ASSERT_FALSE(copy.IsMarked(key.id)) << trial;
+      for (const KeyId key_id : copy.ListKeysDestroyedInSource(merged)) {
+        ASSERT_EQ(source.FindKey(key_id), nullptr) << trial;
+        ASSERT_NE(key_id, copy.keys.back().id) << trial;
+      }
     }
   }
 }
 
-TEST(KeyRingTest, DestructionMarksAKeyThatOnlyTheBackupHas) {
+TEST(KeyRingTest, DestructionReachesAKeyThatOnlyTheBackupHas) {
   KeyRing source = MakeRing();
   KeyRing copy = source;
   copy.AddRandomKey();
-  const KeyId own_id = copy.keys.back().id;
+  const std::vector<KeyId> old_ids = {copy.keys[0].id, copy.keys[1].id};
   source.AddRandomKey();
-  source.DestroyKey(source.keys.front().id);
   copy.MergeSourceRing(source);
-  EXPECT_TRUE(copy.IsMarked(own_id));
-  EXPECT_TRUE(copy.keys.back() == source.keys.back());
+  EXPECT_TRUE(copy.ListKeysDestroyedInSource(source).empty());
+  source.DestroyKey(source.keys.front().id);
+  // The first of these runs fails before it removes a key.
+  for (int run_index = 0; run_index < 2; ++run_index) {
+    copy.MergeSourceRing(source);
+    EXPECT_FALSE(copy.IsMarked(old_ids[1]));
+    EXPECT_EQ(copy.ListKeysDestroyedInSource(source), old_ids);
+    EXPECT_TRUE(copy.keys.back() == source.keys.back());
+  }
 }
 
 TEST(KeyRingCacheTest, RefusesAReplyThatPrecedesAnErasureOrEviction) {

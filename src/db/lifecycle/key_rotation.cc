@@ -354,17 +354,14 @@ Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::str
     RETURN_IF_ERROR(Reencryptor(source, destination, ring_name, copy)
                         .RewriteObjects(/*marks_complete=*/!original.AllowsPlaintext()));
   }
-  // Every object now has a key that `copy` does not mark, or a later one.
-  std::vector<DataKey> destroyed_keys = copy.keys;
-  std::erase_if(destroyed_keys, [&](const DataKey& key) {
-    return !copy.IsMarked(key.id) || original.FindKey(key.id) != nullptr;
-  });
-  if (destroyed_keys.empty()) return {};
-  // An outdated `original` can have marked a later key of the source, which a recovery needs.
+  // Every object now has the current key of `copy`, or a later one.
+  std::vector<KeyId> destroyed_ids = copy.ListKeysDestroyedInSource(original);
+  if (destroyed_ids.empty()) return {};
+  // An outdated `original` can lack a later key of the source, which a recovery needs.
   ASSIGN_OR_RETURN(const KeyRing latest, source.options.keys->ReadRing(ring_name));
-  std::erase_if(destroyed_keys, [&](const DataKey& key) { return latest.FindKey(key.id); });
+  std::erase_if(destroyed_ids, [&](KeyId key_id) { return latest.FindKey(key_id); });
   const auto destroy_keys = [&](KeyRing& ring) {
-    for (const DataKey& key : destroyed_keys) ring.DestroyKey(key.id);
+    for (const KeyId key_id : destroyed_ids) ring.DestroyKey(key_id);
     return Status();
   };
   return destination.UpdateRing(ring_name, destroy_keys).status();
