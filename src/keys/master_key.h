@@ -27,6 +27,9 @@ class MasterKey {
   // Returns the version of this key that `wrapped_key` needs, or zero if a rotation of this key
   // keeps every earlier version usable. Does not block.
   virtual uint64_t GetKeyVersion(std::string_view /*wrapped_key*/) const { return 0; }
+  // Returns false if this key is known to have no later version than that of `wrapped_key`. It
+  // needs only the permission to unwrap, and can block.
+  virtual bool MayHaveLaterVersion(std::string_view /*wrapped_key*/) { return false; }
 };
 
 // Parses `value`, that of the environment variable `variable_name`. No error repeats `value`.

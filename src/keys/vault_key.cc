@@ -46,6 +46,14 @@ class VaultKey final : public MasterKey {
     return ParseUnsigned(wrapped_key.substr(0, wrapped_key.find(':'))).value_or(0);
   }
 
+  // Vault checks the version of a ciphertext before its content.
+  bool MayHaveLaterVersion(std::string_view wrapped_key) override {
+    const std::string relabeled_key = fmt::format("vault:v{}:{}", GetKeyVersion(wrapped_key) + 1,
+                                                  wrapped_key.substr(wrapped_key.rfind(':') + 1));
+    const Status status = UnwrapKey(relabeled_key).status();
+    return status.message().find("version is too new") == std::string::npos;
+  }
+
  private:
   // Only a key with derivation uses the context.
   HttpClientRequest MakeRequest(std::string_view operation, const char* field_name,

@@ -323,6 +323,7 @@ Status BranchKeySet::CreateMissingKeys() {
 }
 
 Status BranchKeySet::RewrapKeys(bool is_periodic) {
+  Status secondary_status;
   for (Entry entry : std::vector(entries_)) {
     if (entry.GetVersion() == 0) continue;
     const std::string secret(entry.branch_key.secret.begin(), entry.branch_key.secret.end());
@@ -330,7 +331,16 @@ Status BranchKeySet::RewrapKeys(bool is_periodic) {
         is_periodic ? entry.master_key->WrapKeyOnce(secret) : entry.master_key->WrapKey(secret);
     if (!wrapped_key.ok()) {
       const bool is_secondary = entry.master_key != master_keys_.front().get();
-      if (is_secondary && !IsTransientError(wrapped_key.status().code())) continue;
+      if (is_secondary && !IsTransientError(wrapped_key.status().code())) {
+        // A trim cannot remove the newest version.
+        if (is_periodic || !entry.master_key->MayHaveLaterVersion(entry.wrapped_key)) continue;
+        secondary_status = wrapped_key.status().AddContext(fmt::format(
+            "the branch key needs version {} of COLDPAGE_SECONDARY_MASTER_KEY {}, which is not its "
+            "newest; before a trim of that key, allow it to encrypt and repeat this command, or "
+            "finish the change of the master key",
+            entry.GetVersion(), entry.master_key->GetIdentifier()));
+        continue;
+      }
       return wrapped_key.status().AddContext(
           fmt::format("cannot wrap the branch key with the newest version of master key {}",
                       entry.master_key->GetIdentifier()));
@@ -356,7 +366,8 @@ Status BranchKeySet::RewrapKeys(bool is_periodic) {
     entry.wrapped_key = is_rewrapped ? current->wrapped_key : *std::move(wrapped_key);
     MergeEntry(std::move(entry));
   }
-  return StoreKeys();
+  RETURN_IF_ERROR(StoreKeys());
+  return secondary_status;
 }
 
 Status BranchKeySet::StoreKeys() {

@@ -35,8 +35,8 @@ class BranchKeySet {
   // Gives each master key a current branch key, unless the credentials allow only reads.
   Status CreateMissingKeys();
   // Wraps each key with the newest version of its master key, and stores the result. A secondary
-  // master key may refuse that. With `is_periodic`, a wrapping has one attempt, and the master key
-  // can have been restored since ReadKeys.
+  // master key may refuse that if it has no newer version. With `is_periodic`, it may always
+  // refuse, a wrapping has one attempt, and the master key can have been restored since ReadKeys.
   Status RewrapKeys(bool is_periodic = false);
   // Writes the objects that the key store lacked when they were read.
   Status StoreKeys();

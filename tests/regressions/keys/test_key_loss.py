@@ -195,10 +195,14 @@ def test_refused_backup_marks_no_key_of_its_copy(deployment: Deployment) -> None
     deployment.run_command("create", "acme", "--store", BACKUP_URL)
 
 
-def test_destruction_reaches_key_from_before_a_recovery(deployment: Deployment) -> None:
+@pytest.mark.parametrize("has_refused_run", [False, True])
+def test_destruction_reaches_key_from_before_a_recovery(deployment: Deployment,
+                                                        has_refused_run: bool) -> None:
     recover_database_without_ring(deployment)
     old_objects = deployment.rig.read_objects("-acme/", BACKUP_URL)
     deployment.run_command("key", "destroy", "acme", "--force")
+    if has_refused_run:
+        deployment.run_command("backup", BACKUP_URL, exit_code=1)
     deployment.run_command("backup", BACKUP_URL, "--force")
     for path, body in old_objects.items():
         deployment.rig.send_request("PUT", path, body)
@@ -448,8 +452,14 @@ def test_trim_of_secondary_key_follows_successful_rotation(deployment: Deploymen
     vault.send_json("auth/token/create", {"id": "decrypt-token", "policies": ["decrypt"]})
     deployment.environment["VAULT_TOKEN"] = "decrypt-token"
     vault.rotate_key()
-    if deployment.try_command("key", "rotate", "--all").returncode == 0:
-        vault.trim_key(2)
+    assert "COLDPAGE_SECONDARY_MASTER_KEY" in deployment.run_command(
+        "key", "rotate", "--all", exit_code=1).stderr
+    assert deployment.run_sql("acme", QUERY) == "saved"
+    deployment.environment |= vault.variables
+    deployment.run_command("key", "rotate", "--all")
+    vault.trim_key(2)
+    deployment.environment["VAULT_TOKEN"] = "decrypt-token"
+    deployment.run_command("key", "rotate", "--all")
     assert deployment.run_sql("acme", QUERY) == "saved"
 
 
