@@ -74,7 +74,9 @@ Status TransactionManager::BeginRequest(const RequestOptions& options) {
     if (!options_.version_selector.empty() &&
         (options.statements.empty() ||
          !std::ranges::all_of(options.statements, IsPlainCommitOrRollback))) {
-      RETURN_IF_ERROR(ReadCurrentVersion());
+      const StoppableWaitScope wait_scope;
+      ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(database_->GetName()));
+      RETURN_IF_ERROR(past_version_.CheckVersionExists(*database, context_));
     }
     return CheckToken(*version_);
   }

@@ -2,20 +2,21 @@
 
 #include "db/commit/replay_memory.h"
 #include "db/commit/time_barrier.h"
+#include "fetch/retry_policy.h"
 
 namespace coldpage {
 namespace {
 
 // The version itself cannot change, so a connection notices its removal only after this time.
 constexpr Duration kMaxPastReadManifestAge = std::chrono::seconds(1);
+constexpr Duration kOpenTransactionCheckTimeout = std::chrono::seconds(1);
 
-Result<ManifestPointer> ReadRecentManifest(DatabaseHandle& database, const FetchContext& context) {
-  ManifestTracker& tracker = database.GetReader().GetTracker();
+// Returns null if the store must be asked.
+ManifestPointer FindRecentManifest(DatabaseHandle& database) {
+  const ManifestTracker& tracker = database.GetReader().GetTracker();
   const TimePoint min_time = database.GetEngine().runtime.GetTime() - kMaxPastReadManifestAge;
-  if (tracker.GetValidationTime() > min_time || database.CanReadUnderLease()) {
-    if (ManifestPointer latest = tracker.GetLatest()) return latest;
-  }
-  return tracker.Refresh(context);
+  const bool is_recent = tracker.GetValidationTime() > min_time || database.CanReadUnderLease();
+  return is_recent ? tracker.GetLatest() : nullptr;
 }
 
 }  // namespace
@@ -37,15 +38,46 @@ Result<DatabaseVersion> PastVersionReader::ReadVersion(DatabaseHandle& database,
                                                        const std::string& selector,
                                                        const FetchContext& context) {
   database.RecordUse();
-  EngineContext& engine = database.GetEngine();
-  ASSIGN_OR_RETURN(const ManifestPointer stored,
-                   identity_ ? ReadRecentManifest(database, context)
-                             : ReadSettledManifest(engine, database.GetReader().GetTracker(),
-                                                   selector, context));
-  const Manifest& manifest = stored->manifest;
+  ManifestTracker& tracker = database.GetReader().GetTracker();
+  ManifestPointer stored = identity_ ? FindRecentManifest(database) : nullptr;
+  if (!stored) {
+    ASSIGN_OR_RETURN(
+        stored, identity_ ? tracker.Refresh(context)
+                          : ReadSettledManifest(database.GetEngine(), tracker, selector, context));
+  }
+  return LoadVersion(database, stored->manifest, selector, context);
+}
+
+Status PastVersionReader::CheckVersionExists(DatabaseHandle& database,
+                                             const FetchContext& context) {
+  database.RecordUse();
+  Runtime& runtime = database.GetEngine().runtime;
+  ManifestTracker& tracker = database.GetReader().GetTracker();
+  if (!FindRecentManifest(database)) {
+    // Later requests do not wait again for a read that has exceeded its timeout.
+    if (!manifest_read_ || manifest_read_->status.IsReady()) {
+      manifest_read_ = {Future<Status>(runtime), runtime.GetTime() + kOpenTransactionCheckTimeout};
+      tracker.StartRead({.context = context},
+                        [status = manifest_read_->status](Result<ManifestPointer> stored) {
+                          status.SetValue(stored.status());
+                        });
+    }
+    if (manifest_read_->status.WaitUntil(manifest_read_->deadline)) {
+      const Status& status = manifest_read_->status.WaitForValue();
+      if (!status.ok() && !IsTransientError(status.code())) return status;
+    }
+  }
+  const ManifestPointer latest = tracker.GetLatest();
+  return latest ? LoadVersion(database, latest->manifest, {}, context).status() : Status();
+}
+
+Result<DatabaseVersion> PastVersionReader::LoadVersion(DatabaseHandle& database,
+                                                       const Manifest& manifest,
+                                                       const std::string& selector,
+                                                       const FetchContext& context) {
   if (version_ && manifest.commit_id() == manifest_commit_id_) return *version_;
   RETURN_IF_ERROR(CheckIsLive(manifest));
-  ArchiveReader archive(engine.scheduler, context, /*caches_nodes=*/true);
+  ArchiveReader archive(database.GetEngine().scheduler, context, /*caches_nodes=*/true);
   ASSIGN_OR_RETURN(
       const FoundVersion found,
       FindVersion(archive, manifest, identity_ ? std::to_string(identity_->first) : selector));

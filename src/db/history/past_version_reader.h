@@ -2,6 +2,7 @@
 
 #include "db/commit/database_handle.h"
 #include "db/manifest/version_history.h"
+#include "util/future.h"
 
 namespace coldpage {
 
@@ -22,8 +23,20 @@ class PastVersionReader {
   // Each call has the same `selector`. Blocks.
   Result<DatabaseVersion> ReadVersion(DatabaseHandle& database, const std::string& selector,
                                       const FetchContext& context);
+  // For an open transaction, after ReadVersion. Fails if the version no longer exists. While the
+  // store does not answer, it checks only the last known manifest, and blocks for at most 1 s.
+  Status CheckVersionExists(DatabaseHandle& database, const FetchContext& context);
 
  private:
+  struct ManifestRead {
+    Future<Status> status;
+    TimePoint deadline;  // Of the waits for it.
+  };
+
+  Result<DatabaseVersion> LoadVersion(DatabaseHandle& database, const Manifest& manifest,
+                                      const std::string& selector, const FetchContext& context);
+
+  std::optional<ManifestRead> manifest_read_;              // Of CheckVersionExists.
   std::optional<std::pair<uint64_t, uint64_t>> identity_;  // The version's number and time.
   std::optional<DatabaseVersion> version_;
   uint64_t manifest_commit_id_ = 0;  // Of the last manifest that retained it.

@@ -10,6 +10,7 @@ from support.cluster import Node
 from support.deployment import Deployment
 from support.expensive_sql import COUNTER
 from support.hrana import Json
+from support.processes import poll_until
 from support.rig import BACKUP_URL
 from support.sockets import WebSocketStream
 from support.streams import Stream
@@ -130,6 +131,21 @@ def test_end_of_past_transaction_needs_no_store(deployment: Deployment, node: No
         time.sleep(1.1)
         for sql, stream in streams.items():
             assert stream.send_sql(sql).error is None
+
+
+@pytest.mark.parametrize("status", [403, 503])
+def test_past_transaction_continues_in_store_outage(deployment: Deployment, node: Node,
+                                                    status: int) -> None:
+    nodes = [node, deployment.start_node()]
+    nodes.remove(deployment.find_placement_node("acme", node))
+    stream = open_past_stream(nodes[0])
+    stream.run_sql("BEGIN", QUERY)
+    with deployment.rig.inject_fault("error", status=status, method="GET", key="*-acme/manifest"):
+        time.sleep(1.1)
+        for _ in range(3):
+            assert stream.send_sql(QUERY).error is None
+    node.call_admin("DELETE", "acme")
+    assert poll_until(lambda: stream.send_sql(QUERY).error_code == "NO_SUCH_DATABASE", 20)
 
 
 @pytest.mark.slow
