@@ -121,7 +121,7 @@ TableLayout ReadFileLayout(const std::string& file, const std::string& table_nam
   MemoryPageSource pages(file);
   const ComparedVersion version = GetValueOrThrow(ReadComparedVersion(pages));
   return GetValueOrThrow(
-      ReadTableLayout(pages, version.header.encoding, FindTable(version, table_name)));
+      TableLayoutParser(version.header.encoding).ParseLayout(FindTable(version, table_name)));
 }
 
 RowDifference CompareFiles(const std::string& base_file, const std::string& next_file,

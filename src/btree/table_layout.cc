@@ -4,7 +4,6 @@
 #include <cmath>
 #include <map>
 
-#include "btree/error_recording_source.h"
 #include "btree/page_source_connection.h"
 #include "btree/pragma_reader.h"
 #include "btree/record.h"
@@ -75,51 +74,21 @@ Status EvaluateDefault(std::string_view affinity, const std::string& expression,
   return {};
 }
 
-Result<TableLayout> QueryTableLayout(PragmaReader& pragmas, const SchemaEntry& table,
-                                     TextEncoding encoding) {
-  TableLayout layout;
-  std::map<int, size_t> column_indexes_by_id;
-  const bool is_strict = IsStrictTable(table.sql);
-  // Its columns are cid, name, type, notnull, dflt_value, pk and hidden.
-  for (const PragmaRow& row : pragmas.QueryRows("table_xinfo", table.name)) {
-    if (row[6] == "2") continue;
-    const size_t column_index = layout.columns.size();
-    const std::string_view affinity = GetAffinityName(row[2], is_strict);
-    layout.columns.push_back({row[1], affinity == "REAL", Value::CreateNull()});
-    if (!row[4].empty()) {
-      RETURN_IF_ERROR(EvaluateDefault(affinity, row[4], encoding, layout.columns.back()));
-    }
-    column_indexes_by_id[std::stoi(row[0])] = column_index;
-    layout.record_column_indexes.push_back(column_index);
-    if (row[5] != "0") layout.primary_key = {{column_index}};
-  }
-  // Every other primary key has an index.
-  layout.has_rowid_alias = !layout.primary_key.empty();
-  for (const PragmaRow& index : pragmas.QueryRows("index_list", table.name)) {
-    if (index[3] != "pk") continue;
-    layout.has_rowid_alias = false;
-    layout.is_without_rowid = true;
-    layout.primary_key.clear();
-    std::vector<size_t> index_columns;
-    // Its columns are seqno, cid, name, desc, coll and key. The rowid has the cid -1.
-    for (const PragmaRow& row : pragmas.QueryRows("index_xinfo", index[1])) {
-      const auto column = column_indexes_by_id.find(std::stoi(row[1]));
-      if (column == column_indexes_by_id.end()) {
-        layout.is_without_rowid = false;
-        continue;
-      }
-      index_columns.push_back(column->second);
-      if (row[5] == "1") {
-        layout.primary_key.push_back({column->second, ParseCollation(row[4]), row[3] == "1"});
-      }
-    }
-    if (layout.is_without_rowid) layout.record_column_indexes = std::move(index_columns);
-  }
-  if (layout.columns.empty() || pragmas.HasFailed()) {
-    return MakeError(StatusCode::kUnsupported, "SQLite cannot load the definition of table {:?}",
-                     table.name);
-  }
-  return layout;
+// Returns a connection whose schema has only `table`. Unlike CREATE TABLE, the load of a stored
+// definition accepts an application's collations and functions, and executes none of its SQL.
+Result<SqliteHandle> OpenConnectionWithTable(const SchemaEntry& table) {
+  sqlite3* raw_connection = nullptr;
+  int code = sqlite3_open_v2(":memory:", &raw_connection, SQLITE_OPEN_READWRITE, nullptr);
+  SqliteHandle connection(raw_connection);
+  const std::string sql = FormatSql(
+      "CREATE TABLE placeholder(value); PRAGMA writable_schema=ON; UPDATE sqlite_schema SET name = "
+      "%Q, tbl_name = %Q, sql = %Q; PRAGMA writable_schema=RESET",
+      table.name.c_str(), table.table_name.c_str(), table.sql.c_str());
+  if (code == SQLITE_OK)
+    code = sqlite3_exec(raw_connection, sql.c_str(), nullptr, nullptr, nullptr);
+  if (code == SQLITE_OK) return connection;
+  return MakeError(StatusCode::kUnavailable, "cannot copy the definition of table {:?}: {}",
+                   table.name, sqlite3_errstr(code));
 }
 
 template <typename Element>
@@ -162,18 +131,70 @@ Status TableLayout::DecodeRecord(std::string_view record, int64_t rowid,
   return {};
 }
 
-Result<TableLayout> ReadTableLayout(PageSource& pages, TextEncoding encoding,
-                                    const SchemaEntry& table) {
-  ErrorRecordingSource recording_pages(pages);
-  const auto read_layout = [&]() -> Result<TableLayout> {
-    ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(recording_pages));
-    PragmaReader pragmas(connection.get());
-    return QueryTableLayout(pragmas, table, encoding);
-  };
+Result<TableLayout> TableLayoutParser::ParseLayout(const SchemaEntry& table) {
   Result<TableLayout> layout = TableLayout();
-  RETURN_IF_ERROR(RunWithSqliteCpuLimit(kMaxSchemaCpuTime, [&] { layout = read_layout(); }));
-  RETURN_IF_ERROR(recording_pages.GetReadStatus());
+  RETURN_IF_ERROR(RunWithSqliteCpuLimit(kMaxSchemaCpuTime, [&] { layout = QueryLayout(table); }));
   return layout;
+}
+
+Result<TableLayout> TableLayoutParser::QueryLayout(const SchemaEntry& table) {
+  ASSIGN_OR_RETURN(const SqliteHandle connection, OpenConnectionWithTable(table));
+  PragmaReader pragmas(connection.get());
+  TableLayout layout;
+  std::map<int, size_t> column_indexes_by_id;
+  const bool is_strict = IsStrictTable(table.sql);
+  // Its columns are cid, name, type, notnull, dflt_value, pk and hidden.
+  for (const PragmaRow& row : pragmas.QueryRows("table_xinfo", table.name)) {
+    if (row[6] == "2") continue;
+    const size_t column_index = layout.columns.size();
+    ASSIGN_OR_RETURN(layout.columns.emplace_back(),
+                     MakeColumn(row[1], GetAffinityName(row[2], is_strict), row[4]));
+    column_indexes_by_id[std::stoi(row[0])] = column_index;
+    layout.record_column_indexes.push_back(column_index);
+    if (row[5] != "0") layout.primary_key = {{column_index}};
+  }
+  // Every other primary key has an index.
+  layout.has_rowid_alias = !layout.primary_key.empty();
+  for (const PragmaRow& index : pragmas.QueryRows("index_list", table.name)) {
+    if (index[3] != "pk") continue;
+    layout.has_rowid_alias = false;
+    layout.is_without_rowid = true;
+    layout.primary_key.clear();
+    std::vector<size_t> index_columns;
+    // Its columns are seqno, cid, name, desc, coll and key. The rowid has the cid -1.
+    for (const PragmaRow& row : pragmas.QueryRows("index_xinfo", index[1])) {
+      const auto column = column_indexes_by_id.find(std::stoi(row[1]));
+      if (column == column_indexes_by_id.end()) {
+        layout.is_without_rowid = false;
+        continue;
+      }
+      index_columns.push_back(column->second);
+      if (row[5] == "1") {
+        layout.primary_key.push_back({column->second, ParseCollation(row[4]), row[3] == "1"});
+      }
+    }
+    if (layout.is_without_rowid) layout.record_column_indexes = std::move(index_columns);
+  }
+  if (layout.columns.empty() || pragmas.HasFailed()) {
+    return MakeError(StatusCode::kUnsupported, "SQLite cannot load the definition of table {:?}",
+                     table.name);
+  }
+  return layout;
+}
+
+Result<TableLayout::Column> TableLayoutParser::MakeColumn(const std::string& name,
+                                                          std::string_view affinity,
+                                                          const std::string& default_expression) {
+  TableLayout::Column column{name, affinity == "REAL", Value::CreateNull()};
+  if (default_expression.empty()) return column;
+  const std::pair key(affinity, default_expression);
+  if (const auto known = columns_by_default_.find(key); known != columns_by_default_.end()) {
+    column = known->second;
+    column.name = name;
+    return column;
+  }
+  RETURN_IF_ERROR(EvaluateDefault(affinity, default_expression, encoding_, column));
+  return columns_by_default_[key] = std::move(column);
 }
 
 }  // namespace coldpage

@@ -2,6 +2,7 @@
 
 // Maps the records of a table to its columns.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -42,8 +43,23 @@ struct TableLayout {
   bool has_rowid_alias = false;  // The primary key is an INTEGER PRIMARY KEY.
 };
 
-// `table` is an ordinary table of the schema in `pages`. SQLite parses that whole schema.
-Result<TableLayout> ReadTableLayout(PageSource& pages, TextEncoding encoding,
-                                    const SchemaEntry& table);
+// Lets SQLite parse the definitions of single tables, so its time does not depend on the rest of a
+// schema. It evaluates equal defaults once. Not thread-safe.
+class TableLayoutParser {
+ public:
+  explicit TableLayoutParser(TextEncoding encoding) : encoding_(encoding) {}
+
+  // `table` is an ordinary table of an untrusted schema.
+  Result<TableLayout> ParseLayout(const SchemaEntry& table);
+
+ private:
+  Result<TableLayout> QueryLayout(const SchemaEntry& table);
+  Result<TableLayout::Column> MakeColumn(const std::string& name, std::string_view affinity,
+                                         const std::string& default_expression);
+
+  TextEncoding encoding_;
+  // By affinity and expression.
+  std::map<std::pair<std::string_view, std::string>, TableLayout::Column> columns_by_default_;
+};
 
 }  // namespace coldpage

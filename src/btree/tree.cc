@@ -48,6 +48,16 @@ Status AppendChildren(const PageSource& pages, const BtreePage& page, const Tree
   return {};
 }
 
+Status ReadTableInteriorPages(
+    PageSource& pages, uint32_t usable_size, std::span<const PageNumber> page_numbers,
+    const std::function<Status(PageNumber, const BtreePage&)>& consume_page) {
+  return pages.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) {
+    const auto page = BtreePage::Parse(image.view(), page_number, usable_size);
+    if (!page || page->GetType() != PageType::kTableInterior) return MakePageError(page_number);
+    return consume_page(page_number, *page);
+  });
+}
+
 // Returns the number of interior levels.
 Result<size_t> ReadTreeHeight(PageSource& pages, uint32_t usable_size, PageNumber page_number) {
   Bytes image;
@@ -207,37 +217,79 @@ Status PrefetchFirstLeaves(PageSource& pages, uint32_t usable_size,
   return {};
 }
 
-Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t usable_size,
-                                                   PageNumber root_page,
-                                                   std::span<const int64_t> rowids,
-                                                   const std::vector<bool>& is_marked) {
+Result<std::vector<Subtree>> FindMarkedSubtrees(PageSource& pages, uint32_t usable_size,
+                                                PageNumber root_page,
+                                                std::span<const int64_t> rowids,
+                                                const std::vector<bool>& is_marked) {
   Bytes image;
   ASSIGN_OR_RETURN(const BtreePage root, ReadBtreePage(pages, usable_size, root_page, image));
-  if (!root.IsTable() || is_marked[root_page]) return std::vector{root_page};
-  ASSIGN_OR_RETURN(size_t height, ReadTreeHeight(pages, usable_size, root_page));
-  std::map<PageNumber, int64_t> rowids_by_subtree;
+  if (!root.IsTable() || is_marked[root_page]) return std::vector{Subtree{root_page}};
+  ASSIGN_OR_RETURN(const size_t height, ReadTreeHeight(pages, usable_size, root_page));
+  if (height == 0) return std::vector<Subtree>();
+  std::map<PageNumber, std::pair<int64_t, size_t>> rowids_and_depths;  // By subtree.
   std::map<PageNumber, std::vector<int64_t>> rowids_by_page;
   rowids_by_page[root_page].assign(rowids.begin(), rowids.end());
-  for (; height > 0; --height) {
-    for (const auto& [page_number, page_rowids] : std::exchange(rowids_by_page, {})) {
-      ASSIGN_OR_RETURN(const BtreePage page, ReadBtreePage(pages, usable_size, page_number, image));
-      if (page.GetType() != PageType::kTableInterior) return MakePageError(page_number);
-      for (const int64_t rowid : page_rowids) {
+  for (size_t depth = 1; depth <= height; ++depth) {
+    const auto parents = std::exchange(rowids_by_page, {});
+    std::vector<PageNumber> level;
+    for (const auto& parent : parents) level.push_back(parent.first);
+    const auto add_children = [&](PageNumber page_number, const BtreePage& page) -> Status {
+      for (const int64_t rowid : parents.at(page_number)) {
         const PageNumber child = page.GetChild(page.FindRowidLowerBound(rowid));
         RETURN_IF_ERROR(CheckPageNumber(pages, child));
         if (is_marked[child]) {
-          rowids_by_subtree[child] = rowid;
-        } else {
+          rowids_and_depths[child] = {rowid, depth};
+        } else if (depth < height) {
           rowids_by_page[child].push_back(rowid);
         }
       }
-    }
+      return {};
+    };
+    RETURN_IF_ERROR(ReadTableInteriorPages(pages, usable_size, level, add_children));
   }
-  std::vector<PageNumber> subtrees;
-  subtrees.reserve(rowids_by_subtree.size());
-  for (const auto& entry : rowids_by_subtree) subtrees.push_back(entry.first);
-  std::ranges::sort(subtrees, {}, [&](PageNumber page) { return rowids_by_subtree[page]; });
+  std::vector<Subtree> subtrees;
+  subtrees.reserve(rowids_and_depths.size());
+  for (const auto& [page, position] : rowids_and_depths)
+    subtrees.push_back({page, position.second});
+  std::ranges::sort(subtrees, {},
+                    [&](const Subtree& subtree) { return rowids_and_depths[subtree.root_page]; });
   return subtrees;
+}
+
+Result<std::vector<PageNumber>> ListSubtreeRecordPages(PageSource& pages, uint32_t usable_size,
+                                                       PageNumber root_page,
+                                                       std::vector<Subtree> subtrees) {
+  if (subtrees.size() == 1 && subtrees[0].depth == 0) {
+    return ListRecordPages(pages, usable_size, root_page);
+  }
+  // All leaves have one depth, so the depth of a page gives its type.
+  ASSIGN_OR_RETURN(const size_t height, ReadTreeHeight(pages, usable_size, root_page));
+  for (size_t depth = 1; depth < height; ++depth) {
+    const std::vector<Subtree> parents = std::exchange(subtrees, {});
+    std::vector<PageNumber> level;
+    for (const Subtree& parent : parents) {
+      RETURN_IF_ERROR(CheckPageNumber(pages, parent.root_page));
+      if (parent.depth == depth) level.push_back(parent.root_page);
+    }
+    auto parent = parents.begin();
+    const auto add_children = [&](PageNumber page_number, const BtreePage& page) {
+      while (parent->depth != depth) subtrees.push_back(*parent++);
+      ++parent;
+      for (size_t index = 0; index <= page.GetCellCount(); ++index) {
+        subtrees.push_back({page.GetChild(index), depth + 1});
+      }
+      return subtrees.size() > pages.GetPageCount() ? MakePageError(page_number) : Status();
+    };
+    RETURN_IF_ERROR(ReadTableInteriorPages(pages, usable_size, level, add_children));
+    subtrees.insert(subtrees.end(), parent, parents.end());
+  }
+  std::vector<PageNumber> leaves;
+  for (const Subtree& leaf : subtrees) {
+    RETURN_IF_ERROR(CheckPageNumber(pages, leaf.root_page));
+    if (leaf.depth != height) return MakePageError(leaf.root_page);
+    leaves.push_back(leaf.root_page);
+  }
+  return leaves;
 }
 
 Result<std::vector<PageNumber>> ListOverflowPages(PageSource& pages, const Cell& cell) {

@@ -41,13 +41,25 @@ Result<std::vector<PageNumber>> ListRecordPages(PageSource& pages, uint32_t usab
 Status PrefetchFirstLeaves(PageSource& pages, uint32_t usable_size,
                            std::vector<PageNumber> root_pages);
 
+struct Subtree {
+  PageNumber root_page = 0;
+  size_t depth = 0;  // Zero for a whole tree.
+};
+
 // Returns each page of a table B-tree that has `is_marked`, has no marked ancestor, and is on the
 // path to one of `rowids`, in key order. Returns only `root_page` for an index B-tree. Reads the
-// first leaf, and the interior pages above those.
-Result<std::vector<PageNumber>> FindMarkedSubtrees(PageSource& pages, uint32_t usable_size,
-                                                   PageNumber root_page,
-                                                   std::span<const int64_t> rowids,
-                                                   const std::vector<bool>& is_marked);
+// first leaf, and the interior pages above those, in one round for each level.
+Result<std::vector<Subtree>> FindMarkedSubtrees(PageSource& pages, uint32_t usable_size,
+                                                PageNumber root_page,
+                                                std::span<const int64_t> rowids,
+                                                const std::vector<bool>& is_marked);
+
+// Returns the ListRecordPages of `subtrees`, which are disjoint parts of the tree at `root_page`,
+// in their order. Only a table B-tree can have other parts than the whole. Reads the tree's first
+// leaf, and the interior pages of all subtrees in one round for each level.
+Result<std::vector<PageNumber>> ListSubtreeRecordPages(PageSource& pages, uint32_t usable_size,
+                                                       PageNumber root_page,
+                                                       std::vector<Subtree> subtrees);
 
 // Returns the overflow pages of `cell` in chain order. Reads all but the last one.
 Result<std::vector<PageNumber>> ListOverflowPages(PageSource& pages, const Cell& cell);

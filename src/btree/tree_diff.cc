@@ -13,14 +13,14 @@ constexpr size_t kMaxSearchPageCount = 2048;
 // A row that is appended gets overflow pages beside its leaf. Those candidates still come first.
 constexpr PageNumber kLikelyPageDistance = 64;
 
-Result<std::vector<PageNumber>> ListSubtreePages(const ComparedVersion& version,
+Result<std::vector<PageNumber>> ListPagesOfTrees(const ComparedVersion& version,
                                                  std::span<const PageNumber> root_pages) {
   std::vector<PageNumber> page_numbers;
   for (const PageNumber root_page : root_pages) {
     if (root_page == 0) continue;
-    ASSIGN_OR_RETURN(const auto subtree_pages,
+    ASSIGN_OR_RETURN(const auto tree_pages,
                      ListRecordPages(version.pages, version.header.usable_size, root_page));
-    page_numbers.insert(page_numbers.end(), subtree_pages.begin(), subtree_pages.end());
+    page_numbers.insert(page_numbers.end(), tree_pages.begin(), tree_pages.end());
   }
   return page_numbers;
 }
@@ -76,7 +76,7 @@ Status TreeDiff::SearchRecentPages() {
                  [&](PageNumber page) -> bool { return is_recent[page]; });
   for (const PageNumber root_page : root_pages) {
     if (unowned_pages_.empty()) break;
-    ASSIGN_OR_RETURN(auto page_numbers, ListSubtreePages(next_, {&root_page, 1}));
+    ASSIGN_OR_RETURN(auto page_numbers, ListPagesOfTrees(next_, {&root_page, 1}));
     std::erase_if(page_numbers, [&](PageNumber page) { return !is_recent[page]; });
     // The chain of a row that the connection has not read could need requests to the store.
     RETURN_IF_ERROR(MarkOwners(page_numbers, &is_recent));
@@ -92,7 +92,7 @@ Status TreeDiff::MarkAllOverflowOwners(const PageLister& list_likely_pages) {
   RETURN_IF_ERROR(PrefetchFirstLeaves(next_.pages, next_.header.usable_size, root_pages));
   RETURN_IF_ERROR(SearchRecentPages());
   if (unowned_pages_.empty()) return {};
-  ASSIGN_OR_RETURN(std::vector<PageNumber> candidates, ListSubtreePages(next_, root_pages));
+  ASSIGN_OR_RETURN(std::vector<PageNumber> candidates, ListPagesOfTrees(next_, root_pages));
   std::vector<PageNumber> distances(is_changed_.size());
   for (const PageNumber page : candidates) {
     if (!is_changed_[page]) distances[page] = GetDistanceToNearest(unowned_pages_, page);
@@ -118,17 +118,20 @@ Result<TreeDifference> TreeDiff::CompareTrees(PageNumber base_root_page,
                                               PageNumber next_root_page) {
   const std::pair key(base_root_page, next_root_page);
   if (const auto entry = differences_.find(key); entry != differences_.end()) return entry->second;
-  std::vector<PageNumber> base_roots = {base_root_page};
-  std::vector<PageNumber> next_roots = {next_root_page};
+  std::vector<Subtree> subtrees = {{}};
   // A changed page without a changed ancestor has the same position in both versions.
   if (base_root_page == next_root_page) {
-    ASSIGN_OR_RETURN(next_roots, FindMarkedSubtrees(next_.pages, next_.header.usable_size,
-                                                    next_root_page, changed_rowids_, is_changed_));
-    if (next_roots.empty()) return TreeDifference();
-    base_roots = next_roots;
+    ASSIGN_OR_RETURN(subtrees, FindMarkedSubtrees(next_.pages, next_.header.usable_size,
+                                                  next_root_page, changed_rowids_, is_changed_));
+    if (subtrees.empty()) return TreeDifference();
   }
-  ASSIGN_OR_RETURN(auto base_pages, ListSubtreePages(base_, base_roots));
-  ASSIGN_OR_RETURN(auto next_pages, ListSubtreePages(next_, next_roots));
+  const auto list_pages = [&](const ComparedVersion& version,
+                              PageNumber root_page) -> Result<std::vector<PageNumber>> {
+    if (root_page == 0) return std::vector<PageNumber>();
+    return ListSubtreeRecordPages(version.pages, version.header.usable_size, root_page, subtrees);
+  };
+  ASSIGN_OR_RETURN(auto base_pages, list_pages(base_, base_root_page));
+  ASSIGN_OR_RETURN(auto next_pages, list_pages(next_, next_root_page));
   std::vector<bool> is_unchanged_base_page(is_changed_.size());
   for (const PageNumber page : base_pages) is_unchanged_base_page[page] = !is_changed_[page];
   std::vector<bool> is_shared(is_changed_.size());

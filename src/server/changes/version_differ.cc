@@ -61,6 +61,7 @@ Status VersionDiffer::WriteChange(const Change& change, const BodyConsumer& writ
   TreeDiff diff(base, next, change.changed_pages, recent_pages_);
   RETURN_IF_ERROR(diff.MarkAllOverflowOwners(change.list_recently_changed_pages));
 
+  layout_parser_.emplace(next.header.encoding);
   ChangeLineWriter writer(change.version, change.time, next.header.encoding, write);
   if (change.is_reset) RETURN_IF_ERROR(writer.WriteReset());
   std::optional<VisibleSchema> base_schema;  // Set if it differs, perhaps only in root pages.
@@ -80,6 +81,7 @@ Status VersionDiffer::WriteChange(const Change& change, const BodyConsumer& writ
   // Otherwise those pages are still cached.
   if (is_first_change || base_schema) RETURN_IF_ERROR(PrefetchTables(diff, tables));
   RETURN_IF_ERROR(WriteTableChanges(diff, std::move(tables), writer));
+  layout_parser_.reset();
   header_ = next.header;
   schema_ = std::move(next.schema);
   return writer.FinishVersion();
@@ -119,12 +121,10 @@ VersionDiffer::VisibleSchema VersionDiffer::SelectVisibleEntries(
   return visible_schema;
 }
 
-Result<const TableLayout*> VersionDiffer::ReadLayout(const ComparedVersion& version,
-                                                     const SchemaEntry& table) {
+Result<const TableLayout*> VersionDiffer::ReadLayout(const SchemaEntry& table) {
   auto layout = layouts_by_sql_.find(table.sql);
   if (layout == layouts_by_sql_.end()) {
-    ASSIGN_OR_RETURN(TableLayout read_layout,
-                     ReadTableLayout(version.pages, version.header.encoding, table));
+    ASSIGN_OR_RETURN(TableLayout read_layout, layout_parser_->ParseLayout(table));
     layout = layouts_by_sql_.emplace(table.sql, std::move(read_layout)).first;
   }
   return &layout->second;
@@ -166,8 +166,8 @@ Status VersionDiffer::WriteSchemaChange(TreeDiff& diff, const VisibleSchema& bas
     keeps_rows = false;
     const auto base_entry = base_schema.find({entry->type, entry->name});
     if (base_entry != base_schema.end() && IsOrdinaryTable(base_entry->second)) {
-      ASSIGN_OR_RETURN(const TableLayout* earlier, ReadLayout(diff.GetBase(), base_entry->second));
-      ASSIGN_OR_RETURN(const TableLayout* layout, ReadLayout(diff.GetNext(), *entry));
+      ASSIGN_OR_RETURN(const TableLayout* earlier, ReadLayout(base_entry->second));
+      ASSIGN_OR_RETURN(const TableLayout* layout, ReadLayout(*entry));
       // A rebuild can have the same layout, but the old rows need not satisfy its types and
       // constraints, and its defaults need not be constant. Unchanged pages rule that out.
       ASSIGN_OR_RETURN(const TreeDifference pages,
@@ -207,7 +207,7 @@ Status VersionDiffer::WriteTableChanges(TreeDiff& diff, std::vector<TableChange>
         PrefetchStart(diff.GetNext().pages, table.pages.next_pages);
       }
     }
-    ASSIGN_OR_RETURN(const TableLayout* layout, ReadLayout(diff.GetNext(), *entry));
+    ASSIGN_OR_RETURN(const TableLayout* layout, ReadLayout(*entry));
     const auto write_row = [&](const TableRow* before, const TableRow* after) {
       return writer.WriteRowChange(tables[index].entry->name, *layout, before, after);
     };

@@ -43,7 +43,7 @@ class VersionDiffer {
   };
 
   VisibleSchema SelectVisibleEntries(std::span<const SchemaEntry> schema) const;
-  Result<const TableLayout*> ReadLayout(const ComparedVersion& version, const SchemaEntry& table);
+  Result<const TableLayout*> ReadLayout(const SchemaEntry& table);
   // Adds the tables that do not keep their rows to `emptied_table_names`.
   Status WriteSchemaChange(TreeDiff& diff, const VisibleSchema& base_schema,
                            ChangeLineWriter& writer, std::set<std::string>& emptied_table_names);
@@ -58,6 +58,7 @@ class VersionDiffer {
   std::vector<SchemaEntry> schema_;
   VisibleSchema visible_schema_;
   std::map<std::string, TableLayout> layouts_by_sql_;
+  std::optional<TableLayoutParser> layout_parser_;  // Only during WriteChange.
   RecentPages recent_pages_;
 };
 
