@@ -11,44 +11,6 @@
 namespace coldpage {
 namespace {
 
-// The pages of one version, with a progress check for each read.
-class CheckedPageSource final : public PageSource {
- public:
-  // Listing adjacent pages takes time in the size of the database for each source, and is only a
-  // hint. So `layout_source`, which has an earlier version with no more pages, answers for all.
-  CheckedPageSource(std::shared_ptr<PageSource> pages, std::shared_ptr<PageSource> layout_source,
-                    const std::function<Status()>& check_progress)
-      : pages_(std::move(pages)),
-        layout_source_(std::move(layout_source)),
-        check_progress_(check_progress) {}
-
-  uint32_t GetPageSize() const override { return pages_->GetPageSize(); }
-  uint32_t GetPageCount() const override { return pages_->GetPageCount(); }
-  Result<Bytes> ReadPage(PageNumber page_number) override {
-    RETURN_IF_ERROR(check_progress_());
-    return pages_->ReadPage(page_number);
-  }
-  void PrefetchPages(std::span<const PageNumber> page_numbers) override {
-    pages_->PrefetchPages(page_numbers);
-  }
-  Status ReadPages(std::span<const PageNumber> page_numbers,
-                   const PageConsumer& consume_page) override {
-    return pages_->ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) {
-      const Status status = check_progress_();
-      return status.ok() ? consume_page(page_number, image) : status;
-    });
-  }
-  std::span<const PageNumber> ListAdjacentPages(PageNumber page_number, size_t preceding_count,
-                                                size_t following_count) override {
-    return layout_source_->ListAdjacentPages(page_number, preceding_count, following_count);
-  }
-
- private:
-  const std::shared_ptr<PageSource> pages_;
-  const std::shared_ptr<PageSource> layout_source_;
-  const std::function<Status()>& check_progress_;
-};
-
 // A commit that replaces the whole file can change the encoding, and then no row is comparable.
 Result<bool> HaveSameEncoding(PageSource& base, PageSource& next) {
   if (base.GetPageCount() == 0) return true;
@@ -92,12 +54,12 @@ Status RowFeed::WriteChanges(const Manifest& manifest, const BodyConsumer& write
   // The store has lost the manifest since the last call, so its versions are those of another one.
   if (origin_id_.value_or(manifest.origin_id()) != manifest.origin_id()) options_.since_version = 0;
   origin_id_ = manifest.origin_id();
-  std::shared_ptr<PageSource> layout_source;
+  PageHints hints;
   bool has_read_current_pages = false;
   Status status =
       VisitCommits(*database_, manifest, options_.since_version, [&](const VersionChange& change) {
         has_read_current_pages = !change.base && change.version == manifest.state_version();
-        return WriteVersion(change, layout_source, write);
+        return WriteVersion(change, hints, write);
       });
   if (status.code() != StatusCode::kCorrupt || has_read_current_pages) return status;
   GetLogger().warn("the row feed of database {} skips from version {} to {}: {}",
@@ -108,12 +70,12 @@ Status RowFeed::WriteChanges(const Manifest& manifest, const BodyConsumer& write
                    LoadRetainedVersion(*database_, manifest, manifest.state_version()));
   return WriteVersion(
       {.version = manifest.state_version(), .time = manifest.state_time(), .pages = snapshot},
-      layout_source, write);
+      hints, write);
 }
 
-Status RowFeed::WriteVersion(const VersionChange& change,
-                             std::shared_ptr<PageSource>& layout_source,
+Status RowFeed::WriteVersion(const VersionChange& change, PageHints& hints,
                              const BodyConsumer& write) {
+  auto& [layout_source, read_ahead] = hints;
   RETURN_IF_ERROR(
       options_.reserve_memory(kReplayCopyCount * change.pages->GetView().GetLogSize().byte_count));
   RETURN_IF_ERROR(change.pages->LoadBootParts(GetHistoryContext()));
@@ -124,13 +86,14 @@ Status RowFeed::WriteVersion(const VersionChange& change,
   const bool has_base = change.base && has_same_encoding;
   if (!has_base) base_pages = pages;
   if (!layout_source || !has_base) layout_source = base_pages;
-  CheckedPageSource base(base_pages, layout_source, options_.check_progress);
+  FeedPageSource base(has_base ? *change.base : *change.pages, base_pages, layout_source,
+                      read_ahead, options_.check_progress);
   // A large commit has stored its pages in new objects.
   if (pages->GetPageCount() < layout_source->GetPageCount() ||
       (has_base && change.pages->GetContent().log().rbegin()->has_segment())) {
     layout_source = pages;
   }
-  CheckedPageSource next(pages, layout_source, options_.check_progress);
+  FeedPageSource next(*change.pages, pages, layout_source, read_ahead, options_.check_progress);
   // Both images of each page.
   options_.report_page_bytes(
       has_base ? uint64_t{2} * change.changed_pages.size() * pages->GetPageSize() : UINT64_MAX);

@@ -3,6 +3,7 @@
 // The feed of one database's rows, which nodes and the CLI share.
 
 #include "db/history/commit_reader.h"
+#include "server/changes/feed_page_source.h"
 #include "server/changes/version_differ.h"
 
 namespace coldpage {
@@ -38,10 +39,14 @@ class RowFeed {
   uint64_t ShrinkCaches() { return differ_->ShrinkCaches(); }
 
  private:
+  // Shared by the versions of one call of WriteChanges.
+  struct PageHints {
+    std::shared_ptr<PageSource> layout_source;  // That of the previous version, or null.
+    FeedReadAhead read_ahead;
+  };
+
   void ResetDiffer();
-  // `layout_source` is that of the previous version of this response, or null.
-  Status WriteVersion(const VersionChange& change, std::shared_ptr<PageSource>& layout_source,
-                      const BodyConsumer& write);
+  Status WriteVersion(const VersionChange& change, PageHints& hints, const BodyConsumer& write);
 
   const std::shared_ptr<DatabaseHandle> database_;
   RowFeedOptions options_;
