@@ -285,6 +285,22 @@ TEST(RowDiff, ReadsFewPagesForChangeOfOverflowPageOnly) {
   EXPECT_LT(difference.read_count, 100U);  // The file has 6,000 pages.
 }
 
+TEST(TableLayoutParser, AcceptsUnknownNamesAndRunsNoStatement) {
+  TableLayoutParser parser(TextEncoding::kUtf8);
+  const auto parse_layout = [&](const char* sql) {
+    return parser.ParseLayout({"table", "it's", "it's", 1000, sql});
+  };
+  const TableLayout layout = GetValueOrThrow(
+      parse_layout("CREATE TABLE \"it's\"(a REAL DEFAULT 1 CHECK (unknown(a)), b REAL DEFAULT 1 "
+                   "UNIQUE REFERENCES other, c COLLATE unknown PRIMARY KEY) WITHOUT ROWID"));
+  EXPECT_THAT(layout.record_column_indexes, testing::ElementsAre(2, 0, 1));
+  EXPECT_EQ(layout.columns[1].name, "b");
+  EXPECT_EQ(layout.columns[1].default_value, layout.columns[0].default_value);
+  for (const char* sql : {"CREATE TABLE \"it's\" AS SELECT 1", "CREATE TABLE other(a)", "VACUUM"}) {
+    EXPECT_STATUS(parse_layout(sql), kUnsupported) << sql;
+  }
+}
+
 TEST(RowDiff, ReadsDefaultsOfAddedColumnsAsSqliteDoes) {
   for (const char* options : {"", "STRICT"}) {
     ComparedDatabase database(fmt::format(

@@ -12,6 +12,8 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxConcurrentFrameCount = 64;
+// Of one request for the frames against which a log has diffs, with the gaps between them.
+constexpr uint64_t kMaxVerifiedRangeBytes = 256 * kKiB;
 constexpr int kMaxAttemptCount = 8;
 
 Result<Bytes> ReadObject(FetchScheduler& scheduler, const std::string& database_name,
@@ -120,18 +122,42 @@ Status ContentVerifier::VerifyPages(const Content& content) {
         [&](size_t index) { return VerifyWithRefetch(std::bind_front(read_part, index)); }));
   }
   ASSIGN_OR_RETURN(const StoredPages stored, LocateAllPages(*view));
-  const auto verify_page = [&](size_t index) -> Status {
-    const PageNumber page_number = stored.other_pages[index];
+  // Each page is a diff against its frame.
+  std::vector<std::pair<FrameLocation, PageNumber>> pages;
+  for (const PageNumber page_number : stored.other_pages) {
     ASSIGN_OR_RETURN(const std::optional<FrameLocation> location, view->FindFrame(page_number));
-    if (!location) return view->ReadPage(page_number, nullptr).status();
-    ASSIGN_OR_RETURN(const Bytes bytes, ReadRange(content, location->object_identity,
-                                                  {location->offset, location->length}));
-    ASSIGN_OR_RETURN(const Frame frame, DecodeFrame(bytes.view(), *location));
-    return view->ReadPage(page_number, &frame).status();
+    if (location) {
+      pages.emplace_back(*location, page_number);
+    } else {
+      RETURN_IF_ERROR(view->ReadPage(page_number, nullptr));
+    }
+  }
+  std::ranges::sort(pages);
+  std::vector<std::span<const std::pair<FrameLocation, PageNumber>>> batches;
+  for (auto first = pages.begin(), end = first; first != pages.end(); first = end) {
+    end = std::find_if(first, pages.end(), [&](const auto& page) {
+      return page.first.object_identity != first->first.object_identity ||
+             page.first.offset - first->first.offset > kMaxVerifiedRangeBytes;
+    });
+    batches.emplace_back(first, end);
+  }
+  const auto verify_batch = [&](size_t index) -> Status {
+    const FrameLocation& first = batches[index].front().first;
+    const FrameLocation& last = batches[index].back().first;
+    ASSIGN_OR_RETURN(const Bytes bytes,
+                     ReadRange(content, first.object_identity,
+                               {first.offset, uint64_t{last.offset} - first.offset + last.length}));
+    for (const auto& [location, page_number] : batches[index]) {
+      const size_t offset = std::min<size_t>(location.offset - first.offset, bytes.size());
+      ASSIGN_OR_RETURN(const Frame frame,
+                       DecodeFrame(bytes.view().substr(offset, location.length), location));
+      RETURN_IF_ERROR(view->ReadPage(page_number, &frame));
+    }
+    return {};
   };
   return RunInParallel(
-      scheduler_.GetRuntime(), stored.other_pages.size(), kMaxConcurrentFrameCount,
-      [&](size_t index) { return VerifyWithRefetch(std::bind_front(verify_page, index)); });
+      scheduler_.GetRuntime(), batches.size(), kMaxConcurrentFrameCount,
+      [&](size_t index) { return VerifyWithRefetch(std::bind_front(verify_batch, index)); });
 }
 
 std::vector<GroupSummary> SummarizeGroups(const Content& content) {

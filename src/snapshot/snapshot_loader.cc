@@ -104,6 +104,12 @@ class CachingSnapshotLoader final : public SnapshotLoader,
     return CreateSnapshot(std::move(segments), std::move(view));
   }
 
+  void PrefetchSegments(std::span<const Content> commits, const FetchContext& context) override {
+    std::ignore = RunInParallel(
+        access_.GetRuntime(), commits.size(), kSegmentReadConcurrency,
+        [&](size_t index) { return LoadSegments(commits[index], nullptr, context).status(); });
+  }
+
   void CacheSegment(const SegmentRef& reference, Bytes bytes) override {
     hints_->RecordWrittenSegment(reference);
     // `bytes` can be a slice of a whole object, which the cache must not keep in memory.

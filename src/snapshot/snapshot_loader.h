@@ -119,6 +119,8 @@ class SnapshotLoader {
   virtual Result<std::shared_ptr<Snapshot>> ExtendSnapshot(Snapshot& base, Content commit,
                                                            PageSource* changed_pages,
                                                            const FetchContext& context) = 0;
+  // Caches the segments of `commits` for ExtendSnapshot, which reports their errors. Blocks.
+  virtual void PrefetchSegments(std::span<const Content> commits, const FetchContext& context) = 0;
 
   // Adds bytes that this process produced, so that they are not fetched back.
   virtual void CacheSegment(const SegmentRef& reference, Bytes bytes) = 0;

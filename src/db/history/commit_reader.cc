@@ -14,6 +14,10 @@ namespace {
 // The owner needs no store request for a poll.
 constexpr Duration kOwnerPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kStorePollInterval = std::chrono::milliseconds(500);
+// The logs and segments that a reader holds before it visits them.
+constexpr size_t kMaxQueuedLogCount = 16;
+constexpr uint64_t kMaxQueuedLogBytes = 2 * kMiB;
+constexpr uint64_t kMaxPrefetchedSegmentBytes = 2 * kMiB;
 
 // A commit continues a version only if the log that holds that version also holds the commit. A
 // restore or an import starts a new log, although its commit number can be the next one.
@@ -49,7 +53,7 @@ class CommitReader {
 
   Status VisitAllLogs() {
     using Action = ArchiveReader::Action;
-    RETURN_IF_ERROR(
+    const Status status =
         ArchiveReader(scheduler_, context_)
             .VisitEntries(
                 manifest_,
@@ -59,20 +63,81 @@ class CommitReader {
                 },
                 [this](const ArchiveEntry& entry, const Manifest* node) -> Status {
                   has_earlier_version_ |= node == nullptr;
-                  if (node == nullptr || entry.level() > 0) return {};
-                  std::vector<RetainedVersion> versions = ListLeafVersions(entry, *node);
-                  std::erase_if(versions, [this](const RetainedVersion& version) {
-                    return !IsLoggedVersion(version) || HasExpired(manifest_, version);
-                  });
-                  return VisitLog(node->content(), versions, entry);
-                }));
+                  return node == nullptr || entry.level() > 0 ? Status() : QueueLog(entry, *node);
+                });
+    // The versions before an unreadable node are visited too.
+    RETURN_IF_ERROR(VisitQueuedLogs());
+    RETURN_IF_ERROR(Status(status));
     std::vector<RetainedVersion> versions;
     std::ranges::copy_if(manifest_.retained(), std::back_inserter(versions), IsLoggedVersion);
     versions.push_back(DescribeCurrentVersion(manifest_));
+    std::vector<Content> commits;
+    AddUncachedCommits(manifest_.content(), versions, commits);
+    PrefetchSegments(commits);
     return VisitLog(manifest_.content(), versions, std::nullopt);
   }
 
  private:
+  struct ArchivedLog {
+    ArchiveEntry leaf;
+    Content content;
+    std::vector<RetainedVersion> versions;
+  };
+
+  Status QueueLog(const ArchiveEntry& leaf, const Manifest& node) {
+    std::vector<RetainedVersion> versions = ListLeafVersions(leaf, node);
+    std::erase_if(versions, [this](const RetainedVersion& version) {
+      return !IsLoggedVersion(version) || HasExpired(manifest_, version);
+    });
+    queued_logs_.push_back({leaf, node.content(), std::move(versions)});
+    queued_log_bytes_ += node.content().ByteSizeLong();
+    const bool is_full =
+        queued_logs_.size() == kMaxQueuedLogCount || queued_log_bytes_ >= kMaxQueuedLogBytes;
+    return is_full ? VisitQueuedLogs() : Status();
+  }
+
+  // Several logs share the round for their segments, and that for the pages that they change.
+  Status VisitQueuedLogs() {
+    const std::vector<ArchivedLog> logs = std::exchange(queued_logs_, {});
+    queued_log_bytes_ = 0;
+    std::vector<Content> commits;
+    for (const ArchivedLog& log : logs) AddUncachedCommits(log.content, log.versions, commits);
+    PrefetchSegments(commits);
+    for (auto log = logs.begin(), prefetch_end = log; log != logs.end(); ++log) {
+      RETURN_IF_ERROR(VisitLog(log->content, log->versions, log->leaf));
+      if (!snapshot_ || log < prefetch_end) continue;
+      // The later logs of its replay chain change the same objects. VisitLog reports their errors.
+      for (prefetch_end = log + 1; prefetch_end != logs.end() && !IsBase(prefetch_end->leaf);
+           ++prefetch_end) {
+        std::ignore = PrefetchLoggedPages(prefetch_end->content, 0);
+      }
+    }
+    return {};
+  }
+
+  // Adds the commits after `since_version_` whose segment needs a request.
+  void AddUncachedCommits(const Content& content, std::span<const RetainedVersion> versions,
+                          std::vector<Content>& commits) const {
+    const auto first = std::ranges::find_if(versions, [this](const RetainedVersion& version) {
+      return version.version() > since_version_;
+    });
+    if (first == versions.end()) return;
+    for (const CommitRecord& record : content.log()) {
+      if (!record.has_segment() || record.commit_number() < first->commit_number()) continue;
+      std::optional<Content> commit = FindNextCommit(content, record.commit_number() - 1);
+      if (commit && !loader_.HasCachedSegments(*commit)) commits.push_back(*std::move(commit));
+    }
+  }
+
+  void PrefetchSegments(std::span<const Content> commits) {
+    size_t commit_count = 0;
+    for (uint64_t byte_count = 0; commit_count < commits.size(); ++commit_count) {
+      byte_count += commits[commit_count].log(0).segment().length();
+      if (byte_count > kMaxPrefetchedSegmentBytes) break;
+    }
+    if (commit_count > 1) loader_.PrefetchSegments(commits.first(commit_count), context_);
+  }
+
   // `versions` are prefixes of the log of `content`, which is that of `leaf` or of the manifest.
   Status VisitLog(const Content& content, std::span<const RetainedVersion> versions,
                   const std::optional<ArchiveEntry>& leaf) {
@@ -157,6 +222,8 @@ class CommitReader {
   const uint64_t since_version_;
   const FetchContext& context_ = GetHistoryContext();
   const std::function<Status(const VersionChange&)>& visit_;
+  std::vector<ArchivedLog> queued_logs_;
+  uint64_t queued_log_bytes_ = 0;
   bool has_earlier_version_ = false;    // A retained one ends before `since_version_`.
   std::shared_ptr<Snapshot> snapshot_;  // Of the last version that was read.
   uint64_t snapshot_time_ = 0;

@@ -64,7 +64,9 @@ Status PastVersionReader::CheckVersionExists(DatabaseHandle& database,
     }
     if (manifest_read_->status.WaitUntil(manifest_read_->deadline)) {
       const Status& status = manifest_read_->status.WaitForValue();
-      if (!status.ok() && !IsTransientError(status.code())) return status;
+      const bool is_outage =
+          IsTransientError(status.code()) || status.code() == StatusCode::kPermissionDenied;
+      if (!status.ok() && !is_outage) return status;
     }
   }
   const ManifestPointer latest = tracker.GetLatest();

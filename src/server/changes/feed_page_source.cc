@@ -7,22 +7,28 @@ namespace {
 
 // One changed long row takes fewer rounds, in both versions together.
 constexpr size_t kMinNearbyMissCount = 5;
-// On each side of a miss.
-constexpr uint64_t kFeedReadAheadBytes = kPageBatchBytes / 2;
+constexpr uint64_t kMaxFeedReadAheadBytes = 2 * kPageBatchBytes;
 // The misses of a feed take about 200 KB at most.
 constexpr size_t kMaxRecordedMissCount = 4096;
 
 }  // namespace
 
-void FeedReadAhead::RecordMiss(PageSource& pages, PageNumber page_number) {
-  if (missed_pages_.size() == kMaxRecordedMissCount) missed_pages_.clear();
-  missed_pages_.insert(page_number);
-  if (missed_pages_.size() < kMinNearbyMissCount) return;
-  const size_t page_count = kFeedReadAheadBytes / pages.GetPageSize();
+void FeedReadAhead::RecordMiss(PageSource& pages, PageNumber page_number, uint64_t max_bytes) {
+  if (miss_counts_.size() >= kMaxRecordedMissCount) miss_counts_.clear();
+  miss_counts_.emplace(page_number, 1);
+  if (miss_counts_.size() < kMinNearbyMissCount) return;
+  const size_t page_count = std::min(max_bytes, kMaxFeedReadAheadBytes) / 2 / pages.GetPageSize();
   const auto region = pages.ListAdjacentPages(page_number, page_count, page_count);
   size_t miss_count = 0;
-  for (const PageNumber page : region) miss_count += missed_pages_.count(page);
-  if (miss_count >= kMinNearbyMissCount) pages.PrefetchPages(region);
+  for (const PageNumber page : region) {
+    if (const auto entry = miss_counts_.find(page); entry != miss_counts_.end()) {
+      miss_count += entry->second;
+    }
+  }
+  if (miss_count < kMinNearbyMissCount) return;
+  pages.PrefetchPages(region);
+  // The first miss beyond either end continues it.
+  miss_counts_[region.front()] = miss_counts_[region.back()] = kMinNearbyMissCount;
 }
 
 Result<Bytes> FeedPageSource::ReadPage(PageNumber page_number) {
@@ -46,7 +52,7 @@ void FeedPageSource::DetectMiss(std::span<const PageNumber> page_numbers) {
   if (missed_page == page_numbers.end()) return;
   // The reader does not wait for the larger replies.
   pages_->PrefetchPages(page_numbers);
-  read_ahead_.RecordMiss(*this, *missed_page);
+  read_ahead_.RecordMiss(*this, *missed_page, snapshot_.GetMaxPrefetchBytes());
 }
 
 }  // namespace coldpage

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "snapshot/snapshot.h"
 
@@ -13,10 +13,11 @@ namespace coldpage {
 // rounds at most, and isolated misses fetch nothing extra. See journal/row-feed-rounds.md.
 class FeedReadAhead {
  public:
-  void RecordMiss(PageSource& pages, PageNumber page_number);
+  // Fetches up to `max_bytes` of `pages`.
+  void RecordMiss(PageSource& pages, PageNumber page_number, uint64_t max_bytes);
 
  private:
-  std::set<PageNumber> missed_pages_;
+  std::map<PageNumber, size_t> miss_counts_;
 };
 
 // The pages of one version of a row feed, with a progress check for each read. Not thread-safe.

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <deque>
 
 #include "db/commit/replay_memory.h"
 #include "util/log.h"
@@ -10,6 +11,68 @@
 
 namespace coldpage {
 namespace {
+
+// Of both images of their changed pages.
+constexpr uint64_t kMaxQueuedChangeBytes = 2 * kPageBatchBytes;
+constexpr size_t kMaxQueuedChangeCount = 32;
+
+bool IsLargeCommit(const VersionChange& change) {
+  return change.base && change.pages->GetContent().log().rbegin()->has_segment();
+}
+
+// Delays consecutive versions while their pages are fetched. A large commit has its pages in its
+// own objects, so each would otherwise wait for two rounds.
+class ChangeQueue {
+ public:
+  explicit ChangeQueue(std::function<Status(const VersionChange&)> write_change)
+      : write_change_(std::move(write_change)) {}
+
+  Status AddChange(const VersionChange& change) {
+    // Only the snapshots of one replay chain share their memory.
+    if (!changes_.empty() && changes_.back().pages != change.base) RETURN_IF_ERROR(WriteAll());
+    const uint64_t max_bytes = std::min(kMaxQueuedChangeBytes, change.pages->GetMaxPrefetchBytes());
+    const uint64_t change_bytes = GetChangeBytes(change);
+    while (!changes_.empty() &&
+           (byte_count_ + change_bytes > max_bytes || changes_.size() == kMaxQueuedChangeCount)) {
+      RETURN_IF_ERROR(WriteOldest());
+    }
+    const bool is_prefetched = IsLargeCommit(change) && change_bytes <= max_bytes;
+    if (!is_prefetched && changes_.empty()) return write_change_(change);
+    if (is_prefetched) {
+      const std::span<const PageNumber> pages = change.changed_pages;
+      change.pages->FetchPages(pages, GetHistoryContext());
+      change.base->FetchPages(
+          {pages.begin(), std::ranges::upper_bound(pages, change.base->GetPageCount())},
+          GetHistoryContext());
+    }
+    changes_.push_back(change);
+    byte_count_ += change_bytes;
+    return {};
+  }
+
+  Status WriteAll() {
+    while (!changes_.empty()) RETURN_IF_ERROR(WriteOldest());
+    return {};
+  }
+
+ private:
+  static uint64_t GetChangeBytes(const VersionChange& change) {
+    return uint64_t{2} * change.changed_pages.size() * change.pages->GetPageSize();
+  }
+
+  // An error discards the later versions.
+  Status WriteOldest() {
+    Status status = write_change_(changes_.front());
+    byte_count_ -= GetChangeBytes(changes_.front());
+    changes_.pop_front();
+    if (!status.ok()) changes_.clear();
+    return status;
+  }
+
+  const std::function<Status(const VersionChange&)> write_change_;
+  std::deque<VersionChange> changes_;
+  uint64_t byte_count_ = 0;
+};
 
 // A commit that replaces the whole file can change the encoding, and then no row is comparable.
 Result<bool> HaveSameEncoding(PageSource& base, PageSource& next) {
@@ -56,11 +119,14 @@ Status RowFeed::WriteChanges(const Manifest& manifest, const BodyConsumer& write
   origin_id_ = manifest.origin_id();
   PageHints hints;
   bool has_read_current_pages = false;
-  Status status =
-      VisitCommits(*database_, manifest, options_.since_version, [&](const VersionChange& change) {
-        has_read_current_pages = !change.base && change.version == manifest.state_version();
-        return WriteVersion(change, hints, write);
-      });
+  ChangeQueue queue([&](const VersionChange& change) {
+    has_read_current_pages = !change.base && change.version == manifest.state_version();
+    return WriteVersion(change, hints, write);
+  });
+  const Status read_status = VisitCommits(*database_, manifest, options_.since_version,
+                                          std::bind_front(&ChangeQueue::AddChange, &queue));
+  Status status = queue.WriteAll();
+  if (status.ok()) status = read_status;
   if (status.code() != StatusCode::kCorrupt || has_read_current_pages) return status;
   GetLogger().warn("the row feed of database {} skips from version {} to {}: {}",
                    manifest.database_name(), options_.since_version, manifest.state_version(),
@@ -90,7 +156,7 @@ Status RowFeed::WriteVersion(const VersionChange& change, PageHints& hints,
                       read_ahead, options_.check_progress);
   // A large commit has stored its pages in new objects.
   if (pages->GetPageCount() < layout_source->GetPageCount() ||
-      (has_base && change.pages->GetContent().log().rbegin()->has_segment())) {
+      (has_base && IsLargeCommit(change))) {
     layout_source = pages;
   }
   FeedPageSource next(*change.pages, pages, layout_source, read_ahead, options_.check_progress);

@@ -2,7 +2,6 @@
 
 import json
 import select
-import socket
 import time
 from datetime import datetime
 
@@ -17,34 +16,82 @@ from support.sockets import encode_request, start_request
 pytestmark = pytest.mark.slow
 
 
-def wait_for_bytes(connection: socket.socket, expected_bytes: bytes,
-                   timeout_seconds: float) -> bool:
-    received_bytes = bytearray()
-
-    def receive_bytes() -> bool:
-        if select.select([connection], [], [], 0)[0]:
-            received_bytes.extend(connection.recv(65536))
-        return expected_bytes in received_bytes
-
-    return poll_until(receive_bytes, timeout_seconds)
+def make_tables(table_count: int, row_count: int, body_bytes: int) -> str:
+    return "BEGIN;" + "".join(
+        f"CREATE TABLE t{index}(id INTEGER PRIMARY KEY, score, body); {make_series(row_count)} "
+        f"INSERT INTO t{index} SELECT n, 1000, hex(randomblob({body_bytes // 2})) FROM series;"
+        for index in range(table_count)) + "COMMIT"
 
 
-def test_row_feed_reads_changed_leaves_together(deployment: Deployment) -> None:
-    deployment.import_database("acme", f"""CREATE TABLE notes(id INTEGER PRIMARY KEY, score, body);
-        {make_series(10000)} INSERT INTO notes SELECT n, 1000, hex(randomblob(200)) FROM series""")
+def record_object_reads(deployment: Deployment) -> list[tuple[float, float]]:
+    """The result gets the start and end times of later processes' delayed reads of objects."""
+    intervals = []
+
+    def delay_read(request: MockRequest) -> MockResponse:
+        if request.method == "GET" and "-acme/objects/" in request.target:
+            start_time = time.monotonic()
+            time.sleep(0.3)
+            intervals.append((start_time, time.monotonic()))
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(delay_read).url
+    return intervals
+
+
+def count_rounds(intervals: list[tuple[float, float]]) -> int:
+    round_count, previous_end_time = 0, 0.0
+    for start_time, end_time in sorted(intervals):
+        if start_time >= previous_end_time:
+            round_count, previous_end_time = round_count + 1, end_time
+    return round_count
+
+
+@pytest.mark.parametrize("schema, statements, row_count, max_round_count", [
+    pytest.param(make_tables(1, 10000, 400), ["UPDATE t0 SET score = 1001"], 10000, 22,
+                 id="leaves"),
+    pytest.param(make_tables(60, 10, 10000),
+                 [";".join(["BEGIN", *(f"UPDATE t{index} SET score = 1001" for index in range(60)),
+                            "COMMIT"])], 600, 22, id="long_rows_of_tables"),
+    pytest.param(make_tables(1, 1000, 10000),
+                 [f"UPDATE t0 SET score = 1001 WHERE id = {1 + 13 * index}" for index in range(70)],
+                 70, 22, id="long_rows_of_commits"),
+    *(pytest.param(
+        make_tables(1, 40 * row_count, 400),
+        [f"UPDATE t0 SET body = hex(randomblob(200)) WHERE (id - 1) / {row_count} = {index}"
+         for index in range(40)], 40 * row_count, max_round_count, id=name)
+      # A slow node can send the prefetch of each large commit in a round of its own.
+      for name, row_count, max_round_count in (("logs", 500, 22), ("large_commits", 1500, 55))),
+])
+def test_row_feed_reads_changed_leaves_together(deployment: Deployment, schema: str,
+                                                statements: list[str], row_count: int,
+                                                max_round_count: int) -> None:
+    deployment.import_database("acme", schema)
     writer = deployment.start_node()
-    version = writer.call_admin("GET", "acme")["version"]
-    writer.run_sql("acme", "UPDATE notes SET score = 1001")
+    target = f"/db/acme/changes?since={writer.call_admin('GET', 'acme')['version']}"
+    for sql in statements:
+        writer.run_sql("acme", *sql.split(";"))
+    expected_body = writer.send_request("GET", target).body
+    assert expected_body.count(b'"operation":"update"') == row_count
     writer.call_admin("POST", "acme/compact")
     writer.terminate()
+    intervals = record_object_reads(deployment)
     reader = deployment.start_node("--no-index-preload")
-    deployment.rig.set_profile("reference")
-    with start_request(reader, encode_request("GET", f"/db/acme/changes?since={version}")) as feed:
-        assert wait_for_bytes(feed, b'"update"', 6)
+    assert reader.send_request("GET", target, timeout_seconds=300).body == expected_body
+    assert count_rounds(intervals) <= max_round_count
+
+
+def test_verify_reads_logged_pages_together(deployment: Deployment) -> None:
+    deployment.import_database("acme", make_tables(1, 10000, 400))
+    writer = deployment.start_node()
+    writer.run_sql("acme", "UPDATE t0 SET score = 1001 WHERE id % 9 = 0")
+    writer.terminate()
+    initial_count = deployment.rig.call_api("GET", "stats")["requests"]["GET"]
+    deployment.run_command("verify", "acme")
+    assert deployment.rig.call_api("GET", "stats")["requests"]["GET"] - initial_count < 200
 
 
 def test_row_feed_parses_schema_once(deployment: Deployment) -> None:
-    columns = ", ".join(f"column_{index} TEXT" for index in range(10))
+    columns = ", ".join(f"column_{index} TEXT DEFAULT ''" for index in range(10))
     deployment.import_database("acme", "BEGIN;" + "".join(
         f"CREATE TABLE t{index}({columns}); INSERT INTO t{index} DEFAULT VALUES;"
         for index in range(700)) + "COMMIT")

@@ -76,6 +76,18 @@ def test_warm_lookup_parses_no_large_schema(deployment: Deployment) -> None:
     assert measure_cpu_seconds("large") < 2 * measure_cpu_seconds("small") + 0.2
 
 
+def test_pool_keeps_each_connection_that_fits_its_budget(deployment: Deployment) -> None:
+    columns = ", ".join(f"column_{index} TEXT DEFAULT ''" for index in range(50))
+    table_counts = {"small": 1, "large": 1000, "oversized": 2500}
+    for name, table_count in table_counts.items():
+        deployment.import_database(name, "BEGIN;" + "".join(
+            f"CREATE TABLE t{index}({columns});" for index in range(table_count)) + "COMMIT")
+    node = deployment.start_node("--memory-limit", "256MiB")
+    for name in table_counts:
+        node.run_sql(name, "SELECT column_0 FROM t0")
+    assert node.read_metric("coldpage_idle_sessions") == 2
+
+
 @pytest.mark.slow
 def test_new_node_takes_over_its_share(deployment: Deployment) -> None:
     """A third of the minute must suffice for a third of its share."""
