@@ -8,6 +8,6 @@ first key, so its old object versions stayed readable.
 **Cause.** The backup marked its own keys only if it had one of the destroyed keys.
 
 **Fix.** It marks them for every destroyed id that it has not recorded. An outdated run can then mark a later key of the source, so a run reads
-the source's ring again before it removes a key.
+the source's ring again before it removes a key. A [later fix](refused-backup-marked-key.md) removes such keys without marking them.
 
 **Test.** `test_destruction_reaches_key_from_before_a_recovery`. The second read has no test.
