@@ -232,6 +232,7 @@ Result<std::vector<Subtree>> FindMarkedSubtrees(PageSource& pages, uint32_t usab
   for (size_t depth = 1; depth <= height; ++depth) {
     const auto parents = std::exchange(rowids_by_page, {});
     std::vector<PageNumber> level;
+    level.reserve(parents.size());
     for (const auto& parent : parents) level.push_back(parent.first);
     const auto add_children = [&](PageNumber page_number, const BtreePage& page) -> Status {
       for (const int64_t rowid : parents.at(page_number)) {
