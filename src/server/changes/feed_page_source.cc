@@ -39,6 +39,7 @@ Result<Bytes> FeedPageSource::ReadPage(PageNumber page_number) {
 
 Status FeedPageSource::ReadPages(std::span<const PageNumber> page_numbers,
                                  const PageConsumer& consume_page) {
+  if (page_numbers.empty()) return {};  // An empty database has no page size.
   DetectMiss(page_numbers.first(std::min(page_numbers.size(), kPageBatchBytes / GetPageSize())));
   return pages_->ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) {
     const Status status = check_progress_();
