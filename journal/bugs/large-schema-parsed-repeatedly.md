@@ -10,7 +10,7 @@ Found by a model that tested limits. Release 0.4.0 has both.
 Running the `CREATE TABLE` would be shorter, but fails for an application's collations and functions. One connection for each
 version would still parse the whole schema for each commit that writes another table.
 
-GAINS
+**Gain.** In three alternating runs, that lookup took 0.50 to 0.55 ms instead of 33 to 35 ms. The 3,000 tables take 0.2 s.
 
 **Cost.** One tenant's large connections can displace the idle ones of others, as its many small ones could before. A pooled
 connection can start a stream with up to half of that stream's memory limit in use, instead of 4 MiB. A schema that needs over
