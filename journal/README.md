@@ -101,6 +101,7 @@ describes the present.
 - [zones.md](zones.md): Zones, and nodes that leave
 - [fleet-feed.md](fleet-feed.md): The fleet's change feed
 - [row-feed.md](row-feed.md): A database's feed of rows
+- [row-feed-rounds.md](row-feed-rounds.md): The rounds of a cold row feed
 - [jobs.md](jobs.md): Jobs that nodes execute, and the restore of every database
 - [embedded-replicas.md](embedded-replicas.md): The protocols of embedded replicas
 - [history-identity.md](history-identity.md): The identity of a history

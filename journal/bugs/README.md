@@ -320,10 +320,11 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [fleet-availability.md](fleet-availability.md): Availability of a fleet under faults (open)
 - [hello-delays-shutdown.md](hello-delays-shutdown.md): A WebSocket's revocation check could not be stopped
 - [idle-compaction.md](idle-compaction.md): Idle compaction never ended, or kept replaced blobs
+- [large-schema-parsed-repeatedly.md](large-schema-parsed-repeatedly.md): A large schema was parsed for each request, and for each table of a row feed
 - [load-balancer-waits-for-paused-node.md](load-balancer-waits-for-paused-node.md): HAProxy waited minutes for a paused node
 - [operator-action-gaps.md](operator-action-gaps.md): Gaps around updates and commands
 - [overdue-rewrite-blocks-writers.md](overdue-rewrite-blocks-writers.md): The wait for an overdue rewrite failed other writers
-- [past-version-transaction-waits-for-store.md](past-version-transaction-waits-for-store.md): `ROLLBACK` on a past version waited for the store
+- [past-version-transaction-waits-for-store.md](past-version-transaction-waits-for-store.md): A transaction on a past version waited for the store
 - [paused-node-health.md](paused-node-health.md): A resumed node passed /health before it had erased a purged database
 - [paused-reader-delays-writes.md](paused-reader-delays-writes.md): A paused reader delayed each local write by 1 s
 - [read-fences-first-transaction.md](read-fences-first-transaction.md): A read on a node fences a command's first transaction (open)
@@ -331,6 +332,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [renewals-starve-revocation.md](renewals-starve-revocation.md): On a slow store, a lease's renewals made every write of a contender fail
 - [restart-at-new-address.md](restart-at-new-address.md): Nodes used the previous address of a restarted peer
 - [rewrite-backoff-outlasts-fault.md](rewrite-backoff-outlasts-fault.md): Writes stayed refused after the store accepted uploads again
+- [row-feed-waited-for-each-leaf.md](row-feed-waited-for-each-leaf.md): A cold row feed waited for each leaf, long row and commit
 - [sigterm-fails-requests.md](sigterm-fails-requests.md): SIGTERM failed requests that fit in the drain timeout
 - [stale-write-takes-lock.md](stale-write-takes-lock.md): A refused stale write failed the transaction that had the lease
 - [stalled-followers-delay-others.md](stalled-followers-delay-others.md): Followers that did not read delayed all others
@@ -377,7 +379,9 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [paused-key-destruction.md](paused-key-destruction.md): A paused `key destroy` erased the name's next database
 - [plain-recovery-tombstone.md](plain-recovery-tombstone.md): A recovery stored a plain tombstone in an encrypted store
 - [recovery-overwrote-branch-key.md](recovery-overwrote-branch-key.md): The recovery of keys from a backup lost other databases
+- [refused-backup-marked-key.md](refused-backup-marked-key.md): A refused backup run marked the key of the copy that it kept
 - [running-node-missed-vault-rotation.md](running-node-missed-vault-rotation.md): A node had the last copy of a branch key, and exited
+- [secondary-key-refusal-hidden.md](secondary-key-refusal-hidden.md): `key rotate --all` hid that a secondary Vault key had refused to encrypt
 - [stalled-key-store-descriptors.md](stalled-key-store-descriptors.md): A stalled key store exhausted a node's descriptors
 - [trimmed-vault-key-version.md](trimmed-vault-key-version.md): Trimming a Vault key's old version lost every database
 - [unfinished-key-destruction.md](unfinished-key-destruction.md): `key destroy` left data under keys that survived
