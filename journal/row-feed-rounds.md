@@ -4,7 +4,7 @@
 
 A feed on a node without the pages took [39 s for 4.5 MB](bugs/row-feed-waited-for-each-leaf.md). It should take at most about twice the
 download of what it reads, which is both versions of the changed pages. An export of one version of these databases takes 0.3 to 0.6 s.
-The store's request log of 15 kinds of change showed four chains of dependent reads.
+The times of 15 kinds of change, and the store's request log for the slow ones, showed further chains of dependent reads.
 
 ## Changes
 
