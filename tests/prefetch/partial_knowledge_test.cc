@@ -135,6 +135,32 @@ TEST(WithoutRowidTest, LookupByATruncatedKeyIsNotTakenForAFilter) {
   EXPECT_GE(result.GetPrecision(), 0.8) << result;
 }
 
+// SQLite tests whether the third and later tables of a join are empty before it reads any row.
+TEST(JoinTest, PredictsRootLeavesOfTablesThatNoRowReaches) {
+  // The pages do not compress, so they exceed the budget for embedded trees.
+  constexpr int kTableCount = 60;
+  std::string sql = R"(
+    CREATE TABLE owners(id INTEGER PRIMARY KEY, memo);
+    CREATE TABLE links(id INTEGER PRIMARY KEY, owner_id REFERENCES owners, item_id);
+    CREATE INDEX links_owner ON links(owner_id);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 2000)
+    INSERT INTO owners SELECT n, printf('%0200d', n) FROM series;)";
+  for (int index = 0; index < kTableCount; ++index) {
+    sql += fmt::format(
+        "CREATE TABLE items{0}(id INTEGER PRIMARY KEY, body);"
+        "INSERT INTO items{0} VALUES (1, randomblob(3900));",
+        index);
+  }
+  TestDatabase database(sql + "INSERT INTO links VALUES (1, 1, 1)");
+  for (int index = 0; index < kTableCount; ++index) {
+    const ReplayResult result = database.Replay(
+        {{fmt::format("SELECT o.memo, i.body FROM owners o CROSS JOIN links l ON l.owner_id = o.id "
+                      "CROSS JOIN items{} i ON i.id = l.item_id WHERE o.id = 1000",
+                      index)}});
+    EXPECT_EQ(result.round_count, 2) << "index=" << index << ": " << result;
+  }
+}
+
 TEST(TriggerTest, RepeatedCallsDoNotShiftTheLaterOnes) {
   // Each UNIQUE constraint of the REPLACE calls the cascade, before the INSERT trigger runs.
   TestDatabase database(std::string(kNumbersSql) + R"(

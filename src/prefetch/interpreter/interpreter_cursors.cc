@@ -77,7 +77,11 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
       frame_->cursors[p3]->is_null_row = false;
       break;
     case kIfEmpty:
-      // The test reads only the root page. An empty table just makes the rest of the loop cheap.
+      // The test reads the root page, also if no row reaches the table, and that page can be a leaf
+      // that is not embedded. An empty table just makes the rest of the loop cheap.
+      if (const auto* tree = dynamic_cast<TreeCursor*>(&cursor)) {
+        state_.prediction.PredictPage(tree->GetRootPage(), tree->GetRootPage());
+      }
       break;
     case kIfNullRow:
       if (cursor.is_null_row) GetMutableRegister(p3) = Value::CreateNull();
