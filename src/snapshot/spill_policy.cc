@@ -7,10 +7,10 @@ namespace {
 
 // A request takes as much CPU time as receiving this many bytes.
 constexpr uint64_t kRequestCostBytes = 64 * kKiB;
-// A spill also costs a disk write and many disk reads.
-constexpr uint64_t kWasteToObjectSizeRatio = 2;
+// The waste on other objects can pay for one that has wasted this fraction of its own size.
+constexpr uint64_t kMinWasteDivisor = 4;
 // While replies wait for memory, every wasted byte delays other requests.
-constexpr uint64_t kContendedWasteFactor = 4;
+constexpr uint64_t kContendedWasteFactor = 2;
 
 std::span<const ObjectRange> SelectRangesOfObject(std::span<const ObjectRange> ranges,
                                                   uint64_t object_identity) {
@@ -40,6 +40,10 @@ std::vector<const ObjectRef*> SpillPolicy::SelectObjects(const Content& content,
                                                          std::span<const ObjectRange> frames,
                                                          std::span<const ObjectRange> requests,
                                                          bool is_memory_contended) {
+  // The objects of a table are paid for at about the same time. Spilling some of them earlier
+  // overlaps their transfer with the requests for the others.
+  const uint64_t early_spill_bytes =
+      is_memory_contended || total_wasted_bytes_ < min_wasted_bytes_ ? 0 : total_wasted_bytes_;
   std::vector<const ObjectRef*> candidates;
   for (const ObjectRef& object : content.objects()) {
     const auto object_requests = SelectRangesOfObject(requests, object.identity());
@@ -55,8 +59,11 @@ std::vector<const ObjectRef*> SpillPolicy::SelectObjects(const Content& content,
   std::vector<const ObjectRef*> selected_objects;
   for (const ObjectRef* object : candidates) {
     ObjectState& state = objects_[object->identity()];
-    if (!state.is_spilled && state.wasted_bytes >= kWasteToObjectSizeRatio * object->size() &&
-        TryReserveDiskBytes(object->size())) {
+    const bool is_paid = state.wasted_bytes >= object->size() ||
+                         (state.wasted_bytes >= object->size() / kMinWasteDivisor &&
+                          spilled_bytes_ + object->size() <= early_spill_bytes);
+    if (!state.is_spilled && is_paid && TryReserveDiskBytes(object->size())) {
+      spilled_bytes_ += object->size();
       state.is_spilled = true;
       selected_objects.push_back(object);
     }

@@ -8,7 +8,8 @@
 namespace coldpage {
 
 // Decides when a request that reads an object at random gets all of it in the disk cache. Each
-// batch of such a request would otherwise cost about as much as the whole object. Not thread-safe.
+// batch of such a request would otherwise cost about as much as the whole object. It spills no more
+// bytes than it has wasted. Not thread-safe.
 class SpillPolicy {
  public:
   // Nothing is spilled before the request has wasted `min_wasted_bytes` on all objects together.
@@ -33,6 +34,7 @@ class SpillPolicy {
   uint64_t min_wasted_bytes_;
   uint64_t remaining_bytes_;
   uint64_t total_wasted_bytes_ = 0;
+  uint64_t spilled_bytes_ = 0;
   std::map<uint64_t, ObjectState> objects_;  // By identity.
 };
 

@@ -34,8 +34,25 @@ class SpillPolicyTest : public testing::Test {
 };
 
 TEST_F(SpillPolicyTest, RandomBatchesSpillOnceAndEarlierUnderContention) {
-  EXPECT_EQ(ListSpillingBatches({kMiB, kGiB}, false), std::vector{3});
+  EXPECT_EQ(ListSpillingBatches({kMiB, kGiB}, false), std::vector{2});
   EXPECT_EQ(ListSpillingBatches({kMiB, kGiB}, true), std::vector{1});
+}
+
+TEST_F(SpillPolicyTest, ObjectsOfOneTableSpillOneAfterAnother) {
+  Content content;
+  std::vector<ObjectRange> frames;
+  std::vector<ObjectRange> requests;
+  for (uint64_t identity = 1; identity <= 4; ++identity) {
+    ObjectRef& object = *content.add_objects();
+    object.set_identity(identity);
+    object.set_size(kSize);
+    frames.push_back({identity, {0, kKiB}});
+    requests.push_back({identity, {0, kSize / 4 + kKiB}});
+  }
+  SpillPolicy policy(kMiB, kGiB);
+  for (const size_t expected_count : {0, 1, 1, 2}) {
+    EXPECT_EQ(policy.SelectObjects(content, frames, requests, false).size(), expected_count);
+  }
 }
 
 TEST_F(SpillPolicyTest, SmallWasteOrSmallDiskSpillsNothing) {
