@@ -73,6 +73,9 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
     const bool is_constant = opcode != kFunction && opcode != kMakeRecord &&
                              std::ranges::count(inputs, 0) == std::ssize(inputs);
     Write(output, is_constant ? 0 : AddNode(std::move(node)));
+    if (const int flag = FindSkipFlag(program_.routines[routine_index_], address_)) {
+      Write(flag, registers_[output].node);
+    }
   }
 }
 

@@ -40,6 +40,14 @@ bool IsExistsResult(const Routine& routine, int address) {
          instructions[address + 1].opcode == kDecrJumpZero;
 }
 
+int FindSkipFlag(const Routine& routine, int address) {
+  const Instruction& step = routine.instructions[address];
+  if (address == 0 || step.opcode != kAggStep || (step.text != "min" && step.text != "max"))
+    return 0;
+  const Instruction& previous = routine.instructions[address - 1];
+  return previous.opcode == kCollSeq ? previous.p1 : 0;
+}
+
 bool IsPatternTest(const Routine& routine, int address) {
   if (address == 0) return false;
   const Instruction& call = routine.instructions[address - 1];

@@ -42,4 +42,8 @@ int FindRowCursor(const Routine& routine, int address);
 // Makes a failed uniqueness check continue as a passed one does.
 void SkipConflictErrors(Routine& routine);
 
+// Returns the register in which a min() or max() at `address` reports that it has kept its value,
+// or zero. The bare columns of an aggregate query are not read from such a row.
+int FindSkipFlag(const Routine& routine, int address);
+
 }  // namespace coldpage

@@ -78,13 +78,13 @@ bool IsModuleNameUnused(sqlite3* connection, const std::string& name) {
   return result_code == SQLITE_DONE;
 }
 
+}  // namespace
+
 std::string GetUnqualifiedName(std::string_view name) {
   // SQLite reports a double-quoted name with its quotes and a suggestion.
   if (name.starts_with('"')) return ConvertToLowerCase(name.substr(1, name.rfind('"') - 1));
   return ConvertToLowerCase(name.substr(name.rfind('.') + 1));
 }
-
-}  // namespace
 
 bool PlaceholderTables::DefineMissingName(sqlite3* connection) {
   if (name_count_ == kMaxPlaceholderNameCount) return false;

@@ -9,6 +9,9 @@
 
 namespace coldpage {
 
+// Returns the last part of `name`, a result of FindErrorSubject.
+std::string GetUnqualifiedName(std::string_view name);
+
 // Defines the tables that only the application's connection has as eponymous virtual tables: those
 // of its own modules, its table-valued functions, and its temporary or attached tables. A statement
 // that joins them to stored tables then compiles, with unknown values for their columns. They

@@ -176,7 +176,9 @@ void PlannerConnection::Detach() {
   context_ = {};
   // A connection whose call was abandoned (see sqlite_guard.h) keeps one of these codes.
   const int code = connection_ ? sqlite3_errcode(connection_.get()) : SQLITE_OK;
-  if (code == SQLITE_TOOBIG || code == SQLITE_INTERRUPT) CloseConnection();
+  if (code == SQLITE_TOOBIG || code == SQLITE_INTERRUPT || !placeholder_columns_.IsEmpty()) {
+    CloseConnection();
+  }
 }
 
 void PlannerConnection::CloseConnection() {
@@ -185,6 +187,7 @@ void PlannerConnection::CloseConnection() {
   overlay_.clear();
   overlay_charge_ = {};
   subset_ = {};
+  placeholder_columns_ = {};
   shadow_tables_.clear();
   schema_.reset();
   schema_charge_ = {};
@@ -213,10 +216,13 @@ bool PlannerConnection::LoadSchema() {
 }
 
 bool PlannerConnection::ApplySubset() {
-  Result<PageOverlay> overlay =
-      subset_.CreateOverlay(*CreatePageSource(snapshot_, context_), header_);
-  if (!overlay.ok() || !overlay_charge_.TryRaiseTo(overlay->size() * header_.page_size))
-    return false;
+  const std::unique_ptr<PageSource> stored_pages = CreatePageSource(snapshot_, context_);
+  WritablePageSource pages(*stored_pages, header_.page_size);
+  if (!placeholder_columns_.WriteSchema(pages).ok()) return false;
+  Result<PageOverlay> overlay = subset_.CreateOverlay(pages, header_);
+  if (!overlay.ok()) return false;
+  overlay->insert(pages.GetWrittenPages().begin(), pages.GetWrittenPages().end());
+  if (!overlay_charge_.TryRaiseTo(overlay->size() * header_.page_size)) return false;
   overlay_ = *std::move(overlay);
   // An immutable connection never discards its pages or its schema.
   return !has_cached_pages_ || OpenConnection();
@@ -305,7 +311,9 @@ StatementHandle PlannerConnection::PrepareTenantStatement(const std::string& sql
       if (++module_count > kMaxUnknownModuleCount || !subset_.ExcludeModule(*module_name) ||
           !ApplySubset())
         break;
-    } else if (!placeholder_tables_.DefineMissingName(connection_.get())) {
+    } else if (!placeholder_tables_.DefineMissingName(connection_.get()) &&
+               !(placeholder_columns_.AddMissingColumn(connection_.get(), sql, *schema_) &&
+                 ApplySubset())) {
       break;
     }
   }

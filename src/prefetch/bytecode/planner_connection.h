@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "btree/virtual_table_definition.h"
+#include "prefetch/bytecode/placeholder_columns.h"
 #include "prefetch/bytecode/placeholder_tables.h"
 #include "prefetch/bytecode/program.h"
 #include "prefetch/bytecode/schema_subset.h"
@@ -66,7 +67,9 @@ class PlannerConnection : private PageSource {
 
  private:
   uint32_t GetPageSize() const override { return snapshot_->GetPageSize(); }
-  uint32_t GetPageCount() const override { return snapshot_->GetPageCount(); }
+  uint32_t GetPageCount() const override {
+    return std::max(snapshot_->GetPageCount(), overlay_.empty() ? 0 : overlay_.rbegin()->first);
+  }
   Result<Bytes> ReadPage(PageNumber page_number) override;
 
   bool IsConnectionUsable() const;
@@ -77,7 +80,7 @@ class PlannerConnection : private PageSource {
   void CloseConnection();
   uint64_t ComputeStatisticsChecksum();
   StatementHandle Prepare(const std::string& sql);
-  // As Prepare, with placeholders for the tables that only the application defines.
+  // As Prepare, with placeholders for the tables and columns that the snapshot lacks.
   StatementHandle PrepareTenantStatement(const std::string& sql);
   void ResolveVirtualTables(Program& program, CompileBudget& budget);
   int AuthorizeAction(int action, const char* name);
@@ -89,10 +92,11 @@ class PlannerConnection : private PageSource {
   std::map<std::string_view, ShadowTableOwner> shadow_tables_;
   MemoryCharge schema_charge_;
   SchemaSubset subset_;
-  PageOverlay overlay_;  // Hides what is outside `subset_`.
+  PageOverlay overlay_;  // Hides what is outside `subset_`, and adds `placeholder_columns_`.
   MemoryCharge overlay_charge_;
   bool has_cached_pages_ = false;  // Whether a page has been read since `connection_` was opened.
   PlaceholderTables placeholder_tables_;
+  PlaceholderColumns placeholder_columns_;  // Until Detach.
   uint64_t statistics_checksum_ = 0;
   bool can_block_ = true;
 

@@ -8,6 +8,8 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxRowCount = 20'000;
+// A sorter with exact keys only appends, so it takes further rows while the values are this small.
+constexpr size_t kMaxSorterValueBytes = 16 * kMiB;
 constexpr size_t kMovedRowsPerStep = 32;
 // Longer searches among rows of unknown order return an unknown result.
 constexpr size_t kMaxLinearSearchRowCount = 256;
@@ -207,7 +209,11 @@ double EphemeralCursor::EstimateRemainingRowCount(bool is_backward, Key end_key)
 
 void EphemeralCursor::Insert(const Register* rowid, Key fields, bool is_uncertain) {
   Table& table = *table_;
-  if (table.rows.size() >= kMaxRowCount) table.is_truncated = true;
+  if (table.rows.size() >= kMaxRowCount &&
+      (table.is_unique || !table.is_ordered ||
+       state_.values.GetMemoryBytes() >= kMaxSorterValueBytes)) {
+    table.is_truncated = true;
+  }
   if (table.is_truncated || (rowid == nullptr && (fields.empty() || table.key_info.empty())))
     return;
   state_.budget.AddSteps(fields.size() / 4);

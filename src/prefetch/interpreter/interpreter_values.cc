@@ -4,6 +4,7 @@
 
 #include "btree/text_encoding.h"
 #include "join_index/format/json_projection.h"
+#include "prefetch/bytecode/bytecode_patterns.h"
 #include "prefetch/interpreter/interpreter.h"
 
 namespace coldpage {
@@ -117,8 +118,7 @@ void Interpreter::ExecuteValue(const Instruction& instruction) {
     case kFunction:
       return ExecuteFunction(instruction);
     case kCollSeq:
-      // min() and max() report in P1 whether the current row replaced their value.
-      if (p1 != 0) GetMutableRegister(p1) = Register::CreateUnknown(1);
+      if (p1 != 0) GetMutableRegister(p1) = CreateInteger(0);
       break;
     case kAggStep:
     case kAggValue:
@@ -168,16 +168,23 @@ void Interpreter::ExecuteFunction(const Instruction& instruction) {
   GetMutableRegister(instruction.p3) = result;
 }
 
-// The accumulator holds the value so far of count(), row_number(), sum(), min() and max(), and is
-// NULL at first.
+// The accumulator holds the value so far of count(), row_number(), sum(), total(), min() and max(),
+// and is NULL at first. For avg() it is the sum, with the row count in `integer`.
 void Interpreter::ExecuteAggregate(const Instruction& instruction) {
   const std::string& name = instruction.text;
   const bool is_count = name == "count" || name == "row_number";
+  const bool is_real_sum = name == "total" || name == "avg";
   if (instruction.opcode != kAggStep) {
     Register value = GetRegister(instruction.p1);
     if (name == "count" && value.IsNull()) value = CreateInteger(0);
+    if (name == "total" && value.IsNull()) value = Value::CreateReal(0);
+    if (is_real_sum && value.type == ValueType::kReal) {
+      const int64_t row_count = std::exchange(value.integer, 0);
+      if (name == "avg") value.real /= static_cast<double>(row_count);
+    }
     const bool is_final = instruction.opcode == kAggFinal;
-    if ((!is_final && name != "row_number") || (is_count && value.is_nullable)) {
+    if ((!is_final && name != "row_number") ||
+        ((is_count || name == "total") && value.is_nullable)) {
       value = Register::CreateUnknown(std::max<int>(value.round_count, 1));
     }
     GetMutableRegister(is_final ? instruction.p1 : instruction.p3) = value;
@@ -188,18 +195,30 @@ void Interpreter::ExecuteAggregate(const Instruction& instruction) {
   if (!total.is_assigned) total = Value::CreateNull();
   const Register argument = arguments.empty() ? CreateInteger(1) : arguments[0];
   const bool is_extremum = name == "min" || name == "max";
+  Register is_row_skipped = CreateInteger(total.IsNull() ? 0 : 1);
   if (!argument.IsExact() || !total.IsExact() || GetLoopRowCount(instruction) != 1 ||
-      !(is_extremum || is_count || name == "sum")) {
+      !(is_extremum || is_count || is_real_sum || name == "sum")) {
     total = Register::CreateUnknown(std::max({GetRoundCount(arguments), 1, +total.round_count}));
+    is_row_skipped = total;
   } else if (!argument.IsNull()) {
-    const Register value = is_count ? CreateInteger(1) : argument;
+    // The accumulator can be NULL on another execution path, where this row is the first.
+    if (total.is_nullable || argument.is_nullable) is_row_skipped = Register::CreateUnknown(1);
+    const Register value = is_count      ? CreateInteger(1)
+                           : is_real_sum ? values_.Cast(argument, 'E')
+                                         : argument;
+    const int64_t row_count = total.IsNull() ? 1 : total.integer + (is_real_sum ? 1 : 0);
     const auto order = values_.Compare(value, total, Collation::kBinary);
     if (total.IsNull() ||
         (is_extremum && (name == "min" ? std::is_lt(order) : std::is_gt(order)))) {
       total = value;
+      if (is_row_skipped.IsExact()) is_row_skipped = CreateInteger(0);
     } else if (!is_extremum) {
       total = values_.ComputeBinary(kAdd, total, value);
     }
+    if (is_real_sum && total.type == ValueType::kReal) total.integer = row_count;
+  }
+  if (const int flag = FindSkipFlag(frame_->routine, GetPath().address - 1)) {
+    GetMutableRegister(flag) = is_row_skipped;
   }
 }
 
