@@ -110,6 +110,7 @@ describes the present.
 
 - [admission-control.md](admission-control.md): Admission control
 - [herd.md](herd.md): A herd of wakes
+- [declined-wakes.md](declined-wakes.md): Declined wakes
 - [full-link.md](full-link.md): Hedging while the link is full
 - [request-context.md](request-context.md): One context for a request, and one schema cache
 - [scan-window.md](scan-window.md): An adaptive limit for the bytes of scans, and the rest of a herd's tail

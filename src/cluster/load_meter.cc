@@ -1,6 +1,7 @@
 #include "cluster/load_meter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace coldpage {
 namespace {
@@ -13,6 +14,10 @@ constexpr size_t kMaxComparedLoadCount = 7;
 constexpr double kMaxSlowCpuFraction = 0.8;
 // At most one in this many members is slow, so that the others can take the load.
 constexpr size_t kMembersPerSlowNode = 4;
+constexpr double kStealWindowCount = 12;
+// A few ticks of an idle machine say little.
+constexpr double kPriorBusyTicks = 20;
+constexpr double kMaxStealSlowdown = 100;
 
 // One slow peer delays only its own probes, and this node's network delays all of them.
 Duration EstimateNetworkDelay(const std::vector<Duration>& probe_delays) {
@@ -60,6 +65,21 @@ NodeLoad LoadMeter::FinishInterval(const PeerObservations& peers) {
   return {.cpu_utilization = cpu_utilization_,
           .delay = delay,
           .slow_duration = std::max(slow_end_time_, last_sample_.time) - last_sample_.time};
+}
+
+double LoadMeter::UpdateStealSlowdown(const CpuTicks& ticks) {
+  const CpuTicks previous = std::exchange(last_ticks_, ticks);
+  // A failed read has zeros, and the migration of a virtual machine can lower its counters.
+  if (previous.busy_count != 0 && ticks.busy_count >= previous.busy_count &&
+      ticks.steal_count >= previous.steal_count) {
+    recent_busy_ticks_ += static_cast<double>(ticks.busy_count - previous.busy_count) -
+                          recent_busy_ticks_ / kStealWindowCount;
+    recent_steal_ticks_ += static_cast<double>(ticks.steal_count - previous.steal_count) -
+                           recent_steal_ticks_ / kStealWindowCount;
+  }
+  const double stretch = 1 + recent_steal_ticks_ / (recent_busy_ticks_ + kPriorBusyTicks);
+  // The square predicts the latency best: a herd raises the steal. See journal/declined-wakes.md.
+  return std::min(stretch * stretch, kMaxStealSlowdown);
 }
 
 void LoadMeter::UpdateSlowState(bool is_outlier, bool has_slow_quota) {

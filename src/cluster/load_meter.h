@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/cpu_ticks.h"
 #include "cluster/node_load.h"
 
 namespace coldpage {
@@ -39,6 +40,9 @@ class LoadMeter {
   // Call it every kSampleInterval. Returns whether FinishInterval is due.
   bool AddSample(const LoadSample& sample);
   NodeLoad FinishInterval(const PeerObservations& peers);
+  // Call it every kReportInterval. Returns the factor, from 1, by which steal has recently slowed
+  // the machine's wakes.
+  double UpdateStealSlowdown(const CpuTicks& ticks);
 
  private:
   void UpdateSlowState(bool is_outlier, bool has_slow_quota);
@@ -49,6 +53,9 @@ class LoadMeter {
   int sample_count_ = 0;
   double busy_fraction_sum_ = 0;
   double cpu_utilization_ = 0;
+  CpuTicks last_ticks_;
+  double recent_busy_ticks_ = 0;  // These two decay exponentially.
+  double recent_steal_ticks_ = 0;
   int outlier_count_ = 0;  // Of consecutive intervals.
   Duration slow_duration_ = kMinSlowDuration;
   TimePoint slow_end_time_ = TimePoint::min();

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <sstream>
 
 namespace coldpage {
 namespace {
@@ -27,6 +28,33 @@ class LoadMeterTest : public testing::Test {
   NodeLoad load_;
   PeerObservations peers_{.loads = std::vector<NodeLoad>(4, {.delay = 1ms})};
 };
+
+TEST(CpuTicksTest, IdleTimeIsNeitherBusyNorStolen) {
+  const CpuTicks ticks =
+      ParseCpuTicks(std::istringstream("cpu  1 2 4 8 16 32 64 128 256 512\ncpu0"));
+  EXPECT_EQ(ticks.busy_count, 103U);
+  EXPECT_EQ(ticks.steal_count, 128U);
+  EXPECT_EQ(ParseCpuTicks(std::istringstream("cpu  1 2 4 8\ncpu0")).busy_count, 0U);
+  EXPECT_GT(ReadCpuTicks().busy_count, 0U);
+}
+
+TEST_F(LoadMeterTest, StealSlowdownFollowsTheRecentTicks) {
+  CpuTicks ticks{1000, 1'000'000};
+  const auto add_intervals = [&](int count, uint64_t busy_count, uint64_t steal_count) {
+    double slowdown = 0;
+    for (int index = 0; index < count; ++index) {
+      ticks = {ticks.busy_count + busy_count, ticks.steal_count + steal_count};
+      slowdown = meter_.UpdateStealSlowdown(ticks);
+    }
+    return slowdown;
+  };
+  EXPECT_EQ(add_intervals(5, 0, 0), 1);
+  EXPECT_LT(add_intervals(1, 0, 2), 1.25);
+  EXPECT_NEAR(add_intervals(15, 50, 50), 4, 0.2);
+  EXPECT_NEAR(meter_.UpdateStealSlowdown({}), 4, 0.2);
+  EXPECT_LT(add_intervals(60, 50, 0), 1.02);
+  EXPECT_EQ(add_intervals(1, 0, 1'000'000), 100);
+}
 
 TEST_F(LoadMeterTest, UtilizationIsTheLargerOfCpuTimeAndBusyFraction) {
   EXPECT_NEAR(RunFor(30s, {}, 2).cpu_utilization, 0.5, 0.01);

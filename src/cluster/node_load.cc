@@ -30,4 +30,14 @@ std::optional<NodeLoad> ParseNodeLoad(std::string_view text) {
                   .slow_duration = std::chrono::milliseconds(values[2])};
 }
 
+std::string FormatWakeBacklog(Duration backlog) {
+  return std::to_string(backlog / std::chrono::microseconds(1));
+}
+
+std::optional<Duration> ParseWakeBacklog(std::string_view text) {
+  const std::optional<uint32_t> microseconds = ParseNumber<uint32_t>(text);
+  if (!microseconds) return std::nullopt;
+  return std::chrono::microseconds(*microseconds);
+}
+
 }  // namespace coldpage

@@ -26,4 +26,9 @@ std::string FormatNodeLoad(const NodeLoad& load);
 // Returns nullopt for an empty or malformed `text`.
 std::optional<NodeLoad> ParseNodeLoad(std::string_view text);
 
+// The value of kWakeBacklogField, in microseconds.
+std::string FormatWakeBacklog(Duration backlog);
+// Returns nullopt for an empty or malformed `text`.
+std::optional<Duration> ParseWakeBacklog(std::string_view text);
+
 }  // namespace coldpage

@@ -47,6 +47,8 @@ inline constexpr std::string_view kHandoverField = "Coldpage-Handover";
 inline constexpr std::string_view kReleasedEpochField = "Coldpage-Released-Epoch";
 // Present in a read that its receiver runs, whichever node owns the database.
 inline constexpr std::string_view kOffloadedField = "Coldpage-Offloaded";
+// Present in a read that its sender can run instead: that node's wake backlog in microseconds.
+inline constexpr std::string_view kWakeBacklogField = "Coldpage-Wake-Backlog";
 // In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.
 inline constexpr std::string_view kVersionField = "Coldpage-Version";
 inline constexpr std::string_view kMaxFormatField = "Coldpage-Max-Format";
@@ -88,6 +90,9 @@ inline constexpr size_t kBroadcastConcurrency = 32;
 inline constexpr int kNotOwnerStatusCode = 412;
 // 421 Misdirected Request: the node did not run the request, and is not serving.
 inline constexpr int kNotServingStatusCode = 421;
+// 425 Too Early: the node did not run a request with kWakeBacklogField. The body is its own
+// backlog.
+inline constexpr int kWakeDeclinedStatusCode = 425;
 // 428 Precondition Required: the request tried to commit without kCanCommitField, and had no
 // effect.
 inline constexpr int kCommitNotAllowedStatusCode = 428;

@@ -27,6 +27,8 @@ constexpr Duration kMinHandoverRetryDelay = std::chrono::seconds(5);
 constexpr Duration kMaxHandoverRetryDelay = std::chrono::minutes(10);
 // Each of these nodes caches the database, so more of them get reads only once these are busy.
 constexpr size_t kMaxReadNodeCount = 3;
+// A declined wake makes its tenant's next request a wake too. See journal/declined-wakes.md.
+constexpr Duration kMaxAcceptedWakeBacklog = std::chrono::milliseconds(40);
 
 // `utilization` is the database's share of the receiver's CPUs.
 bool IsHandoverUseful(HandoverReason reason, double utilization, const NodeLoad& sender,
@@ -173,13 +175,22 @@ bool ShouldOffloadRead(const PlacementOptions& options, Duration cost, const Rea
 std::optional<std::string> ChooseReadNode(std::span<const PeerLoad> ranked_peers, uint64_t random) {
   std::vector<const PeerLoad*> peers;
   for (const PeerLoad& peer : ranked_peers) {
-    if (peers.size() < kMaxReadNodeCount && peer.load && !peer.load->IsSlow() &&
-        peer.load->cpu_utilization < kMaxReceiverUtilization) {
+    if (peers.size() < kMaxReadNodeCount && peer.load && CanReceiveLoad(*peer.load)) {
       peers.push_back(&peer);
     }
   }
   if (peers.empty()) return std::nullopt;
   return peers[random % peers.size()]->node_id;
 }
+
+bool CanReceiveLoad(const NodeLoad& load) {
+  return !load.IsSlow() && load.cpu_utilization < kMaxReceiverUtilization;
+}
+
+Duration GetMaxPlacementBacklog(Duration entry_backlog) {
+  return std::max(kMaxAcceptedWakeBacklog, entry_backlog * 3 / 2);
+}
+
+Duration GetMaxEntryBacklog(Duration placement_backlog) { return placement_backlog * 7 / 8; }
 
 }  // namespace coldpage

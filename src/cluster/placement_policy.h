@@ -115,4 +115,11 @@ bool ShouldOffloadRead(const PlacementOptions& options, Duration cost, const Rea
 // Returns the id of one of the first `ranked_peers` that have idle CPUs.
 std::optional<std::string> ChooseReadNode(std::span<const PeerLoad> ranked_peers, uint64_t random);
 
+// Returns whether a node with `load` gets offloaded reads and declined wakes.
+bool CanReceiveLoad(const NodeLoad& load);
+// Returns the backlog above which a placement node declines a wake.
+Duration GetMaxPlacementBacklog(Duration entry_backlog);
+// Returns the backlog above which the entry node sends a declined wake again.
+Duration GetMaxEntryBacklog(Duration placement_backlog);
+
 }  // namespace coldpage

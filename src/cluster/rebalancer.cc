@@ -5,6 +5,7 @@
 #include "cluster/peer_protocol.h"
 #include "db/commit/routing_state.h"
 #include "format/keys.h"
+#include "util/checksum.h"
 #include "util/log.h"
 #include "util/text.h"
 
@@ -30,9 +31,12 @@ Duration GetDrainTimeout(const Handover& handover) {
 
 bool Rebalancer::AllowsRebalancing() const {
   const Bottleneck bottleneck = engine_.GetScheduler().GetLoadMonitor().GetBottleneck();
+  return CanRunDeclinedWake() && bottleneck != Bottleneck::kLink && !membership_.HasManySuspects();
+}
+
+bool Rebalancer::CanRunDeclinedWake() const {
   return node_.is_serving() && engine_.GetContext().lease->IsStoreStable() &&
-         bottleneck != Bottleneck::kLink && bottleneck != Bottleneck::kRequestRate &&
-         !membership_.HasManySuspects();
+         engine_.GetScheduler().GetLoadMonitor().GetBottleneck() != Bottleneck::kRequestRate;
 }
 
 std::vector<PeerLoad> Rebalancer::RankPeerLoads(const std::string& database_name) const {
@@ -59,6 +63,7 @@ void Rebalancer::StartDueHandovers() {
       std::max(now - std::exchange(interval_start_time_, now), HandoverPlanner::kPlanInterval));
   const NodeLoad load = membership_.GetLocalLoad();
   may_offload_reads_ = CanOffloadReads(load);
+  may_run_declined_wakes_ = CanReceiveLoad(load);
   const bool allows_handovers = AllowsRebalancing();
   MutexLock lock(mutex_);
   planner_.RecordInterval(now, databases);
@@ -240,6 +245,20 @@ std::optional<HttpResponse> Rebalancer::OffloadRead(const RoutedRequest& request
   if (reply.load) membership_.SetLoad(peer->node_id, *reply.load);
   ++offloaded_read_count_;
   return std::move(reply.response);
+}
+
+std::optional<Duration> Rebalancer::FindMaxWakeBacklog(const std::string& database_name,
+                                                       Duration entry_backlog) const {
+  const std::shared_ptr<PreloadStore>& preload_store = engine_.GetContext().preload_store;
+  if (engine_.GetRegistry().Find(database_name) ||
+      (preload_store && preload_store->GetFileBytes(ComputeChecksum(database_name)) != 0)) {
+    return std::nullopt;
+  }
+  return GetMaxPlacementBacklog(entry_backlog);
+}
+
+void Rebalancer::RecordDeclinedWake(const std::string& database_name) {
+  std::ignore = engine_.OpenHandle(database_name);
 }
 
 }  // namespace coldpage

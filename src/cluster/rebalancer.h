@@ -1,6 +1,6 @@
 #pragma once
 
-// Moves load between this node and others: active databases, and expensive reads. See
+// Moves load between this node and others: active databases, expensive reads, and wakes. See
 // docs/internals/protocol.md.
 //
 // Invariants:
@@ -19,6 +19,7 @@ struct RebalancerStats {
   uint64_t received_count = 0;
   uint64_t abandoned_count = 0;
   uint64_t offloaded_read_count = 0;
+  uint64_t accepted_wake_count = 0;
 };
 
 // Thread-safe.
@@ -56,8 +57,20 @@ class Rebalancer {
   // See DatabaseTraffic for `read_hash`. Blocks.
   std::optional<HttpResponse> OffloadRead(const RoutedRequest& request, uint64_t read_hash);
   bool AcceptsOffloadedReads() const { return AllowsRebalancing(); }
+  // Returns whether this node offers to run the wakes that it forwards. Takes no lock.
+  bool MayRunDeclinedWakes() const { return may_run_declined_wakes_; }
+  // Returns false while this node does not serve, or its store has a fault.
+  bool CanRunDeclinedWake() const;
+  // Returns the backlog above which this node declines a read, or nullopt if another node would
+  // need more store requests for it.
+  std::optional<Duration> FindMaxWakeBacklog(const std::string& database_name,
+                                             Duration entry_backlog) const;
+  // Makes this node run the database's later reads, so that it wakes on only one other node.
+  void RecordDeclinedWake(const std::string& database_name);
+  void RecordAcceptedWake() { ++accepted_wake_count_; }
   RebalancerStats GetStats() const {
-    return {sent_count_, received_count_, abandoned_count_, offloaded_read_count_};
+    return {sent_count_, received_count_, abandoned_count_, offloaded_read_count_,
+            accepted_wake_count_};
   }
 
  private:
@@ -88,10 +101,12 @@ class Rebalancer {
   TaskGroup handover_tasks_{GetSystemRuntime()};
   std::atomic<size_t> running_handover_count_ = 0;
   std::atomic<bool> may_offload_reads_ = false;
+  std::atomic<bool> may_run_declined_wakes_ = true;
   std::atomic<uint64_t> sent_count_ = 0;
   std::atomic<uint64_t> received_count_ = 0;
   std::atomic<uint64_t> abandoned_count_ = 0;
   std::atomic<uint64_t> offloaded_read_count_ = 0;
+  std::atomic<uint64_t> accepted_wake_count_ = 0;
 };
 
 }  // namespace coldpage

@@ -398,6 +398,7 @@ void Node::SampleLoad() {
                                                        : 1 - idle_fraction})) {
     return;
   }
+  runner_.GetAdmission().SetWakeSlowdown(load_meter_.UpdateStealSlowdown(ReadCpuTicks()));
   const NodeLoad load = load_meter_.FinishInterval(membership_->GetPeerObservations());
   if (load.IsSlow() && !membership_->GetLocalLoad().IsSlow()) {
     GetLogger().warn(

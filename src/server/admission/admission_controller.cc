@@ -18,6 +18,8 @@ constexpr Duration kPriorWakeCost = milliseconds(5);
 constexpr std::chrono::duration<double, std::micro> kColdStepCost(1);
 constexpr size_t kCostHistoryCount = 4096;
 constexpr int kCostWindowCount = 8;
+// Nodes compare their backlogs, so this mean must depend on the machine, and not on the last wakes.
+constexpr int kWakeCostWindowCount = 64;
 
 // Wakes start at once while the CPUs could finish them in this time, and are paced beyond it. The
 // store's varying latency spreads their work over a longer time.
@@ -60,6 +62,11 @@ void UpdateMeanCost(Duration& mean, Duration sample, int window_count) {
 }
 
 }  // namespace
+
+void AdmissionController::CostHistory::AddSample(Duration cost, int window_count) {
+  sample_count = std::min(sample_count + 1, window_count);
+  UpdateMeanCost(mean, cost, sample_count + 1);  // The prior counts as a sample.
+}
 
 AdmissionController::Ticket* AdmissionController::Ticket::FindCurrent() { return current_ticket; }
 
@@ -107,9 +114,8 @@ AdmissionController::Ticket::~Ticket() {
   controller_.StopRunning(*this);
   controller_.ReleaseReservation(*this);
   if (is_wake_) {
-    auto& [mean, sample_count] = controller_.GetCostHistory(*this);
-    sample_count = std::min(sample_count + 1, kCostWindowCount);
-    UpdateMeanCost(mean, cost, sample_count + 1);  // The prior counts as a sample.
+    controller_.GetCostHistory(*this).AddSample(cost, kCostWindowCount);
+    if (cost < kMinScanCost) controller_.wake_cost_history_.AddSample(cost, kWakeCostWindowCount);
   }
   if (!is_scan_) UpdateMeanCost(controller_.mean_cost_, cost, kCostWindowCount);
   --controller_.request_count_;
@@ -151,7 +157,9 @@ AdmissionController::AdmissionController(Runtime& runtime, LoadMonitor& load_mon
     : runtime_(runtime),
       load_monitor_(load_monitor),
       options_(options),
-      cost_histories_(kCostHistoryCount, {.mean = kPriorWakeCost}) {}
+      cost_histories_(kCostHistoryCount, {.mean = kPriorWakeCost}),
+      wake_cost_history_{.mean = kPriorWakeCost},
+      wake_backlog_(DivideAmongCpus(kPriorWakeCost)) {}
 
 AdmissionController::~AdmissionController() {
   MutexLock lock(mutex_);
@@ -161,6 +169,12 @@ AdmissionController::~AdmissionController() {
 
 size_t AdmissionController::GetIdleCpuCount() {
   return idle_cpu_count.load(std::memory_order_relaxed);
+}
+
+void AdmissionController::SetWakeSlowdown(double slowdown) {
+  const MutexLock lock(mutex_);
+  wake_slowdown_ = slowdown;
+  UpdateWakeBacklog();
 }
 
 AdmissionStats AdmissionController::GetStats() const {
@@ -185,6 +199,12 @@ Status AdmissionController::CheckAdmission(const Ticket& ticket, const Tenant& t
   if (tenant.request_count >= options_.max_tenant_request_count) {
     return MakeError(StatusCode::kOverloaded, "the database has {} running requests",
                      tenant.request_count);
+  }
+  if (WakeLimit* const limit = ticket.request_.wake_limit;
+      limit != nullptr && ticket.is_wake_ && !ticket.is_expected_scan_ && wake_count_ != 0 &&
+      GetWakeBacklog() > limit->max_backlog) {
+    limit->excessive_backlog = GetWakeBacklog();
+    return {StatusCode::kOverloaded, "the node has declined the wake"};
   }
   const ClassQueue& queue = queues_[queue_class];
   if (queue.ticket_count == 0) return {};
@@ -248,6 +268,7 @@ AdmissionController::Ticket* AdmissionController::PopTicket(QueueClass queue_cla
 
 void AdmissionController::Dispatch(TimePoint now) {
   StartWakes(now);
+  UpdateWakeBacklog();
   while (Ticket* const ticket = PopRunnableTicket(now)) {
     // One tenant's backlog must not cost the wakes of others their duplicates.
     if (!ticket->is_scan_ && now - ticket->state_start_time_ > kTargetDelay) {
@@ -362,6 +383,13 @@ void AdmissionController::ReleaseReservation(Ticket& ticket) {
   reserved_cost_ -= *ticket.reserved_cost_;
   ticket.reserved_cost_.reset();
   --wake_count_;
+}
+
+void AdmissionController::UpdateWakeBacklog() {
+  const auto wake_count = static_cast<double>(wake_count_ + queues_[kWakeClass].ticket_count + 1);
+  const auto cost =
+      std::chrono::duration_cast<Duration>(wake_cost_history_.mean * wake_count * wake_slowdown_);
+  wake_backlog_.store(DivideAmongCpus(cost), std::memory_order_relaxed);
 }
 
 void AdmissionController::HandleTimer() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <list>
 #include <map>
 #include <optional>
@@ -23,10 +24,18 @@ struct WakeDescription {
   double step_count = 0;  // Expected bytecode steps. Unlike CPU time, they depend on no cache.
 };
 
+// For a wake that another node can run instead. It applies neither to a likely scan, nor while no
+// other wake runs. See AdmissionController::GetWakeBacklog.
+struct WakeLimit {
+  Duration max_backlog{0};
+  std::optional<Duration> excessive_backlog;  // Set by Ticket::Admit if it refuses for this limit.
+};
+
 struct AdmissionRequest {
   std::string tenant_name;
   bool can_be_refused = true;
   std::optional<WakeDescription> wake;  // Ignored if the tenant has another request.
+  WakeLimit* wake_limit = nullptr;      // Optional.
   // Returns the CPU time that the request has used, plus that of its fetches.
   std::function<Duration()> measure_cost;
 };
@@ -101,6 +110,10 @@ class AdmissionController {
 
   // Returns the CPUs of this process's controller on which no request runs. Takes no lock.
   static size_t GetIdleCpuCount();
+  // Returns the time that the CPUs need for the admitted wakes and one more. Takes no lock.
+  Duration GetWakeBacklog() const { return wake_backlog_; }
+  // Multiplies that time, for delays of the machine that no CPU time shows.
+  void SetWakeSlowdown(double slowdown);
   AdmissionStats GetStats() const;
   bool HasRequests(const std::string& tenant_name) const {
     const MutexLock lock(mutex_);
@@ -116,6 +129,8 @@ class AdmissionController {
   };
 
   struct CostHistory {
+    void AddSample(Duration cost, int window_count);
+
     Duration mean{0};
     int sample_count = 0;
   };
@@ -147,6 +162,7 @@ class AdmissionController {
   void SetRunningCount(size_t running_count) REQUIRES(mutex_);
   void ReleaseSlot(Ticket& ticket) REQUIRES(mutex_);
   void ReleaseReservation(Ticket& ticket) REQUIRES(mutex_);
+  void UpdateWakeBacklog() REQUIRES(mutex_);
   void HandleTimer();
   size_t GetWaitingCount() const REQUIRES(mutex_);
   // Returns the time that all CPUs together need for `cost`.
@@ -177,6 +193,9 @@ class AdmissionController {
   Duration sustained_reserved_time_ GUARDED_BY(mutex_){0};  // The same, over a longer window.
   // When the CPUs would finish all started wakes, if those did not wait for the store.
   TimePoint wake_finish_time_ GUARDED_BY(mutex_);
+  CostHistory wake_cost_history_ GUARDED_BY(mutex_);  // Of all wakes other than scans.
+  double wake_slowdown_ GUARDED_BY(mutex_) = 1;
+  std::atomic<Duration> wake_backlog_;
 
   bool is_timer_started_ GUARDED_BY(mutex_) = false;
   const std::unique_ptr<Condition> timer_ended_ = runtime_.CreateCondition();

@@ -92,6 +92,37 @@ TEST_F(AdmissionControllerTest, RunningRequestYieldsToACheaperOne) {
   EXPECT_EQ(run_order_, "a");
 }
 
+TEST_F(AdmissionControllerTest, WakeBacklogCountsRunningAndWaitingWakesAtTheirMeanCost) {
+  EXPECT_EQ(controller_.GetWakeBacklog(), 5ms);
+  StartWakes(30, 1s);
+  EXPECT_LT(start_count_, 30);
+  EXPECT_EQ(controller_.GetWakeBacklog(), 31 * 5ms);
+  WaitForRequests();
+  RunRepeatedly(MakeWake("a", 20ms));
+  RunRepeatedly(MakeWake("b", 1s));
+  EXPECT_NEAR(ToMilliseconds(controller_.GetWakeBacklog()), 13, 1);
+  controller_.SetWakeSlowdown(3);
+  EXPECT_NEAR(ToMilliseconds(controller_.GetWakeBacklog()), 39, 3);
+}
+
+TEST_F(AdmissionControllerTest, WakeLimitRefusesOnlyWakesThatAreNotScans) {
+  const auto find_excessive_backlog = [&](AdmissionRequest request, Duration max_backlog) {
+    WakeLimit limit{max_backlog};
+    request.wake_limit = &limit;
+    const Status status = Ticket(controller_, request).Admit();
+    EXPECT_EQ(status.ok(), !limit.excessive_backlog);
+    return limit.excessive_backlog;
+  };
+  EXPECT_EQ(find_excessive_backlog(MakeWake("a", 5ms), 0ms), std::nullopt);
+  StartWakes(3, 1s);
+  EXPECT_EQ(find_excessive_backlog(MakeWake("a"), 19ms), 20ms);
+  EXPECT_FALSE(controller_.HasRequests("a"));
+  EXPECT_EQ(find_excessive_backlog(MakeWake("a"), 20ms), std::nullopt);
+  EXPECT_EQ(find_excessive_backlog(MakeRequest("b"), 0ms), std::nullopt);
+  EXPECT_EQ(find_excessive_backlog(MakeWake("0"), 0ms), std::nullopt);  // It has another request.
+  EXPECT_EQ(find_excessive_backlog(MakeWake("c", 4ms, /*step_count=*/1e6), 0ms), std::nullopt);
+}
+
 TEST_F(AdmissionControllerTest, ScansDelayNoWake) {
   std::list<Ticket> scans;
   for (int index = 0; index < 200; ++index) {

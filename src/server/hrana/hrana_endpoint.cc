@@ -21,6 +21,7 @@
 #include "server/query/pipeline_encoder.h"
 #include "server/query/request_identity.h"
 #include "server/streams/moved_stream.h"
+#include "snapshot/hydration_suppression.h"
 #include "util/checksum.h"
 #include "util/exceptions.h"
 #include "util/process_limits.h"
@@ -381,6 +382,11 @@ class RoutedQuery {
     for (;;) {
       if (request_.can_commit) AttachIdentity();
       ASSIGN_OR_RETURN(HttpResponse response, RouteToOwner());
+      if (response.status_code == kWakeDeclinedStatusCode && !is_forwarded_ &&
+          !std::exchange(was_wake_declined_, true)) {
+        if (auto local_response = RunDeclinedWake(response)) return *std::move(local_response);
+        continue;
+      }
       // The classification is only a hint, which SQLite on the executing node can contradict.
       if (response.status_code != kCommitNotAllowedStatusCode ||
           !query_.context.permissions.allows_commit || std::exchange(request_.can_commit, true)) {
@@ -428,9 +434,52 @@ class RoutedQuery {
     was_dispatched_ = true;
     for (;;) {
       Result<HttpResponse> response =
-          node_.router.RouteRequest(request_, [this] { return RunLocally(); });
+          node_.router.RouteRequest(request_, [this] { return RunOrDecline(); });
       if (!RenewId(response)) return response;
     }
+  }
+
+  // Returns whether the query is a read that needs neither the owner nor a stream of this node.
+  bool CanMoveWake() const {
+    return !query_.pipeline.baton && !query_.is_detached_stream && !query_.identity &&
+           !request_.can_commit && !request_.may_take_lock && !MayConfigureStream(query_.pipeline);
+  }
+
+  // Runs the query on its entry node. Returns nullopt if it must be routed again.
+  std::optional<Result<HttpResponse>> RunDeclinedWake(const HttpResponse& refusal) {
+    const std::optional<Duration> backlog = ParseWakeBacklog(refusal.body);
+    if (!backlog || !node_.rebalancer.CanRunDeclinedWake()) return std::nullopt;
+    query_.wake_limit = {GetMaxEntryBacklog(*backlog)};
+    query_.context.permissions.allows_commit = false;  // The classification is only a hint.
+    const HydrationSuppression hydration_suppression;  // Later requests do not run here.
+    Result<HttpResponse> response = RunLocally();
+    query_.context.permissions.allows_commit = true;
+    query_.wake_limit.reset();
+    const StatusCode code = response.status().code();
+    if (code == StatusCode::kOverloaded || code == StatusCode::kFenced ||
+        code == StatusCode::kCommitNotAllowed) {
+      return std::nullopt;
+    }
+    node_.rebalancer.RecordAcceptedWake();
+    return response;
+  }
+
+  // Runs the query on this node, unless it is a wake that its sender would finish sooner.
+  Result<HttpResponse> RunOrDecline() {
+    const std::optional<Duration> entry_backlog =
+        is_forwarded_ ? ParseWakeBacklog(exchange_.GetHead().FindField(kWakeBacklogField))
+                      : std::nullopt;
+    const std::optional<Duration> max_backlog =
+        entry_backlog ? node_.rebalancer.FindMaxWakeBacklog(query_.database_name, *entry_backlog)
+                      : std::nullopt;
+    if (!max_backlog) return RunLocally();
+    query_.wake_limit = {*max_backlog};
+    Result<HttpResponse> response = RunLocally();
+    const std::optional<Duration> backlog = std::exchange(query_.wake_limit, {})->excessive_backlog;
+    if (!backlog) return response;
+    node_.rebalancer.RecordDeclinedWake(query_.database_name);
+    return HttpResponse{.status_code = kWakeDeclinedStatusCode,
+                        .body = FormatWakeBacklog(*backlog)};
   }
 
   DatabaseTraffic::QueryDescription DescribeTraffic() const {
@@ -498,6 +547,11 @@ class RoutedQuery {
       copy.fields.Add(kTokenSubjectField,
                       EncodeBase64Url(query_.context.permissions.token_subject));
     }
+    if (!is_forwarded_ && !was_wake_declined_ && node_.rebalancer.MayRunDeclinedWakes() &&
+        CanMoveWake()) {
+      copy.fields.Add(kWakeBacklogField,
+                      FormatWakeBacklog(node_.runner.GetAdmission().GetWakeBacklog()));
+    }
     if (query_.identity) AddIdentityField(*query_.identity, copy.fields);
     span_.AddTraceParentField(copy.fields);
     copy.get_cancellation_target = [this] {
@@ -551,6 +605,7 @@ class RoutedQuery {
   bool has_moved_stream_ = false;
   bool was_dispatched_ = false;  // To the router or the query runner.
   bool was_last_copy_sent_ = false;
+  bool was_wake_declined_ = false;
 };
 
 }  // namespace

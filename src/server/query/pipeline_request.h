@@ -1,6 +1,7 @@
 #pragma once
 
 #include "db/manifest/request_records.h"
+#include "server/admission/admission_controller.h"
 #include "server/admission/request_rate_limiter.h"
 #include "server/query/pipeline_executor.h"
 
@@ -8,6 +9,7 @@ namespace coldpage {
 
 // A client's request, as far as it has been checked.
 struct PipelineRequest {
+  bool IsWakeDeclined() const { return wake_limit && wake_limit->excessive_backlog; }
   // Replaces a stateless baton by `stream_state`, after which the query is a new stream.
   void ResolveStatelessBaton() {
     if (!pipeline.baton) return;
@@ -39,6 +41,7 @@ struct PipelineRequest {
   Duration throttled_duration{0};              // See StreamManager::WaitForRateLimit.
   std::shared_ptr<QueryTrace> trace;           // Set by RunQuery, unless it has a cached reply.
   std::string first_error_code;                // Set by RunQuery if a statement has failed.
+  std::optional<WakeLimit> wake_limit;
   MemoryAccount* account = nullptr;
   std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
   std::function<bool()> is_owner_draining;  // Optional. See Router::IsOwnerDraining.

@@ -138,7 +138,7 @@ Result<HttpResponse> QueryRunner::RunQuery(PipelineRequest& query) {
   // After these errors, the request counts on the node that runs it next.
   const StatusCode code = response.status().code();
   const bool is_routed_again = code == StatusCode::kFenced ||
-                               code == StatusCode::kCommitNotAllowed ||
+                               code == StatusCode::kCommitNotAllowed || query.IsWakeDeclined() ||
                                (query.is_offloaded && !response.ok());
   if (!is_routed_again) meter.FinishRequest();
   return response;
@@ -168,6 +168,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
        .can_be_refused = is_new_stream,  // A stream that is under way may hold a writer lock.
        .wake = is_cold ? std::optional(DescribeWake(query.pipeline, engine_.GetFleetState()))
                        : std::nullopt,
+       .wake_limit = query.wake_limit ? &*query.wake_limit : nullptr,
        .measure_cost = [&query, &trace] {
          return GetThreadCpuTime() - query.start_cpu_time +
                 EstimateFetchCpuTime(trace->GetFetchedSize());
