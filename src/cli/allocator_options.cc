@@ -1,6 +1,6 @@
 // The options of jemalloc in the coldpage program. A node has hundreds of threads, and each thread
 // cache and arena keeps its own free memory. Large replies reuse resident pages too
-// (journal/fetch-memory.md).
+// (journal/fetch-memory.md). Small blocks can split the large free extents of a HeapReserve.
 
 #include <sched.h>
 
@@ -18,7 +18,7 @@ constexpr int kMaxArenaCount = 4;
 
 constinit auto allocator_options = std::to_array(
     "tcache_max:8192,tcache_nslots_small_min:2,tcache_nslots_small_max:16,oversize_threshold:0,"
-    "narenas:N");
+    "lg_extent_max_active_fit:64,narenas:N");
 
 // More arenas than CPUs prevent no contention, and one cannot reuse the free pages of another.
 void SetAllocatorOptions() {

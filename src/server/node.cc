@@ -29,6 +29,9 @@ constexpr double kEvictionTargetFraction = 0.8;  // The page cache gives up the 
 // uses half of its limit, and again after each further step.
 constexpr double kFirstTrimFraction = 0.5;
 constexpr double kTrimStepFraction = 0.125;
+// Of the memory limit. A wake touches about 1 MiB of new memory.
+constexpr uint64_t kHeapReserveDivisor = 128;
+constexpr uint64_t kMaxHeapReserveBytes = 32 * kMiB;
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(50);
 constexpr double kTenantRequestFraction = 0.75;
 // For commits and background work, once requests have taken every other thread that the system
@@ -204,6 +207,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     self->memory_monitor_.CheckMemory();
     self->ReclaimMemory();
   });
+  self->pooled_tasks_.emplace_back(HeapReserve::kInterval, [self] { self->AdjustHeapReserve(); });
   self->pooled_tasks_.emplace_back(JobScheduler::kPollInterval,
                                    [self] { self->job_scheduler_.StartDueJobs(); });
   // Any earlier, the reserve could leave no thread for the tasks above.
@@ -230,6 +234,8 @@ Node::Node(NodeOptions options, Resources resources)
       transport_(options_.credentials.admin_token, client_tls_context_),
       discovery_(engine_->GetScheduler(), transport_, *membership_),
       quarantine_(engine_->GetScheduler(), transport_, *membership_),
+      heap_reserve_(
+          std::min(options_.memory_limit_bytes / kHeapReserveDivisor, kMaxHeapReserveBytes)),
       router_(*engine_, transport_, *membership_, *locator_, [this] { return is_serving_.load(); }),
       runner_(*engine_, options_.node_id,
               AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()),
@@ -380,6 +386,12 @@ void Node::ReclaimMemory() {
         static_cast<uint64_t>(kEvictionTargetFraction * options_.memory_limit_bytes));
   }
   runner_.SetMemoryPressure(has_pressure);
+}
+
+void Node::AdjustHeapReserve() {
+  heap_reserve_.AdjustFreePages(
+      /*may_add_pages=*/engine_->GetScheduler().GetLoadMonitor().GetState() == LoadState::kIdle &&
+      resident_bytes_ < kFirstTrimFraction * options_.memory_limit_bytes);
 }
 
 void Node::UpdateTemporaryLimit() {

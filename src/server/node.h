@@ -10,6 +10,7 @@
 #include "server/http/http_server.h"
 #include "server/jobs/job_scheduler.h"
 #include "server/monitoring/crash_reporter.h"
+#include "server/monitoring/heap_reserve.h"
 #include "server/monitoring/memory_growth_monitor.h"
 #include "server/node_options.h"
 #include "server/streams/stream_renewer.h"
@@ -86,6 +87,7 @@ class Node {
   bool PurgeIfDue();
   void RunMaintenance();
   void ReclaimMemory();
+  void AdjustHeapReserve();
   void UpdateServingState();
   void UpdateTemporaryLimit();
   void SampleLoad();
@@ -115,6 +117,7 @@ class Node {
   RequestQuarantine quarantine_;
   CrashReporter crash_reporter_{quarantine_};
   MemoryGrowthMonitor memory_monitor_{quarantine_, options_.memory_limit_bytes};
+  HeapReserve heap_reserve_;
   Router router_;
   HeartbeatSender heartbeats_{[this] { return router_.IsStalled(); }};
   QueryRunner runner_;
