@@ -19,6 +19,11 @@ constexpr Duration kPromotionInterval = seconds(1);
 constexpr size_t kMaxBurstRequestsPerConnection = 8;
 // More would delay the handshakes that requests wait for.
 constexpr size_t kMaxOptionalTlsHandshakeCount = 8;
+// A burst lasts while this many connections are in use, and through the gaps between its rounds.
+constexpr size_t kMinBurstConnectionCount = 8;
+constexpr Duration kMaxBurstGap = milliseconds(50);
+// A longer one is a lasting load, which needs its replacements.
+constexpr Duration kMaxBurstDuration = milliseconds(1500);
 constexpr Duration kLookupInterval = seconds(5);  // The TTL of Amazon S3's addresses.
 // An address is overdue after twice the mean latency. The first value is that of RFC 8305.
 constexpr Duration kInitialResponseTimeout = milliseconds(250);
@@ -68,6 +73,15 @@ size_t ConnectionPool::CountConnections() const {
   return connection_count;
 }
 
+size_t ConnectionPool::CountUsedConnections() const {
+  size_t used_count = 0;
+  for (const PoolAddress& address : addresses_) {
+    used_count +=
+        address.connection_count - address.idle_connections.size() - address.opening_count;
+  }
+  return used_count;
+}
+
 size_t ConnectionPool::GetReservedCount(TrafficClass traffic_class) const {
   if (traffic_class == TrafficClass::kControl) return 0;
   return spare_connection_count_ / (traffic_class == TrafficClass::kBulk ? 4 : 16);
@@ -75,6 +89,22 @@ size_t ConnectionPool::GetReservedCount(TrafficClass traffic_class) const {
 
 size_t ConnectionPool::GetMinConnectionCount() const {
   return options_.uses_tls ? options_.min_connection_count : spare_connection_count_;
+}
+
+void ConnectionPool::UpdateBurst() {
+  if (CountUsedConnections() < kMinBurstConnectionCount) {
+    burst_end_time_ = std::min(burst_end_time_, now_ + kMaxBurstGap);
+  } else if (std::exchange(burst_end_time_, kNoDeadline) <= now_) {
+    burst_start_time_ = now_;
+    burst_connection_count_ = 0;
+  }
+}
+
+// A handshake takes as much CPU time as 20 requests.
+bool ConnectionPool::AreOptionalConnectsPostponed() const {
+  return options_.uses_tls && options_.min_connection_count > 0 &&
+         now_ < std::min(burst_end_time_, burst_start_time_ + kMaxBurstDuration) &&
+         CountConnections() >= std::max(options_.min_connection_count / 2, burst_connection_count_);
 }
 
 size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
@@ -93,7 +123,7 @@ size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
 size_t ConnectionPool::CountDueConnects() const {
   if (is_closed_) return 0;
   const Supply supply = MeasureSupply();
-  if (is_saturated_) return CountRequiredConnects(supply);
+  if (is_saturated_ || AreOptionalConnectsPostponed()) return CountRequiredConnects(supply);
   size_t optional_count = requested_connect_count_;
   if (options_.uses_tls) {
     optional_count = std::min(
@@ -127,6 +157,8 @@ ConnectionPointer ConnectionPool::TakeIdleConnection(const ConnectionRequest& re
   connection->was_idle |= connection->state_start_time != now_;
   connection->state_start_time = now_;
   connection->is_awaiting_response = true;
+  connection->may_have_unread_tickets = false;
+  UpdateBurst();
   return connection;
 }
 
@@ -199,6 +231,7 @@ void ConnectionPool::ReleaseConnection(const ConnectionPointer& connection,
       ++requested_connect_count_;
     }
   }
+  UpdateBurst();
   ServeWaitingRequests();
   options_.wake_connectors(CountDueConnects());
 }
@@ -207,6 +240,7 @@ void ConnectionPool::OpenConnections(size_t connection_count) {
   const MutexLock lock(mutex_);
   const size_t missing_count = SubtractSaturating(connection_count, CountConnections());
   requested_connect_count_ = std::max(requested_connect_count_, missing_count);
+  burst_connection_count_ = std::max(burst_connection_count_, connection_count);
   options_.wake_connectors(missing_count);
 }
 
@@ -348,20 +382,34 @@ void ConnectionPool::CloseExpiredConnections() {
   });
 }
 
+// A server sends them one round trip after the handshake. Most requests of a herd are the first of
+// their connection, and would otherwise read them before they are sent.
+void ConnectionPool::ReadSessionTickets() {
+  for (PoolAddress& address : addresses_) {
+    address.connection_count -=
+        std::erase_if(address.idle_connections, [now = now_](const ConnectionPointer& connection) {
+          if (now - connection->state_start_time < RenewalSchedule::kInterval ||
+              !std::exchange(connection->may_have_unread_tickets, false)) {
+            return false;
+          }
+          const bool is_usable = connection->http->CheckIdleState();
+          connection->http->ShrinkBuffers();
+          return !is_usable;
+        });
+  }
+}
+
 void ConnectionPool::RequestRenewals() {
   std::vector<Duration> idle_times;
-  size_t opening_count = 0;
   for (const PoolAddress& address : addresses_) {
-    opening_count += address.opening_count;
     for (const ConnectionPointer& connection : address.idle_connections) {
       idle_times.push_back(now_ - connection->state_start_time);
     }
   }
-  const size_t used_count = CountConnections() - idle_times.size() - opening_count;
   idle_times.resize(CountConnections(), Duration::zero());
   const size_t renewal_count = renewal_schedule_.CountDueRenewals(
       now_, options_.get_cpu_time(),
-      std::max(GetMinConnectionCount(), used_count + spare_connection_count_),
+      std::max(GetMinConnectionCount(), CountUsedConnections() + spare_connection_count_),
       std::move(idle_times));
   requested_connect_count_ = std::max(requested_connect_count_, renewal_count);
   options_.wake_connectors(CountDueConnects());
@@ -385,6 +433,8 @@ TimePoint ConnectionPool::RunMaintenance() {
   if (now_ >= next_expiry_time_) {
     if (renews_connections) MeasureServerTimeout();
     CloseExpiredConnections();
+    if (options_.uses_tls && !is_saturated_ && !AreOptionalConnectsPostponed())
+      ReadSessionTickets();
     if (renews_connections) RequestRenewals();
     next_expiry_time_ =
         now_ + (renews_connections ? RenewalSchedule::kInterval : kMaxSurplusIdleTime);
@@ -396,6 +446,7 @@ TimePoint ConnectionPool::RunMaintenance() {
   // The availability of an address changes with time.
   ServeWaitingRequests();
   if (!waiting_requests_.empty()) return now_ + kMinResponseTimeout;
+  if (requested_connect_count_ > 0 && AreOptionalConnectsPostponed()) return now_ + kMaxBurstGap;
   return renews_connections || CountConnections() > 0 ? next_expiry_time_ : kNoDeadline;
 }
 

@@ -7,8 +7,9 @@
 //  - A read takes the least recently used connection, so ordinary traffic keeps the pool open.
 //  - A request without a connection takes the first one that is opened or released.
 //  - A pool with a minimum size replaces its idle connections before they expire.
+//  - TLS handshakes that no request waits for are postponed during a burst of requests.
 //
-// See journal/store-transport.md and journal/idle-connections.md.
+// See journal/store-transport.md, journal/idle-connections.md and journal/herd-cpu.md.
 
 #include <atomic>
 #include <deque>
@@ -42,7 +43,8 @@ struct PooledConnection {
   PoolAddress* address = nullptr;
   TimePoint state_start_time;  // When it became idle, or was acquired.
   bool is_awaiting_response = false;
-  bool was_idle = false;  // If so, a request can cross the server's close.
+  bool was_idle = false;                // If so, a request can cross the server's close.
+  bool may_have_unread_tickets = true;  // Until its first request, or ReadSessionTickets.
 };
 
 struct ConnectionRequest {
@@ -63,7 +65,7 @@ struct ConnectionPoolOptions {
   std::function<Duration()> get_cpu_time;
 };
 
-// Does no I/O other than closing sockets. Thread-safe.
+// Does no I/O other than closing sockets and reading session tickets. Thread-safe.
 class ConnectionPool {
  public:
   ConnectionPool(std::function<TimePoint()> get_time, ConnectionPoolOptions options);
@@ -111,8 +113,12 @@ class ConnectionPool {
   bool IsAvailable(const PoolAddress& address) const REQUIRES(mutex_);
   Supply MeasureSupply() const REQUIRES(mutex_);
   size_t CountConnections() const REQUIRES(mutex_);
+  size_t CountUsedConnections() const REQUIRES(mutex_);
   size_t GetMinConnectionCount() const;
   size_t GetReservedCount(TrafficClass traffic_class) const;
+  // Called after the number of connections in use has changed.
+  void UpdateBurst() REQUIRES(mutex_);
+  bool AreOptionalConnectsPostponed() const REQUIRES(mutex_);
   size_t CountRequiredConnects(const Supply& supply) const REQUIRES(mutex_);
   size_t CountDueConnects() const REQUIRES(mutex_);
   ConnectionPointer TakeIdleConnection(const ConnectionRequest& request) REQUIRES(mutex_);
@@ -121,6 +127,7 @@ class ConnectionPool {
   void PromoteBulkRequests() REQUIRES(mutex_);
   void MeasureServerTimeout() REQUIRES(mutex_);
   void CloseExpiredConnections() REQUIRES(mutex_);
+  void ReadSessionTickets() REQUIRES(mutex_);
   void RequestRenewals() REQUIRES(mutex_);
 
   const std::function<TimePoint()> get_time_;
@@ -138,6 +145,10 @@ class ConnectionPool {
   size_t requested_connect_count_ GUARDED_BY(mutex_);      // No request waits for these.
   size_t saturated_request_count_ GUARDED_BY(mutex_) = 0;  // Since saturation began.
   Duration mean_latency_ GUARDED_BY(mutex_);
+  TimePoint burst_start_time_ GUARDED_BY(mutex_);
+  TimePoint burst_end_time_ GUARDED_BY(mutex_);  // kNoDeadline while many connections are in use.
+  // The largest argument of OpenConnections since the last burst began.
+  size_t burst_connection_count_ GUARDED_BY(mutex_) = 0;
   TimePoint next_lookup_time_ GUARDED_BY(mutex_);  // kNoDeadline during a lookup.
   TimePoint next_expiry_time_ GUARDED_BY(mutex_);
   TimePoint next_promotion_time_ GUARDED_BY(mutex_);

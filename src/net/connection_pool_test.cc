@@ -103,12 +103,22 @@ class ConnectionPoolTest : public testing::Test {
     pool_->ReleaseConnection(connection, ConnectionPool::Disposition::kReuse);
   }
 
+  std::vector<ConnectionPointer> AcquireConnections(size_t request_count) {
+    std::vector<ConnectionPointer> connections(request_count);
+    for (ConnectionPointer& connection : connections) connection = AcquireConnection();
+    return connections;
+  }
+
+  void CancelRequests(size_t request_count) {
+    for (size_t index = 0; index < request_count; ++index) {
+      pool_->ReleaseConnection(AcquireConnection(), ConnectionPool::Disposition::kClose);
+    }
+  }
+
   // Returns the addresses that the requests used.
   std::set<PoolAddress*> RunRound(size_t request_count) {
-    std::vector<ConnectionPointer> connections(request_count);
     std::set<PoolAddress*> addresses;
-    for (ConnectionPointer& connection : connections) connection = AcquireConnection();
-    for (const ConnectionPointer& connection : connections) {
+    for (const ConnectionPointer& connection : AcquireConnections(request_count)) {
       FinishRequest(connection);
       if (connection) addresses.insert(connection->address);
     }
@@ -161,7 +171,7 @@ TEST_F(ConnectionPoolTest, TlsPoolStartsFullAndKeepsSpareConnectionsUnderLoad) {
   CreatePool(256, 1, /*uses_tls=*/true);
   EXPECT_EQ(pool_->CountReadyConnections(), kFullReadyCount);
   while (pool_->CountReadyConnections() > 0) AcquireConnection();
-  RunIdlePeriod(2s);
+  RunIdlePeriod(1400ms + 2s);  // The first part counts as a burst.
   EXPECT_EQ(pool_->CountReadyConnections(), 64 - 4);
 }
 
@@ -279,6 +289,42 @@ TEST_F(ConnectionPoolTest, ReplacesCancelledConnectionsWhenSaturationEnds) {
   EXPECT_EQ(OpenDueConnections(), 0);
   pool_->SetSaturated(false);
   EXPECT_EQ(OpenDueConnections(), 100);
+}
+
+TEST_F(ConnectionPoolTest, ReplacementsWaitForTheLastRoundOfABurst) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  for (int round_index = 0; round_index < 4; ++round_index) {
+    const std::vector<ConnectionPointer> round = AcquireConnections(8);
+    CancelRequests(10);
+    now_ += 150ms;
+    EXPECT_EQ(OpenDueConnections(), 0);
+    for (const ConnectionPointer& connection : round) FinishRequest(connection);
+    now_ += 40ms;
+    EXPECT_EQ(OpenDueConnections(), 0);
+  }
+  EXPECT_LE(pool_->RunMaintenance(), now_ + 50ms);
+  now_ += 10ms;
+  EXPECT_EQ(OpenDueConnections(), 40);
+}
+
+TEST_F(ConnectionPoolTest, RenewalsWaitForABurstButNotForALastingLoad) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  ASSERT_GT(RunIdlePeriod(12s).connect_count, 0);
+  AcquireConnections(8);
+  EXPECT_EQ(RunIdlePeriod(1400ms).connect_count, 0);
+  EXPECT_EQ(RunIdlePeriod(200ms).connect_count, 7);
+}
+
+TEST_F(ConnectionPoolTest, BurstOpensConnectionsThatItLacks) {
+  CreatePool(256, 1, /*uses_tls=*/true);
+  AcquireConnections(8);
+  CancelRequests(130);
+  EXPECT_EQ(OpenDueConnections(), 2);  // Half of the pool stays.
+  pool_->OpenConnections(140);
+  EXPECT_EQ(OpenDueConnections(), 12);
+  AcquireConnections(pool_->CountReadyConnections() + 5);
+  EXPECT_EQ(OpenDueConnections(), 5);
+  EXPECT_EQ(deliveries_.size(), 5);
 }
 
 TEST_F(ConnectionPoolTest, SaturatedTlsPoolGrowsOnlyForALongQueue) {

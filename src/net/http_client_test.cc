@@ -40,6 +40,29 @@ class HttpClientTest : public testing::Test {
     return key_path;
   }
 
+  // Returns the client and the server of a new connection. Neither blocks.
+  std::pair<std::unique_ptr<Socket>, std::unique_ptr<Socket>> CreateTlsSocketPair() {
+    const std::string key_path = CreateCertificate();
+    std::array<int, 2> descriptors{};
+    COLDPAGE_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()) == 0);
+    auto client = std::make_unique<Socket>(descriptors[0]);
+    auto server = std::make_unique<Socket>(descriptors[1]);
+    client->SetBlocking(false);
+    server->SetBlocking(false);
+    const auto server_context = CreateServerTlsContext(options_.ca_bundle_path, key_path);
+    const auto client_context = CreateClientTlsContext(options_.ca_bundle_path);
+    SSL_CTX_set_read_ahead(GetValueOrThrow(client_context).get(), 1);  // As a Route does.
+    EXPECT_TRUE(server->AcceptTls(GetValueOrThrow(server_context)).ok());
+    EXPECT_TRUE(client->StartClientTls(GetValueOrThrow(client_context), {"store.test", 443}).ok());
+    std::array<char, 16> buffer{};
+    for (int flight = 0; flight < 4; ++flight) {
+      std::ignore = client->ContinueTlsHandshake();
+      std::ignore = server->Receive(buffer);
+    }
+    EXPECT_FALSE(client->IsInTlsHandshake() || server->IsInTlsHandshake());
+    return {std::move(client), std::move(server)};
+  }
+
   // The rig serves TLS on `address_count` addresses of the name store.test.
   void ConnectToRig(size_t address_count = 1) {
     const std::string key_path = CreateCertificate();
@@ -128,31 +151,40 @@ TEST_F(HttpClientTest, NeverReturnsUnsolicitedResponse) {
 
 // An idle connection with such a record would return it as the response to the next request.
 TEST_F(HttpClientTest, SocketReportsTlsRecordThatItReadAhead) {
-  const std::string key_path = CreateCertificate();
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()), 0);
-  Socket client(descriptors[0]);
-  Socket server(descriptors[1]);
-  client.SetBlocking(false);
-  server.SetBlocking(false);
-  const auto server_context = CreateServerTlsContext(options_.ca_bundle_path, key_path);
-  const auto client_context = CreateClientTlsContext(options_.ca_bundle_path);
-  SSL_CTX_set_read_ahead(GetValueOrThrow(client_context).get(), 1);  // As a Route does.
-  ASSERT_TRUE(server.AcceptTls(GetValueOrThrow(server_context)).ok());
-  ASSERT_TRUE(client.StartClientTls(GetValueOrThrow(client_context), {"store.test", 443}).ok());
+  const auto [client_socket, server_socket] = CreateTlsSocketPair();
+  Socket& client = *client_socket;
+  Socket& server = *server_socket;
   std::array<char, 16> buffer{};
-  for (int flight = 0; flight < 4; ++flight) {
-    std::ignore = client.ContinueTlsHandshake();
-    std::ignore = server.Receive(buffer);
-  }
-  ASSERT_FALSE(client.IsInTlsHandshake() || server.IsInTlsHandshake());
-
   ASSERT_TRUE(server.Send("first").ok() && server.Send("unsolicited").ok());
   EXPECT_EQ(GetValueOrThrow(client.Receive(buffer)), 5);
   EXPECT_FALSE(client.HasEvents(POLLIN));
   EXPECT_TRUE(client.MayHaveInput());
   EXPECT_EQ(GetValueOrThrow(client.Receive(buffer)), 11);
   EXPECT_FALSE(client.MayHaveInput());
+}
+
+TEST_F(HttpClientTest, PoolReadsSessionTicketsAndClosesConnectionWithOtherInput) {
+  TimePoint now;
+  ConnectionPool pool([&now] { return now; }, {0, /*uses_tls=*/true, [](size_t) {}});
+  pool.FinishLookup(std::vector<SocketAddress>{{{1}}});
+  pool.OpenConnections(2);
+  std::vector<std::unique_ptr<Socket>> servers;
+  while (PoolAddress* const address = pool.BeginConnect()) {
+    auto [client, server] = CreateTlsSocketPair();
+    ASSERT_TRUE(client->MayHaveInput());
+    pool.FinishConnect(*address, std::make_unique<HttpConnection>(std::move(client)));
+    servers.push_back(std::move(server));
+  }
+  ASSERT_EQ(pool.CountReadyConnections(), 2);
+  ASSERT_TRUE(servers[0]->Send("HTTP/1.1 204 No Content\r\n\r\n").ok());
+
+  now += RenewalSchedule::kInterval;
+  pool.RunMaintenance();
+  EXPECT_EQ(pool.CountReadyConnections(), 1);
+  const ConnectionPointer connection = pool.AcquireConnection({});
+  ASSERT_NE(connection, nullptr);
+  EXPECT_FALSE(connection->http->GetSocket().MayHaveInput());
+  EXPECT_FALSE(connection->http->HasBufferedInput());
 }
 
 TEST_F(HttpClientTest, RefusesHeaderWithLineBreak) {

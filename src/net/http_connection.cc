@@ -188,6 +188,10 @@ Status HttpConnection::WaitForMessage() {
   return input_start_ == input_end_ ? ReceiveMore() : Status();
 }
 
+bool HttpConnection::CheckIdleState() {
+  return !socket_->MayHaveInput() || WaitForMessage().code() == StatusCode::kUnavailable;
+}
+
 bool HttpConnection::HasBufferedInput() const {
   return input_start_ != input_end_ || socket_->HasBufferedInput();
 }

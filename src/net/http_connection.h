@@ -64,6 +64,9 @@ class HttpConnection {
 
   // Blocks until at least one byte of the next message has arrived.
   Status WaitForMessage();
+  // For a client's non-blocking connection between requests. Reads TLS session tickets. Returns
+  // false if the server has closed the connection or sent other input; it is then unusable.
+  bool CheckIdleState();
   bool HasBufferedInput() const;
   // Frees the unused capacity of the buffers.
   void ShrinkBuffers();

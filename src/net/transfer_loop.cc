@@ -67,12 +67,7 @@ void TransferLoop::AcquireConnection(Call& call) {
     call.connection =
         pool_.AcquireConnection({call.id, traffic_class_, prefers_recent_connection, deliver});
     if (!call.connection) return;
-    // An idle connection has input only if the server has closed it. This also reads TLS tickets.
-    HttpConnection& http = *call.connection->http;
-    if (!http.GetSocket().MayHaveInput() ||
-        http.WaitForMessage().code() == StatusCode::kUnavailable) {
-      break;
-    }
+    if (call.connection->http->CheckIdleState()) break;
     ReleaseConnection(call, Disposition::kExpired);
   }
   SendRequest(call);
