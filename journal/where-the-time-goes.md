@@ -1,7 +1,5 @@
 # Where the time of a cold first query goes
 
-**This file has no result at full size yet.** It has the question, the method, and a rehearsal of the method on 6 nodes.
-
 ## The question for 200 nodes
 
 Release 0.4.0 about halved the herd's p99 on one machine. On 200 nodes, the [third series](scale.md) took 485, 902 and 511 ms, against 448, 492
@@ -48,34 +46,85 @@ What the records cannot separate:
 - A gateway that is late in reading a request looks like a node that is late in sending it. Their run queues tell them apart.
 - CPU counters have a resolution of 100 ms, so a short wake gets its share of up to three samples.
 
-## Rehearsal: no result at full size
+A rehearsal on three emulated machines showed that the records work. With all processes on one CPU, the store's delay fell from 88% of a wake to 21%,
+and the tail was attributed to `slower machine`. The sampler uses 0.6% of a node machine. The cost of the logs was not measured by itself.
 
-Three emulated machines had two nodes each, with a 33rd of the fleet's load and bandwidth. Tenants had at most 80 MB, and the first run had a quarter of the
-active ones. All processes shared 4 CPUs with other work, at a load average of 60 to 130. Each row is one run, and a p99 is mostly its slowest wake. So the rows compare
-neither builds nor layouts. The new build was that of 347a23be, which has no speed change.
+**The fleet** had 100 virtual machines with 3 AMD EPYC cores, two nodes and a gateway each, and three load machines. Its network is tunnelled through the same cores,
+and the machines' speeds differ twofold. Tenants have 5 MB to 2 GB. This is less than the full size in two ways: the store held only the tenants that the runs
+woke, not 6 million, and none had 10 GB. Preload was stopped, so every wake is cold.
 
-| Build; gateways | Case | Wakes | p50 | p90 | p99 | Limit p99 | Cause of the slowest 1% |
+## The first table: 46126760, before any change for speed
+
+One run with 40,000 active tenants and 15 shards. Times are in ms at the client. Herds omit their scans.
+
+| Case | Wakes | p50 | p90 | p99 | Last | Limit p50; p99 | p99 / limit |
 |---|---|---|---|---|---|---|---|
-| New; shared cores | Steady | 68 | 168 | 235 | 279 | 241 | The store's delay |
-| | Peak | 300 | 182 | 240 | 308 | 242 | The store's delay |
-| | Herd | 43 | 319 | 458 | 484 | 255 | Slower machine: the rig's event loop |
-| | Doubled herd | 83 | 382 | 483 | 642 | 320 | Slower machine: the rig's TLS or reader |
-| | A zone paused | 25 | 156 | 216 | 254 | 221 | The store's delay |
-| | A herd during that | 42 | 344 | 485 | 498 | 255 | Slower machine: the rig's event loop |
-| 0.4.0; shared cores | Herd | 39 | 295 | 371 | 392 | 255 | Slower machine: the rig's TLS or reader |
-| | Doubled herd | 82 | 487 | 725 | 1,075 | 320 | The same |
-| | A zone killed | 30 | 144 | 211 | 225 | 231 | The store's delay |
-| New; own cores | Herd | 39 | 309 | 376 | 442 | 255 | Slower machine: waits on the node |
-| | Doubled herd | 82 | 534 | 770 | 1,226 | 320 | Slower machine: the rig's TLS or reader |
-| 0.4.0; own cores | Herd | 39 | 285 | 321 | 327 | 255 | The store's delay |
-| | Doubled herd | 82 | 430 | 515 | 612 | 320 | Slower machine: the node reads the reply late |
-| New; all on one CPU | Herd | 40 | 833 | 981 | 996 | 255 | Slower machine: waits on the node |
+| Steady | 2,250 | 182 | 239 | 286 | 371 | 173; 244 | 1.17 |
+| Peak | 10,000 | 196 | 249 | 300 | 476 | 173; 244 | 1.23 |
+| Herd | 1,388 | 256 | 350 | 510 | 642 | 190; 246 | 2.07 |
+| A zone paused: its tenants | 351 | 206 | 260 | 430 | 472 | 174; 243 | 1.77 |
+| A zone paused: the others | 727 | 208 | 259 | 357 | 592 | 174; 243 | 1.47 |
+| A herd 1 s after that fault | 1,376 | 377 | 622 | 872 | 1,010 | 190; 246 | 3.54 |
 
-It shows that the records work:
+| Phase | Steady wake: p50; p99 | Herd's wake: p50; p99 | Herd: ended on half of the machines | On 90% | On the last |
+|---|---|---|---|---|---|
+| Client and forwarding | 4.8; 16 | 19; 42 | 33 | 45 | 72 |
+| Round 1 | 95; 142 | 115; 288 | 201 | 296 | 417 |
+| Planning | 0.8; 10 | 1.9; 65 | 206 | 299 | 436 |
+| Round 2 | 78; 156 | 109; 280 | 316 | 468 | 637 |
+| After the last round | 0.6; 9 | 0.9; 16 | 317 | 472 | 642 |
 
-- The last row starves the machines on purpose, and the records say so. The store's delay fell to 21% of the time, against 88% in the paused zone's wakes. The rig's lateness rose to 31%,
-  and 360 replies were over 50 ms late in the event loop, none at a shard. A test pauses a shard and the coordinator, and the request log names both.
-- Of 5,802 requests, no answer was wrong. One write got `COMMIT_OUTCOME_UNKNOWN` at the kill, so 10 later answers were not compared. The checker found no violation in 36,321 operations.
-- The sampler used about 2% of one CPU on a node machine. The cost of the logs was not measured by itself.
+| % of the critical path, up to p90 | Steady | Peak | Herd | Zone paused | Herd in that |
+|---|---|---|---|---|---|
+| Computing | 1.4 | 1.4 | 1.9 | 1.4 | 1.7 |
+| Sending | 8.3 | 5.9 | 3.6 | 2.9 | 1.2 |
+| Waiting for the store's delay | 85 | 87 | 73 | 89 | 47 |
+| Waiting on the node's machine: to send, to receive, for a CPU | 2.0 | 1.9 | 5.7 | 2.5 | 18 |
+| Waiting for a late rig | 0.5 | 0.7 | 7.7 | 1.2 | 25 |
+| Client and forwarding | 3.3 | 3.3 | 8.2 | 3.0 | 6.4 |
+| **% of the node machines' CPUs:** computing; sending; disk | 20; 1.9; 0.1 | 24; 2.3; 0.1 | 57; 3.2; 0.1 | 25; 2.2; 0.1 | 49; 2.7; 0 |
+| Of that, the nodes; the gateway | 11; 6 | 12; 9 | 28; 23 | 12; 8 | 24; 18 |
+| Steal: mean; highest | 2.8; 27 | 3.7; 25 | 3.8; 25 | 3.3; 27 | 3.1; 33 |
+| **% of the store's link** | 93 | 93 | 35 | 66 | 23 |
 
-Not rehearsed: separate machines and clocks, a partition, steal, and templates over 80 MB.
+The last two columns average over the paused machines too. The busiest live ones computed for 52% and 89% of the time.
+
+| Why the slowest 1% were last | Steady | Peak | Herd | Zone paused | Herd in that |
+|---|---|---|---|---|---|
+| A slower machine | 0 | 49 | 8 | 9 | 13 |
+| Waiting: the store's delay; of those, without a duplicate | 17; 5 | 36; 12 | 0 | 0 | 0 |
+| Waiting: a late shard | 0 | 0 | 6 | 0 | 1 |
+| Waiting: the client or forwarding | 0 | 1 | 0 | 0 | 0 |
+| More work: rounds; bytes or CPU time | 5; 1 | 9; 5 | 0 | 0 | 0 |
+| The fault | | | | 2 | 0 |
+
+Of 487,797 requests, no answer was wrong. 33 writes got `COMMIT_OUTCOME_UNKNOWN` at the two pauses, so 681 later answers were not compared. The checker found no
+violation in 35,666 operations.
+
+Herds on new fleets without active tenants, one run a row:
+
+| Build and setting | Wakes | p50 | p99 | Limit p99 | The slowest 1% |
+|---|---|---|---|---|---|
+| 46126760 | 1,500 | 264 | 804 | 246 | Five machines with 38 to 66% steal |
+| 0.4.0 | 1,500 | 262 | 575 | 246 | Machines with steal, or with slow cores |
+| `--max-copies=1`; `=2` | 1,500 | 314; 271 | 558; 665 | 246 | A late shard |
+| 46126760 | 3,000 | 470 | 1,154 | 321 | A late shard |
+| | 6,000 | 653 | 1,510 | 541 | A late shard |
+| | 12,000 | 1,186 | 2,112 | 1,014 | More bytes. No wake was refused |
+| Other machines with 5 cores; gateways on two of their own: 46126760 twice; 0.4.0 | 1,500 | 400, 401; 411 | 2,006, 1,771; 1,399 | 246 | Mostly a late shard |
+| The same machines; nodes and gateways on three cores | 1,500 | 428 | 1,385 | 246 | A late shard |
+
+Two further runs were lost, because the script that started them had fixed start times that were too early.
+
+### What it showed
+
+- **The inference was half right.** Starved machines do set a herd's p99, but the hypervisor starves them, and duplicates do not: one copy costs 50 ms at p50 and leaves the tail.
+  The five worst machines had 0.7 to 1.1 cores of steal in the 10 s *before* the herd, and most others under 0.2. So a node can know that it is slow. Without the 26 machines
+  above 0.1 cores, that run's p99 is 395 ms.
+- **Healthy machines are near their CPU limit too.** A herd's wake costs a node about 21 ms and its gateway 18 ms, and a machine gets 15 on average.
+- **The link is full in steady traffic**, not only after a zone's loss. The active tenants' hydration takes it, and a fetch had only two copies at the median.
+- **One class had three or four rounds** in a tenth of its wakes: a join of five tables in the wide schema's smallest tenant.
+- **Most of a herd's "client and forwarding" is the rig.** 500 simultaneous `GET /health` on new connections from one load machine take 35 to 61 ms at p50, in a Python client.
+  The few wakes that entered at their own node had 23 to 26 ms, against 29 for the others.
+- **15 shards do not carry a herd when one is starved.** One had 72 to 79% of its CPU time stolen. Its backlog holds the 96 workers of each gateway, which delays all keys.
+  So the runs with the gateways on their own cores measured only that shard.
