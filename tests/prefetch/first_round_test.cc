@@ -17,12 +17,14 @@ namespace {
 // The account ids have so much entropy that their sections are stored in parts.
 constexpr const char* kAuditLogSql = R"(
   CREATE TABLE accounts(id INTEGER PRIMARY KEY, profile);
-  CREATE TABLE events(id INTEGER PRIMARY KEY, time, account_id REFERENCES accounts, body);
+  CREATE TABLE events(id INTEGER PRIMARY KEY, time, account_id REFERENCES accounts, body,
+                      actor_id REFERENCES accounts);
   CREATE TEMP TABLE numbers AS
     WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 220000)
     SELECT i, (i * 2654435761 % 2147483647) * (i * 40503 % 2147483629) AS hash FROM n;
   INSERT OR IGNORE INTO accounts SELECT hash, zeroblob(40) FROM numbers ORDER BY hash;
-  INSERT INTO events SELECT i, 1000000 + 50 * i, hash, zeroblob(40)
+  INSERT INTO events SELECT i, 1000000 + 50 * i, hash, zeroblob(40),
+      lag(hash, 999, hash) OVER (ORDER BY i)
     FROM numbers;
   CREATE INDEX events_time ON events(time);
   CREATE INDEX events_account ON events(account_id);)";
@@ -137,6 +139,35 @@ TEST_F(FirstRoundTest, RequestsAllPartsIfOneDoesNotSuffice) {
   RunWake(statement);
   EXPECT_FALSE(RunWake(statement).has_two_rounds);
   EXPECT_TRUE(RunWake(statement).has_two_rounds);
+}
+
+// An awake tenant has the parts that its earlier statements and its hydration have loaded.
+TEST_F(FirstRoundTest, PlanWithThePartOfAnotherKeyDoesNotWidenLaterWakes) {
+  const std::string sql =
+      "SELECT a.profile, b.profile FROM events e JOIN accounts a ON a.id = e.account_id "
+      "JOIN accounts b ON b.id = e.actor_id WHERE time <= ? ORDER BY time DESC LIMIT 20";
+  const BoundStatement statement{sql, {int64_t{5'500'000}}};
+  const auto predict_hint = [&](const BoundStatement& bound) {
+    const StatementKeys keys{bound.sql, ListStatementKeys(bound)};
+    return fleet_state_->PredictColdStart(database_.GetName(), {&keys, 1});
+  };
+  RunWake(statement);
+  const ColdStartHint keyed_hint = predict_hint(statement);
+  const ColdStartHint other_hint = predict_hint({sql, {int64_t{6'500'000}}});
+  ASSERT_EQ(other_hint.sections.size(), keyed_hint.sections.size());
+  int replaced_count = 0;
+  for (size_t index = 0; index < keyed_hint.sections.size(); ++index) {
+    const std::string& name = keyed_hint.sections[index].name;
+    if (other_hint.sections[index].name == name) continue;
+    ++replaced_count;
+    ColdStartHint hint = keyed_hint;
+    hint.sections[index] = other_hint.sections[index];
+    EXPECT_FALSE(RunWakeWithHint(statement, hint, database_.GetScheduler()).has_two_rounds) << name;
+    const WakeResult result = RunWake(statement);
+    EXPECT_TRUE(result.has_two_rounds) << name;
+    ASSERT_EQ(result.object_names.size(), keyed_hint.sections.size()) << name;
+  }
+  EXPECT_EQ(replaced_count, 3);
 }
 
 TEST_F(FirstRoundTest, PlanWithoutPredictedSectionsRequestsOnlyThePartOfTheSeekKey) {

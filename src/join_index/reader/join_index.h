@@ -86,7 +86,7 @@ class JoinIndexReader {
   // Returns the size of the decoded chunks and the summaries, in constant time.
   virtual size_t GetMemoryBytes() const = 0;
 
-  // For BuildJoinIndex.
+  // For BuildJoinIndex, and to find the objects that this reader has missed.
   virtual SectionCatalog& GetCatalog() = 0;
 };
 

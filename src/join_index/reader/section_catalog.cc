@@ -25,8 +25,11 @@ std::shared_ptr<const Section> SectionCatalog::LoadAvailableParts(const TreeEntr
   if (!section.bytes.empty()) return Section::Parse({&section.bytes, 1}, tree.is_table);
   std::vector<Bytes> objects;
   for (const SectionInfo& object : ListSectionObjects(DescribeSection(tree, section))) {
-    if (Bytes bytes = source_.FindSection(object); !bytes.empty())
+    if (Bytes bytes = source_.FindSection(object); !bytes.empty()) {
       objects.push_back(std::move(bytes));
+    } else {
+      missed_checksums_.insert(object.checksum);
+    }
   }
   return Section::Parse(objects, tree.is_table, objects.size() < section.objects.size());
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "join_index/format/directory.h"
@@ -27,12 +28,17 @@ class SectionCatalog {
   // As LoadSection, but one part suffices.
   std::shared_ptr<const Section> LoadAvailableParts(const TreeEntry& tree,
                                                     const SectionEntry& section);
+  // Returns whether a call of those two functions has found `object` unavailable.
+  bool HasMissedObject(const SectionInfo& object) const {
+    return missed_checksums_.contains(object.checksum);
+  }
 
  private:
   DecodedDirectory directory_;
   std::vector<Bytes> patches_;
   SectionSource& source_;
   mutable std::optional<PatchSet> patch_set_;
+  std::set<uint64_t> missed_checksums_;
 };
 
 }  // namespace coldpage

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fleet/column_references.h"
+#include "join_index/reader/section_catalog.h"
 #include "prefetch/analysis/statement_keys.h"
 
 namespace coldpage {
@@ -85,9 +86,19 @@ std::vector<SectionInfo> SectionRecorder::ListPredictedObjects(const SectionInfo
 }
 
 void SectionRecorder::RecordOverruns(PageReader& reader, FleetState& fleet_state) const {
+  if (keyed_sections_.empty()) return;
+  JoinIndexReader& join_index = reader.GetJoinIndex();
   std::set<PageNumber> key_root_pages;
   for (const KeyedSection& section : keyed_sections_) {
-    if (IsOverrun(section, reader)) key_root_pages.insert(section.access.key_root_page);
+    if (IsOverrun(section, join_index)) key_root_pages.insert(section.access.key_root_page);
+  }
+  // A plan proves nothing if it lacked one of the parts that round 1 would request for its key, as
+  // when the loaded parts are those of earlier statements, or hydration has delivered only some.
+  for (const KeyedSection& section : keyed_sections_) {
+    if (key_root_pages.contains(section.access.key_root_page) &&
+        HasMissedPrediction(uses_[section.use_index], join_index.GetCatalog())) {
+      key_root_pages.erase(section.access.key_root_page);
+    }
   }
   // A plan that leaves the part of an index never reaches the rows that its table's part lacks.
   std::vector<SectionUse> overruns;
@@ -98,21 +109,24 @@ void SectionRecorder::RecordOverruns(PageReader& reader, FleetState& fleet_state
   if (!overruns.empty()) fleet_state.RecordStatement(sql_text_, database_bytes_, overruns);
 }
 
-bool SectionRecorder::IsOverrun(const KeyedSection& section, PageReader& reader) const {
-  const JoinIndexReader& join_index = reader.GetJoinIndex();
+bool SectionRecorder::IsOverrun(const KeyedSection& section,
+                                const JoinIndexReader& join_index) const {
   // This shows on a database of any size, so the fleet usually learns it before a wake is slow.
   if (section.access.is_range &&
       join_index.GetTreeUsage(section.access.key_root_page).min_scanned_row_count >
           kPartMarginRowCount) {
     return true;
   }
-  const SectionInfo& info = uses_[section.use_index].section;
-  if (info.parts.empty() || !join_index.GetTreeUsage(section.root_page).has_absent_rows) {
-    return false;
-  }
-  // Absent rows prove nothing if the parts that are loaded are those of an earlier statement.
-  const size_t part_index = info.layout.GetPartIndex(section.access.key.value_or(""));
-  return reader.GetSnapshot().IsSectionRequested(ListSectionObjects(info)[part_index]);
+  return !uses_[section.use_index].section.parts.empty() &&
+         join_index.GetTreeUsage(section.root_page).has_absent_rows;
+}
+
+bool SectionRecorder::HasMissedPrediction(const SectionUse& use,
+                                          const SectionCatalog& catalog) const {
+  const auto is_missed = [&](const SectionInfo& object) { return catalog.HasMissedObject(object); };
+  // Round 1 omits an unneeded section, and a section without any loaded part has no absent rows.
+  return std::ranges::any_of(ListPredictedObjects(use.section), is_missed) &&
+         (use.is_needed || !std::ranges::all_of(ListSectionObjects(use.section), is_missed));
 }
 
 }  // namespace coldpage

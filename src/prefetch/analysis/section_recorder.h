@@ -31,7 +31,9 @@ class SectionRecorder {
     TreeAccess access;
   };
 
-  bool IsOverrun(const KeyedSection& section, PageReader& reader) const;
+  bool IsOverrun(const KeyedSection& section, const JoinIndexReader& join_index) const;
+  // Returns whether the plan on `catalog` lacked an object that round 1 requests for `use`.
+  bool HasMissedPrediction(const SectionUse& use, const SectionCatalog& catalog) const;
 
   std::string_view sql_text_;
   uint64_t database_bytes_;
