@@ -100,6 +100,21 @@ void AddUsedBucket(std::string_view use_name, TableBucketSet& buckets) {
   buckets.set(bucket % kTableBucketCount);
 }
 
+// The statement table stores a use of this name once the statement has run on a database whose
+// `section_name` has parts by another tree than that of the statement's key. Until then, such
+// layouts are taken for those of another application's table with the same name.
+std::string GetOtherKeyUseName(const std::string& section_name) { return "key." + section_name; }
+
+void AddOtherKeyUses(std::span<const SectionUse> sections, std::vector<SectionUse>& uses) {
+  for (const SectionUse& use : sections) {
+    const PartLayout& layout = use.section.layout;
+    if (use.access.value_mask != 0 && layout.part_count != 0 &&
+        layout.key_tree_id != use.access.key_tree_id) {
+      uses.push_back({{.name = GetOtherKeyUseName(use.section.name)}});
+    }
+  }
+}
+
 // The statement table stores the name ids of a view's tables as the sections of this statement.
 uint64_t GetViewFingerprint(uint16_t view_id) { return ComputeChecksum("view", view_id); }
 
@@ -273,6 +288,7 @@ class StoredFleetState final : public FleetState {
     const uint32_t day = GetDay();
     std::vector<SectionUse> uses(sections.begin(), sections.end());
     AddBucketUses(buckets, uses);
+    AddOtherKeyUses(sections, uses);
     const MutexLock lock(mutex_);
     RecordSectionUses(fingerprint, database_size, uses, day);
     // The text does not name the tables and columns that views, triggers and index updates read.
@@ -374,7 +390,8 @@ class StoredFleetState final : public FleetState {
     for (const auto& [name, access] : *sections) {
       AddUsedBucket(name, buckets);
       sections_.table.PredictObjects(name, database_size, access.key_tree_id,
-                                     access.SelectKeys(keys), objects);
+                                     access.SelectKeys(keys), objects,
+                                     sections->contains(GetOtherKeyUseName(name)));
     }
     return true;
   }

@@ -181,6 +181,25 @@ TEST_F(FleetStateTest, RequestsThePartOfEachLayoutAndEachCandidateKey) {
   EXPECT_EQ(std::ranges::count(record_access(kLayout, {}), ' '), 7);
 }
 
+TEST_F(FleetStateTest, RequestsALayoutByAnotherKeyOnlyAfterTheStatementHasRunOnOne) {
+  const auto state = StartNode();
+  constexpr PartLayout kKeyedLayout{.part_count = 8, .key_bit_count = 8, .key_tree_id = 7};
+  constexpr PartLayout kOtherLayout{.part_count = 4, .key_bit_count = 8, .key_tree_id = 9};
+  const auto record_execution = [&](uint64_t database_bytes, PartLayout layout) {
+    const SectionUse use{.section = MakeOrdersSection(database_bytes, layout), .access = {7, 1}};
+    state->RecordStatement(kQuery, database_bytes, {&use, 1});
+    EXPECT_OK(state->StoreChanges());
+    return PredictNames(*StartNode(), {kQuery, {"\x06"}});
+  };
+  const std::string other_names =
+      "orders-customer-p0 orders-customer-p1 orders-customer-p2 orders-customer-p3";
+  state->RecordSizeClass("large", MakeSizeClass(kGiB, kOtherLayout));
+  // It is the only layout at that size.
+  EXPECT_EQ(record_execution(100 * kMiB, kKeyedLayout), other_names);
+  EXPECT_EQ(record_execution(kGiB, kKeyedLayout), "orders-customer-p6");
+  EXPECT_EQ(record_execution(100 * kMiB, kOtherLayout), other_names + " orders-customer-p6");
+}
+
 TEST_F(FleetStateTest, KeepsEverySectionOfAJoinOfEightTablesOnTextKeys) {
   const auto state = StartNode();
   state->RecordSizeClass("large", kLargeSize);

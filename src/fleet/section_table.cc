@@ -71,7 +71,9 @@ bool SectionTable::Merge(const SectionTable& other) {
 
 void SectionTable::PredictObjects(const std::string& section_name, SizeCode database_size,
                                   uint16_t key_tree_id, std::span<const std::string> keys,
-                                  ObjectSizes& objects) const {
+                                  ObjectSizes& objects, bool includes_other_keys) const {
+  bool has_keyed_layout = false;
+  ObjectSizes other_parts;
   for (auto found = entries_.lower_bound({section_name, {}});
        found != entries_.end() && found->first.first == section_name; ++found) {
     const PartLayout& layout = found->first.second;
@@ -81,6 +83,7 @@ void SectionTable::PredictObjects(const std::string& section_name, SizeCode data
     if (layout.part_count == 0) {
       objects[section_name] = size;
     } else if (layout.key_tree_id == key_tree_id && !keys.empty()) {
+      has_keyed_layout = true;
       for (const std::string& key : keys) {
         for (const size_t index : layout.ListPartIndexes(key)) {
           objects[GetPartName(section_name, index)] = size / layout.part_count;
@@ -88,10 +91,11 @@ void SectionTable::PredictObjects(const std::string& section_name, SizeCode data
       }
     } else if (!layout.HasTermKeys()) {
       for (size_t index = 0; index < layout.part_count; ++index) {
-        objects[GetPartName(section_name, index)] = size / layout.part_count;
+        other_parts[GetPartName(section_name, index)] = size / layout.part_count;
       }
     }
   }
+  if (includes_other_keys || !has_keyed_layout) objects.merge(other_parts);
 }
 
 std::map<std::string, KeyAccess> SectionTable::GuessSections(const ColumnReferences& references,

@@ -26,8 +26,10 @@ class SectionTable {
 
   // Adds the objects that hold the section in databases of that size. If the section is partitioned
   // by the tree `key_tree_id` and `keys` is not empty, it adds only the parts of those keys.
+  // Without `includes_other_keys`, such a layout excludes those with parts by another tree.
   void PredictObjects(const std::string& section_name, SizeCode database_size, uint16_t key_tree_id,
-                      std::span<const std::string> keys, ObjectSizes& objects) const;
+                      std::span<const std::string> keys, ObjectSizes& objects,
+                      bool includes_other_keys = true) const;
   // Returns the sections that a statement with `references` probably uses, by name.
   std::map<std::string, KeyAccess> GuessSections(const ColumnReferences& references,
                                                  SizeCode database_size) const;
