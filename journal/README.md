@@ -16,6 +16,7 @@ describes the present.
 - [whole-pages.md](whole-pages.md): The time of a hydrated page
 - [transfer-stalls.md](transfer-stalls.md): A stalled transfer is not load
 - [hydration-copy.md](hydration-copy.md): The hydration copy of large databases
+- [hydration-window.md](hydration-window.md): Congestion control for hydration
 - [extension-cold-path.md](extension-cold-path.md): The extension's cold path
 - [cold-path-cpu.md](cold-path-cpu.md): CPU of a cold wake
 - [steady-tail.md](steady-tail.md): The tail of wakes on a node without load

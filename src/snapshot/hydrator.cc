@@ -20,6 +20,7 @@ constexpr Duration kCopyRequestDelay = std::chrono::milliseconds(4);
 constexpr Duration kUnpinCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kMinTouchInterval = std::chrono::milliseconds(50);
 constexpr Duration kDiskWriteInterval = std::chrono::milliseconds(50);
+constexpr uint64_t kMinRequestsPerWindow = 4;
 constexpr double kRefetchBackoffFactor = 4;
 constexpr double kMaxMissesPerCredit = 64;
 
@@ -35,7 +36,10 @@ void Hydrator::Stop() {
   deferred_source_.reset();
   if (timer_) runtime_.CancelTimer(*timer_);
   for (const auto& [request_number, request] : requests_) {
-    access_.scheduler.Cancel(request.fetch_id);
+    if (request.fetch_id != 0) {
+      access_.scheduler.Cancel(request.fetch_id);
+      window_->ReleaseBytes(request.range.length);
+    }
     access_.cache->ReleaseHydrationBytes(request.range.length);
   }
   access_.cache->ReleaseHydrationBytes(blocks_.UnpinReplies(kNoDeadline));
@@ -56,16 +60,18 @@ bool Hydrator::SendCopyRequests(size_t stripe_count) {
           policy_.GetCompletionBudget(access_.scheduler.GetCostModel(), {})) {
     return false;
   }
-  if (access_.cache->GetHydrationPause().SkipsAttempt(runtime_.GetTime())) {
+  if (access_.cache->GetHydrationPause().SkipsAttempt(runtime_.GetTime()) ||
+      !window_->AdmitsWake(stripe_count * kCopyStripeBytes)) {
     next_plan_time_ = kNoDeadline;
     return false;
   }
   const double bytes_per_round =
       HydrationPolicy::GetBytesPerRound(access_.scheduler.GetCostModel());
   for (size_t index = 0; index < stripe_count; ++index) {
-    SendRequest(GetHydrationCopyKey(access_.database_name),
-                {.range = {index * kCopyStripeBytes, kCopyStripeBytes},
-                 .cost_round_count = kCopyStripeBytes / bytes_per_round});
+    QueueRequest({.key = GetHydrationCopyKey(access_.database_name),
+                  .range = {index * kCopyStripeBytes, kCopyStripeBytes},
+                  .cost_round_count = kCopyStripeBytes / bytes_per_round},
+                 /*rank=*/0);
   }
   return true;
 }
@@ -180,27 +186,43 @@ bool Hydrator::RequestBlocks(const HydrationSource& source) {
       HydrationPolicy::GetBytesPerRound(model) < kMinUsefulFraction * object_bytes) {
     return true;
   }
-  const HydrationPolicy::Plan plan =
-      policy_.ChooseRequests(content, model,
-                             {.database_bytes = max_bytes,
-                              .request_bytes = access_.cache->GetOptions().memory_bytes / 8,
-                              .is_high_priority = !is_too_large_},
-                             is_missing);
-  for (const ObjectRange& range : plan.requests) {
-    const ObjectName name = *FindObjectName(content, range.object_id);
-    if (!SendRequest(GetObjectKey(access_.database_name, name),
-                     {range.object_id, range.range, range.range.length / plan.bytes_per_round})) {
-      // Memory becomes available when replies are unpinned.
-      next_plan_time_ = last_use_time_ + kUnpinCheckInterval;
-      break;
-    }
-  }
+  const uint64_t max_request_bytes = std::min(
+      access_.cache->GetOptions().memory_bytes / 8,
+      std::max(window_->GetLimitBytes() / kMinRequestsPerWindow, HydrationWindow::kMinLimitBytes));
+  QueuePlan(content,
+            policy_.ChooseRequests(content, model,
+                                   {.database_bytes = max_bytes,
+                                    .request_bytes = max_request_bytes,
+                                    .is_high_priority = !is_too_large_},
+                                   is_missing),
+            has_later_miss);
   // If the caches keep evicting the database, each further pass over it needs more misses.
   const double pass_count =
       std::round(requested_bytes_ / std::max<double>(std::min(object_bytes, max_bytes), 1));
   misses_per_credit_ = static_cast<int>(
       std::clamp(std::pow(kRefetchBackoffFactor, pass_count - 1), 1.0, kMaxMissesPerCredit));
   return true;
+}
+
+void Hydrator::QueuePlan(const Content& content, const HydrationPolicy::Plan& plan,
+                         bool has_later_miss) {
+  uint64_t plan_bytes = 0;
+  for (const ObjectRange& range : plan.requests) plan_bytes += range.range.length;
+  if (!has_later_miss && !window_->AdmitsWake(requested_bytes_ + plan_bytes)) return;
+  // The smallest plans go first, which completes the most databases.
+  uint64_t space_bytes = window_->GetQueueSpace(plan_bytes);
+  for (const auto& [object_identity, range] : plan.requests) {
+    if (range.length > space_bytes) return;
+    space_bytes -= range.length;
+    const ObjectName name = *FindObjectName(content, object_identity);
+    if (!QueueRequest({GetObjectKey(access_.database_name, name), object_identity, range,
+                       range.length / plan.bytes_per_round},
+                      plan_bytes)) {
+      // Memory becomes available when replies are unpinned.
+      next_plan_time_ = last_use_time_ + kUnpinCheckInterval;
+      return;
+    }
+  }
 }
 
 bool Hydrator::IsInUnhydratedPage() {
@@ -212,19 +234,32 @@ bool Hydrator::ExpectsBlocks() const {
   return !requests_.empty() && (requests_.rbegin()->second.object_identity || copy_checksum_ != 0);
 }
 
-bool Hydrator::SendRequest(std::string key, Request request) {
-  if (!access_.cache->TryReserveHydrationBytes(request.range.length)) return false;
-  requested_bytes_ += request.range.length;
+bool Hydrator::QueueRequest(Request request, uint64_t rank) {
+  const uint64_t byte_count = request.range.length;
+  if (!access_.cache->TryReserveHydrationBytes(byte_count)) return false;
+  requested_bytes_ += byte_count;
   policy_.AddCredit(-request.cost_round_count);
   const uint64_t request_number = next_request_number_++;
+  requests_[request_number] = std::move(request);
+  Task on_granted = [self = shared_from_this(), request_number, byte_count] {
+    const MutexLock lock(self->mutex_);
+    if (self->is_stopped_) return self->window_->ReleaseBytes(byte_count);
+    self->SendRequest(request_number);
+  };
+  if (window_->AcquireBytes(byte_count, rank, std::move(on_granted))) {
+    SendRequest(request_number);
+  }
+  return true;
+}
+
+void Hydrator::SendRequest(uint64_t request_number) {
+  Request& request = requests_.at(request_number);
   request.fetch_id = access_.scheduler.Submit(
-      {.key = std::move(key), .range = request.range, .defers_decryption = true},
+      {.key = request.key, .range = request.range, .defers_decryption = true},
       {.context = {.priority = Priority::kOptional, .reason = "hydration"},
        .tenant = access_.database_name,
        .should_retry = false},
       std::bind_front(&Hydrator::HandleReply, shared_from_this(), request_number));
-  requests_[request_number] = request;
-  return true;
 }
 
 std::vector<ObjectExtent> Hydrator::ParseReply(const Request& request,
@@ -251,6 +286,7 @@ void Hydrator::HandleReply(uint64_t request_number, const Result<StoreResponse>&
     blocks_.InsertPinned(response->body, extents, runtime_.GetTime(), response->decryptor);
     access_.cache->CountHydratedBytes(response->body.size());
     unused_bytes -= response->body.size();
+    window_->RecordTransfer(response->body.size(), response->transfer_time);
     // A hydration that completes without a load report shows that the link has spare bandwidth.
     if (requests_.empty() && access_.scheduler.AllowsOptionalWork()) {
       access_.cache->GetHydrationPause().EndPause();
@@ -259,9 +295,11 @@ void Hydrator::HandleReply(uint64_t request_number, const Result<StoreResponse>&
   } else if (response.status().code() == StatusCode::kCancelled) {
     policy_.AddCredit(request.cost_round_count);
     access_.cache->GetHydrationPause().RecordCancellation(runtime_.GetTime());
+    window_->RecordCancellation();
   } else if (!request.object_identity) {
     policy_.AddCredit(request.cost_round_count);
   }
+  window_->ReleaseBytes(request.range.length);
   access_.cache->ReleaseHydrationBytes(unused_bytes);
   requested_bytes_ -= unused_bytes;
   const std::vector<Task> callbacks = TakeDueCallbacks();

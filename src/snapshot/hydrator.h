@@ -58,10 +58,11 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
 
  private:
   struct Request {
+    std::string key;
     std::optional<uint64_t> object_identity;  // None for a stripe of the copy.
     ByteRange range;
     double cost_round_count = 0;
-    FetchId fetch_id = 0;
+    FetchId fetch_id = 0;  // Zero while it waits for the HydrationWindow.
   };
 
   struct Listener {
@@ -72,12 +73,16 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   bool IsPlanDue() const REQUIRES(mutex_);
   // Returns false if the plan needs parts of the boot segment that have not arrived.
   bool RequestBlocks(const HydrationSource& source) REQUIRES(mutex_);
+  void QueuePlan(const Content& content, const HydrationPolicy::Plan& plan, bool has_later_miss)
+      REQUIRES(mutex_);
   // Calls RequestBlocks once more, for `deferred_source_`.
   void ResumeDeferredPlan();
   // Returns false if the copy is not worth its cost.
   bool SendCopyRequests(size_t stripe_count);
-  // Returns false if the memory for the reply is not available.
-  bool SendRequest(std::string key, Request request) REQUIRES(mutex_);
+  // Sends `request` once `window_` grants it. Returns false if the memory for the reply is not
+  // available.
+  bool QueueRequest(Request request, uint64_t rank) REQUIRES(mutex_);
+  void SendRequest(uint64_t request_number) REQUIRES(mutex_);
   void HandleReply(uint64_t request_number, const Result<StoreResponse>& response);
   // Returns the blocks in `response`.
   std::vector<ObjectExtent> ParseReply(const Request& request,
@@ -93,11 +98,12 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
 
   const DatabaseAccess& access_;
   Runtime& runtime_ = access_.GetRuntime();
+  const std::shared_ptr<HydrationWindow> window_ = access_.cache->GetHydrationWindow();
   const bool is_enabled_ = access_.cache->GetOptions().hydrates;
   Mutex mutex_;
   HydratedBlocks blocks_ GUARDED_BY(mutex_){access_};
   HydrationPolicy policy_ GUARDED_BY(mutex_);
-  std::map<uint64_t, Request> requests_ GUARDED_BY(mutex_);  // In flight, by request number.
+  std::map<uint64_t, Request> requests_ GUARDED_BY(mutex_);  // Unfinished, by request number.
   uint64_t next_request_number_ GUARDED_BY(mutex_) = 0;
   std::vector<Listener> listeners_ GUARDED_BY(mutex_);
   std::optional<HydrationSource> deferred_source_ GUARDED_BY(mutex_);  // Its parts are in flight.
@@ -108,7 +114,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   TimePoint next_credit_time_ GUARDED_BY(mutex_) = TimePoint::min();
   TimePoint next_plan_time_ GUARDED_BY(mutex_) = TimePoint::min();  // kNoDeadline until a miss.
   std::optional<uint64_t> copy_checksum_ GUARDED_BY(mutex_);
-  uint64_t requested_bytes_ GUARDED_BY(mutex_) = 0;  // Received or in flight.
+  uint64_t requested_bytes_ GUARDED_BY(mutex_) = 0;  // Received or in `requests_`.
   int miss_count_ GUARDED_BY(mutex_) = 0;            // Since the last credit.
   int misses_per_credit_ GUARDED_BY(mutex_) = 1;
   bool has_hydrated_sections_ GUARDED_BY(mutex_) = false;

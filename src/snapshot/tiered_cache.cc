@@ -31,7 +31,8 @@ TieredCache::TieredCache(Runtime& runtime, const CacheOptions& options,
       reply_memory_(runtime, std::max(options.memory_bytes / 2, kMinReplyMemoryBytes)),
       frame_memory_(runtime, options.memory_bytes / 2),
       decode_memory_(runtime, options_.memory_bytes / kDecodeMemoryDivisor),
-      spill_space_(runtime, options.disk_bytes / 4) {}
+      spill_space_(runtime, options.disk_bytes / 4),
+      hydration_window_(std::make_shared<HydrationWindow>(runtime)) {}
 
 CacheStats TieredCache::GetStats() const {
   return {.memory_bytes = memory_.GetUsedBytes(),
@@ -44,12 +45,14 @@ CacheStats TieredCache::GetStats() const {
 
 void TieredCache::Clear() {
   hydration_pause_.EndPause();
+  hydration_window_->ResetLimit();
   memory_.Clear();
   if (disk_) disk_->Clear();
 }
 
 void TieredCache::ClearMemory() {
   hydration_pause_.EndPause();
+  hydration_window_->ResetLimit();
   memory_.Clear();
   if (disk_) disk_->WaitForWrites();
 }

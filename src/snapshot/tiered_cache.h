@@ -5,6 +5,7 @@
 #include "cache/disk_cache.h"
 #include "cache/memory_cache.h"
 #include "snapshot/hydration_pause.h"
+#include "snapshot/hydration_window.h"
 #include "snapshot/reservation_queue.h"
 #include "snapshot/snapshot_loader.h"
 
@@ -69,6 +70,7 @@ class TieredCache {
   // Returns how much of one database the caches can be expected to keep.
   uint64_t GetMaxHydratedDatabaseBytes() const;
   HydrationPause& GetHydrationPause() { return hydration_pause_; }
+  const std::shared_ptr<HydrationWindow>& GetHydrationWindow() const { return hydration_window_; }
   void CountHydratedBytes(uint64_t byte_count) { hydrated_bytes_ += byte_count; }
 
   // For metadata, which has the same bytes in both tiers. FindMetadata returns an empty range for
@@ -96,6 +98,7 @@ class TieredCache {
   ReservationQueue frame_memory_;
   ReservationQueue decode_memory_;
   ReservationQueue spill_space_;
+  const std::shared_ptr<HydrationWindow> hydration_window_;
   std::atomic<size_t> worker_count_ = 0;
   std::atomic<uint64_t> memory_hit_count_ = 0;
   std::atomic<uint64_t> disk_hit_count_ = 0;

@@ -37,11 +37,22 @@ class HttpStore final : public ObjectStore {
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
     client_->SetSaturated(request.is_saturated);
     const auto call = std::make_shared<Call>(Call{std::move(request), std::move(callback)});
+    if (call->request.on_headers && call->request.on_progress) {
+      call->request.on_headers = [&headers_time = call->headers_time,
+                                  on_headers = std::move(call->request.on_headers)](uint64_t size) {
+        headers_time = GetSystemRuntime().GetTime();
+        on_headers(size);
+      };
+    }
     return client_->Submit(
         SelectTrafficClass(call->request), [this, call] { return BuildRequest(*call); },
         [this, call](Result<HttpClientResponse> response) {
           if (response.ok() && !has_replied_) has_replied_ = true;
-          call->callback(ParseResponse(*call, std::move(response)));
+          Result<StoreResponse> result = ParseResponse(*call, std::move(response));
+          if (result.ok() && call->headers_time) {
+            result->transfer_time = GetSystemRuntime().GetTime() - *call->headers_time;
+          }
+          call->callback(std::move(result));
         });
   }
 
@@ -74,6 +85,7 @@ class HttpStore final : public ObjectStore {
   struct Call {
     StoreRequest request;
     StoreCallback callback;
+    std::optional<TimePoint> headers_time;
     bool is_valid = false;
   };
 

@@ -77,6 +77,8 @@ struct StoreResponse {
   std::string continuation_token;  // Empty on the last page of a listing.
   std::optional<StoreTime> store_time;
   std::optional<WallTime> last_modified;  // kGet without a range. Can be truncated to seconds.
+  // kGet with `on_progress`: from the headers to the last byte. Zero if the store is not remote.
+  Duration transfer_time{0};
   // If set, `body` has the size of the plaintext, but only this returns its bytes.
   std::shared_ptr<const BodyDecryptor> decryptor;
 };

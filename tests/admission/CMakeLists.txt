@@ -1,1 +1,3 @@
 coldpage_add_test(admission_fleet_test SOURCES fleet_test.cc DEPENDENCIES coldpage_server)
+coldpage_add_test(hydration_fleet_test SOURCES hydration_fleet_test.cc
+  DEPENDENCIES coldpage_db coldpage_test_packed_database)

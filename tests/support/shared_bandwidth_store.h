@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "store/object_store.h"
+#include "tests/support/memory_store.h"
 
 namespace coldpage {
 
@@ -11,24 +11,29 @@ struct StoreBandwidth {
   double shared_bytes_per_second = 5000e6;
 };
 
-// Answers each ranged GET with zeros, after 40 to 150 ms. Bodies share the bandwidth equally. It
-// needs a runtime on virtual time, which runs one task at a time.
+// Answers each request from `objects`, or without them each ranged GET with zeros, after 40 to
+// 150 ms. Bodies share the bandwidth equally. It needs a runtime on virtual time, which runs one
+// task at a time.
 class SharedBandwidthStore final : public ObjectStore {
  public:
-  SharedBandwidthStore(Runtime& runtime, StoreBandwidth bandwidth)
-      : runtime_(runtime), bandwidth_(bandwidth) {}
+  SharedBandwidthStore(Runtime& runtime, StoreBandwidth bandwidth, MemoryStore* objects = nullptr)
+      : runtime_(runtime), bandwidth_(bandwidth), objects_(objects) {}
   ~SharedBandwidthStore() override { runtime_.CancelTimer(transfer_timer_); }
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
     const StoreRequestId request_id = next_request_id_++;
     const Duration delay = std::chrono::microseconds(40'000 + runtime_.GenerateRandom() % 110'000);
-    const uint64_t byte_count = request.range.value_or(ByteRange{0, 1}).length;
+    uint64_t byte_count = request.range.value_or(ByteRange{0, 1}).length;
+    Result<StoreResponse> response = objects_ ? objects_->ApplyRequest(request)
+                                              : StoreResponse{.body = zeros_.Slice(0, byte_count)};
+    if (objects_) byte_count = response.ok() ? response->body.size() : 0;
     const TimerId timer = runtime_.StartTimer(delay, [=, this] {
       transfers_.insert(delayed_replies_.extract(request_id));
       if (transfer_timer_ == 0) StartTransferTimer();
-      request.on_headers(byte_count);
+      if (byte_count > 0 && request.on_headers) request.on_headers(byte_count);
     });
-    delayed_replies_[request_id] = {std::move(callback), byte_count, timer, request.on_progress};
+    delayed_replies_[request_id] = {std::move(callback), std::move(response), byte_count, timer,
+                                    request.on_progress};
     return request_id;
   }
 
@@ -51,6 +56,7 @@ class SharedBandwidthStore final : public ObjectStore {
 
   struct Reply {
     StoreCallback callback;
+    Result<StoreResponse> response = StoreResponse();
     uint64_t byte_count = 0;
     TimerId timer = 0;
     std::function<void(uint64_t)> on_progress;
@@ -73,6 +79,7 @@ class SharedBandwidthStore final : public ObjectStore {
       auto& [request_id, reply] = *entry++;
       sent_bytes_ += std::min(byte_count, reply.byte_count - reply.sent_bytes);
       reply.sent_bytes += byte_count;
+      if (reply.response.ok()) reply.response->transfer_time += kTransferInterval;
       if (reply.on_progress && reply.sent_bytes < reply.byte_count &&
           reply.sent_bytes >= reply.next_progress_bytes) {
         const auto received_bytes = static_cast<uint64_t>(reply.sent_bytes);
@@ -85,13 +92,12 @@ class SharedBandwidthStore final : public ObjectStore {
     transfer_timer_ = 0;
     if (!transfers_.empty()) StartTransferTimer();
     for (const Task& call : progress_calls) call();
-    for (const Reply& reply : finished_replies) {
-      reply.callback(StoreResponse{.body = zeros_.Slice(0, reply.byte_count)});
-    }
+    for (Reply& reply : finished_replies) reply.callback(std::move(reply.response));
   }
 
   Runtime& runtime_;
   StoreBandwidth bandwidth_;
+  MemoryStore* const objects_;
   const Bytes zeros_{std::string(4 * kMiB, 0)};
   std::map<StoreRequestId, Reply> delayed_replies_;
   std::map<StoreRequestId, Reply> transfers_;
