@@ -41,9 +41,10 @@ With one child, these send the same `DELETE` and `INSERT` of the parent, and not
 | `REPLACE` | Stays | Deleted | Does not fire |
 | Upsert that assigns an integer key | Stays | Stays | Does not fire |
 
-A temporary trigger on each child table sees the rows of an action. If the push later deletes or inserts that row, or assigns its foreign key, both readings end alike. For the last, the trigger runs
-`RAISE(IGNORE)`, and SQLite counts the child as a deferred violation. For any other row it records the parent's values. After the last change, a query looks for that parent, with SQLite's own
-affinity and collation. Without one, the other reading leaves an orphan, which the database cannot hold. With one, the push is refused.
+A temporary trigger on each child table observes the rows of an action. If the push later deletes or inserts that row, or assigns all columns that the action has set, both readings end alike.
+For any other row, the guard applies the push's later updates to the old foreign key. After the last change, a query looks for that parent, with SQLite's own
+affinity and collation. Without one, the other reading leaves an orphan, which the database cannot hold. With one, or with a NULL in that key, the push is refused.
+The guard once suppressed an action whose child the push moved, and took a pushed insert as proof of a cascade. [Both were guesses](bugs/push-remedies-lose-rows.md), and are deleted.
 The flag of `SQLITE_CHANGESETAPPLY_FKNOACTION` would need a reload of the schema at each switch.
 
 Random pushes refuted a wider rule, that any later `UPDATE` of a child shows that the replica has kept it. The updates of an `AFTER INSERT` trigger arrive before their row's insert, and a
@@ -66,7 +67,7 @@ which knows its tables, can resolve it with `transform`.
 `TriggerConflictDetector` learns from `sqlite3_trace_v2` whether SQLite runs one of them, so a trigger whose `WHEN` is false refuses nothing.
 
 `REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node fires those of the last, as 0.4.0 did, and refuses the push if that
-`DELETE` has a trigger and writes other rows. The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`.
+`DELETE` has a trigger and writes other rows. The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`, unless only the `DELETE`s for the table's other unique keys lie between.
 Treating the pair as one update lost the `DELETE` trigger's row whenever a new row reused the rowid.
 
 ## The position

@@ -115,14 +115,14 @@ bool CanCreateOrphans(SqlTokenizer tokenizer) {
   return false;
 }
 
+}  // namespace
+
 bool HasDeferredViolations(sqlite3* connection) {
   int has_violations = 0;
   int maximum = 0;
   sqlite3_db_status(connection, SQLITE_DBSTATUS_DEFERRED_FKS, &has_violations, &maximum, 0);
   return has_violations != 0;
 }
-
-}  // namespace
 
 bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* first,
                                 const char* second) {

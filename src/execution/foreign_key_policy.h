@@ -23,6 +23,8 @@ struct StatementCallbacks {
   std::function<void(std::string message)> record_violation;
 };
 
+bool HasDeferredViolations(sqlite3* connection);
+
 // Returns whether an authorizer must ignore this action. PRAGMA defer_foreign_keys=OFF discards
 // SQLite's count of deferred violations while it is prepared, which would let them commit.
 bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* first,

@@ -32,14 +32,15 @@ Status PushedChangeRunner::AnalyzeSchema(sqlite3* connection) {
 }
 
 Status PushedChangeRunner::CheckDeleteTriggers(size_t index, int64_t indirect_row_count) const {
-  if (indirect_row_count <= 0 || tables_with_delete_triggers_.empty() ||
-      !IsReplacement(statements_, index)) {
+  if (indirect_row_count <= 0 || tables_with_delete_triggers_.empty()) return {};
+  const std::optional<PushedChange> deletion = ParsePushedChange(statements_[index]);
+  if (!deletion) return {};
+  const auto table = tables_with_delete_triggers_.find(deletion->table_name);
+  if (table == tables_with_delete_triggers_.end() ||
+      !IsReplacement(statements_, index, table->second)) {
     return {};
   }
-  const std::optional<PushedChange> deletion = ParsePushedChange(statements_[index]);
-  if (!deletion || !tables_with_delete_triggers_.contains(deletion->table_name)) return {};
-  return MakeAmbiguousDeleteError(*deletion, "the table's DELETE triggers",
-                                  "skip the change with the client's option transform");
+  return MakeAmbiguousDeleteError(*deletion, "the table's DELETE triggers");
 }
 
 StatementResult PushedChangeRunner::RunChange(const StatementCall& call,

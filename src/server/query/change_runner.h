@@ -33,7 +33,7 @@ class PushedChangeRunner {
   const PushedWrites pushed_writes_;
   TriggerConflictDetector conflict_detector_;
   ChildRowGuard child_guard_;
-  std::set<std::string> tables_with_delete_triggers_;
+  std::map<std::string, size_t> tables_with_delete_triggers_;  // With their unique key counts.
   sqlite3* connection_ = nullptr;     // The session's, from the first analysis on.
   bool has_analyzed_schema_ = false;  // A DDL statement resets it.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "execution/foreign_key_policy.h"
 #include "execution/table_queries.h"
 #include "sql/tokenizer.h"
 #include "util/exceptions.h"
@@ -75,9 +76,6 @@ void ChildRowGuard::IndexChanges() {
   for (size_t index = 0; index < changes_.size(); ++index) {
     const std::optional<PushedChange>& change = changes_[index];
     if (!change) continue;
-    if (change->kind == PushedChange::Kind::kDelete) {
-      last_delete_indexes_[change->table_name] = index;
-    }
     const auto primary_key = primary_keys_.find(change->table_name);
     if (primary_key == primary_keys_.end() || primary_key->second.empty()) continue;
     if (const auto values = ReadRowKey(*change, primary_key->second)) {
@@ -93,15 +91,6 @@ std::span<const size_t> ChildRowGuard::FindRowChanges(const std::string& table_n
   return {std::ranges::lower_bound(row->second, running_index_), row->second.end()};
 }
 
-// The updates of an AFTER INSERT trigger arrive before the insert of their row.
-bool ChildRowGuard::StartsWithInsert(std::span<const size_t> indexes) const {
-  for (const size_t index : indexes) {
-    const PushedChange::Kind kind = changes_[index]->kind;
-    if (kind != PushedChange::Kind::kUpdate) return kind == PushedChange::Kind::kInsert;
-  }
-  return false;
-}
-
 Status ChildRowGuard::CreateTriggers(sqlite3* connection, const PushedWrites& pushed) {
   ASSIGN_OR_RETURN(auto keys, ListKeysWithActions(connection, pushed));
   keys_.clear();
@@ -110,7 +99,7 @@ Status ChildRowGuard::CreateTriggers(sqlite3* connection, const PushedWrites& pu
     for (const BoundStatement& statement : statements_) {
       changes_.push_back(ParsePushedChange(statement));
     }
-    if (sqlite3_create_function(connection, "coldpage_keeps_child", -1, SQLITE_UTF8, this,
+    if (sqlite3_create_function(connection, "coldpage_record_action", -1, SQLITE_UTF8, this,
                                 EvaluateChild, nullptr, nullptr) != SQLITE_OK) {
       return {StatusCode::kIoError, sqlite3_errmsg(connection)};
     }
@@ -146,7 +135,7 @@ Status ChildRowGuard::CreateTrigger(sqlite3* connection, const KeyWithAction& ke
   // SQLite fires temporary triggers first, and runs an action after it has deleted the parent.
   const std::string sql = fmt::format(
       "CREATE TEMP TRIGGER coldpage_push_{} BEFORE {} ON main.{} WHEN {}NOT EXISTS (SELECT 1 FROM "
-      "main.{} AS parent WHERE {}) BEGIN SELECT RAISE(IGNORE) WHERE coldpage_keeps_child({}); END",
+      "main.{} AS parent WHERE {}) BEGIN SELECT coldpage_record_action({}); END",
       trigger_count_, event, QuoteIdentifier(key.child_table_name), is_child,
       QuoteIdentifier(key.parent_table_name), is_parent, arguments);
   RETURN_IF_ERROR(QueryFirstColumn(connection, sql));
@@ -162,52 +151,58 @@ Status ChildRowGuard::DropTriggers(sqlite3* connection) {
   return {};
 }
 
-bool ChildRowGuard::HandleAction(size_t key_index, std::span<const SqlValue> values) {
-  const KeyWithAction& key = *keys_[key_index];
-  const std::optional<PushedChange>& change = changes_[running_index_];
+std::optional<std::vector<SqlValue>> ChildRowGuard::ComputeKeyWithoutAction(
+    const KeyWithAction& key, std::span<const SqlValue> values) const {
   const size_t column_count = key.child_columns.size();
-  if ((change && change->kind != PushedChange::Kind::kDelete) || values.size() < column_count) {
-    return false;
-  }
   const auto indexes = FindRowChanges(key.child_table_name, values.subspan(column_count));
-  if (StartsWithInsert(indexes)) return false;
+  const auto is_insert = [&](size_t index) {
+    return changes_[index]->kind == PushedChange::Kind::kInsert;
+  };
+  // That insert can be an upsert or a REPLACE, which fire other triggers than a cascade and INSERT.
+  if (key.deletes_child && key.child_has_triggers && std::ranges::any_of(indexes, is_insert)) {
+    return std::vector<SqlValue>();
+  }
+  const std::span<const SqlValue> old_values = values.first(column_count);
+  std::vector<SqlValue> key_values(old_values.begin(), old_values.end());
+  std::set<size_t> assigned_columns;
   for (const size_t index : indexes) {
     const PushedChange& next = *changes_[index];
-    if (next.kind == PushedChange::Kind::kDelete) return false;
-    // An update of other columns can come from another action, before a cascade that is not sent.
-    const auto is_assigned = [&](const std::string& name) { return next.values.contains(name); };
-    if (std::ranges::any_of(key.child_columns, is_assigned)) {
-      return key.deletes_child || !std::ranges::all_of(key.child_columns, is_assigned);
+    if (next.kind != PushedChange::Kind::kUpdate) return std::nullopt;
+    for (size_t column = 0; column < column_count; ++column) {
+      const auto value = next.values.find(key.child_columns[column]);
+      if (value == next.values.end()) continue;
+      key_values[column] = *value->second;
+      assigned_columns.insert(column);
     }
+    if (!key.deletes_child && assigned_columns.size() == column_count) return std::nullopt;
   }
-  const std::span<const SqlValue> parent_values = values.first(column_count);
-  // The option transform confirms the actions of a DELETE by giving it another form.
-  if (change && CanKeepParent(key, parent_values)) {
-    const uint64_t hash = HashRow(fmt::format("{} {}", running_index_, key_index), parent_values);
-    unconfirmed_actions_[hash] = {
-        running_index_, keys_[key_index], {parent_values.begin(), parent_values.end()}};
-  }
-  return false;
+  if (std::ranges::count(key_values, SqlValue()) > 0) key_values.clear();
+  return key_values;
 }
 
-// Without actions, the replica deletes a parent only with a DELETE that it sends. So it has run the
-// cascade that deletes this parent if the push's next change of that row is an insert.
-bool ChildRowGuard::CanKeepParent(const KeyWithAction& key,
-                                  std::span<const SqlValue> parent_values) const {
-  const auto last_delete = last_delete_indexes_.find(key.parent_table_name);
-  if (last_delete == last_delete_indexes_.end() || last_delete->second < running_index_) {
-    return false;
+void ChildRowGuard::HandleAction(size_t key_index, std::span<const SqlValue> values) {
+  const KeyWithAction& key = *keys_[key_index];
+  const std::optional<PushedChange>& change = changes_[running_index_];
+  // A statement that the option transform has given another form is the program's own SQL.
+  if (!change || change->kind != PushedChange::Kind::kDelete ||
+      values.size() < key.child_columns.size()) {
+    return;
   }
-  const auto primary_key = primary_keys_.find(key.parent_table_name);
-  if (primary_key == primary_keys_.end() || primary_key->second != key.parent_columns) return true;
-  return !StartsWithInsert(FindRowChanges(key.parent_table_name, parent_values));
+  if (auto parent_values = ComputeKeyWithoutAction(key, values)) {
+    const uint64_t hash = HashRow(fmt::format("{} {}", running_index_, key_index), *parent_values);
+    unconfirmed_actions_[hash] = {running_index_, keys_[key_index], std::move(*parent_values)};
+  }
 }
 
 Result<bool> ChildRowGuard::IsAmbiguous(sqlite3* connection, const KeyWithAction& key,
                                         const UnconfirmedAction& action) const {
-  // An update that arrives as DELETE and INSERT can have moved the children to other values.
-  if (key.has_update_action && changes_[action.change_index]->table_name == key.parent_table_name &&
-      IsReplacement(statements_, action.change_index)) {
+  if (action.parent_values.empty()) return true;
+  // An update that arrives as DELETE and INSERT can have moved the children to other values. It has
+  // also kept them for later changes, whose references are now violations that fail the commit.
+  const bool can_move_children =
+      key.has_update_action && changes_[action.change_index]->table_name == key.parent_table_name;
+  if ((can_move_children || HasDeferredViolations(connection)) &&
+      IsReplacement(statements_, action.change_index, /*unique_key_count=*/1)) {
     return true;
   }
   return HasParentRow(connection, key, action.parent_values);
@@ -224,8 +219,7 @@ Status ChildRowGuard::CheckActions(sqlite3* connection, const PushedWrites& push
       if (!is_ambiguous) continue;
       return MakeAmbiguousDeleteError(
           *changes_[action.change_index],
-          fmt::format("the ON DELETE action of table {:?}", key.child_table_name),
-          "UPDATE those child rows on the replica, setting their foreign key to itself");
+          fmt::format("the ON DELETE action of table {:?}", key.child_table_name));
     }
   }
   return {};
@@ -243,8 +237,7 @@ void ChildRowGuard::EvaluateChild(sqlite3_context* context, int argument_count,
     for (int index = 1; index < argument_count; ++index) {
       values.push_back(CopyFunctionArgument(arguments[index]));
     }
-    sqlite3_result_int(context,
-                       int{key_index < self.keys_.size() && self.HandleAction(key_index, values)});
+    if (key_index < self.keys_.size()) self.HandleAction(key_index, values);
     return Status();
   });
   if (!status.ok()) sqlite3_result_error_nomem(context);

@@ -10,10 +10,9 @@ namespace coldpage {
 // A push does not say whether its DELETE has run foreign key actions on the replica: keys are off
 // there by default, some updates arrive as DELETE and INSERT, and the client omits rows of actions.
 // So the actions run, and a push is refused if its result would be another valid one without them.
-// A cascade only omits a row whose foreign key the push assigns later.
 //
-// Temporary triggers on the child tables implement that. Not thread-safe. The connection must write
-// no row once this object is destroyed.
+// Temporary triggers on the child tables observe the actions, and change nothing. Not thread-safe.
+// The connection must write no row once this object is destroyed.
 class ChildRowGuard {
  public:
   explicit ChildRowGuard(std::span<const BoundStatement> statements) : statements_(statements) {}
@@ -21,8 +20,8 @@ class ChildRowGuard {
   // For these functions, kIoError means that `connection` holds the error of a SQLite call.
   Status CreateTriggers(sqlite3* connection, const PushedWrites& pushed);
   Status DropTriggers(sqlite3* connection);
-  // Call it after the last change. Returns kUnsupported if an action has changed a row that the
-  // push does not write itself, and that row's parent exists again.
+  // Call it after the last change. Returns kUnsupported if the push does not overwrite the effect
+  // of an action on a row, and that row would be no orphan without the action.
   Status CheckActions(sqlite3* connection, const PushedWrites& pushed) const;
 
   bool HasTriggers() const { return trigger_count_ > 0; }
@@ -34,6 +33,7 @@ class ChildRowGuard {
   struct UnconfirmedAction {
     size_t change_index = 0;
     std::shared_ptr<const KeyWithAction> key;
+    // The row's last foreign key without the action. Empty if that result needs no parent row.
     std::vector<SqlValue> parent_values;
   };
 
@@ -42,10 +42,11 @@ class ChildRowGuard {
   // Returns the indexes of that row's changes, from the running one on.
   std::span<const size_t> FindRowChanges(const std::string& table_name,
                                          std::span<const SqlValue> primary_key) const;
-  bool StartsWithInsert(std::span<const size_t> indexes) const;
-  // Returns whether the child row stays. `values` are its foreign key, and then its primary key.
-  bool HandleAction(size_t key_index, std::span<const SqlValue> values);
-  bool CanKeepParent(const KeyWithAction& key, std::span<const SqlValue> parent_values) const;
+  // `values` are the child row's foreign key, and then its primary key. Returns the value of
+  // UnconfirmedAction::parent_values, or nullopt if the push overwrites the action's effect.
+  std::optional<std::vector<SqlValue>> ComputeKeyWithoutAction(
+      const KeyWithAction& key, std::span<const SqlValue> values) const;
+  void HandleAction(size_t key_index, std::span<const SqlValue> values);
   Result<bool> IsAmbiguous(sqlite3* connection, const KeyWithAction& key,
                            const UnconfirmedAction& action) const;
   // An SQL function. It gets the arguments of HandleAction.
@@ -57,7 +58,6 @@ class ChildRowGuard {
   std::vector<std::shared_ptr<const KeyWithAction>> keys_;
   std::map<std::string, std::vector<std::string>> primary_keys_;   // Of the child tables.
   std::unordered_map<uint64_t, std::vector<size_t>> row_changes_;  // Of their rows, by HashRow.
-  std::map<std::string, size_t> last_delete_indexes_;              // By table.
   std::map<uint64_t, UnconfirmedAction> unconfirmed_actions_;      // By a hash of their fields.
   size_t trigger_count_ = 0;
   size_t running_index_ = 0;

@@ -11,7 +11,8 @@ constexpr const char* kListKeyColumnsSql = R"(
   SELECT k.seq, lower(k."table"), lower(t.name), k.on_delete = 'CASCADE',
     k.on_update NOT IN ('NO ACTION', 'RESTRICT'), lower(k."from"),
     lower(coalesce(k."to",
-                   (SELECT name FROM pragma_table_info(k."table", 'main') WHERE pk = k.seq + 1)))
+                   (SELECT name FROM pragma_table_info(k."table", 'main') WHERE pk = k.seq + 1))),
+    lower(t.name) IN (SELECT lower(tbl_name) FROM main.sqlite_schema WHERE type = 'trigger')
   FROM main.sqlite_schema AS t, pragma_foreign_key_list(t.name, 'main') AS k
   WHERE t.type = 'table' AND t.sql LIKE '%REFERENCES%'
     AND k.on_delete NOT IN ('NO ACTION', 'RESTRICT')
@@ -210,7 +211,8 @@ Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
   RETURN_IF_ERROR(VisitQueryRows(connection, kListKeyColumnsSql, [&](sqlite3_stmt* row) {
     if (keys.empty() || sqlite3_column_int(row, 0) == 0) {
       keys.push_back({GetColumnString(row, 1), GetColumnString(row, 2),
-                      sqlite3_column_int(row, 3) != 0, sqlite3_column_int(row, 4) != 0});
+                      sqlite3_column_int(row, 3) != 0, sqlite3_column_int(row, 4) != 0,
+                      sqlite3_column_int(row, 7) != 0});
     }
     keys.back().child_columns.push_back(GetColumnString(row, 5));
     keys.back().parent_columns.push_back(GetColumnString(row, 6));
@@ -231,15 +233,22 @@ Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
   return keys;
 }
 
-Result<std::set<std::string>> ListTablesWithDeleteTriggers(sqlite3* connection) {
-  std::set<std::string> table_names;
-  RETURN_IF_ERROR(VisitQueryRows(connection, kListTriggersSql, [&](sqlite3_stmt* row) {
-    const std::string sql = GetColumnString(row, 2);
+Result<std::map<std::string, size_t>> ListTablesWithDeleteTriggers(sqlite3* connection) {
+  constexpr const char* kSql = R"(
+    SELECT lower(t.tbl_name), t.sql,
+      (SELECT 1 + count(*) FROM pragma_index_list(t.tbl_name, 'main')
+       WHERE "unique" AND origin <> 'pk')
+    FROM main.sqlite_schema AS t WHERE t.type = 'trigger')";
+  std::map<std::string, size_t> unique_key_counts;
+  RETURN_IF_ERROR(VisitQueryRows(connection, kSql, [&](sqlite3_stmt* row) {
+    const std::string sql = GetColumnString(row, 1);
     SqlTokenizer tokenizer(sql);
-    if (ReadTriggerEvent(tokenizer).Matches("DELETE")) table_names.insert(GetColumnString(row, 1));
+    if (ReadTriggerEvent(tokenizer).Matches("DELETE")) {
+      unique_key_counts[GetColumnString(row, 0)] = sqlite3_column_int(row, 2);
+    }
     return Status();
   }));
-  return table_names;
+  return unique_key_counts;
 }
 
 Result<std::vector<std::string>> ListPrimaryKeyColumns(sqlite3* connection,

@@ -3,6 +3,7 @@
 // A lexical analysis of what the statements of a push, the database's triggers and its foreign key
 // actions can write. All names of tables and columns are in lower case.
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -32,6 +33,7 @@ struct KeyWithAction {
   std::string child_table_name;
   bool deletes_child = false;  // Otherwise the action is SET NULL or SET DEFAULT.
   bool has_update_action = false;
+  bool child_has_triggers = false;
   std::vector<std::string> child_columns;
   std::vector<std::string> parent_columns;
 };
@@ -44,7 +46,8 @@ Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
 // Returns the keys whose action a DELETE of the push can run, also through a cascade.
 Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
                                                        const PushedWrites& pushed);
-Result<std::set<std::string>> ListTablesWithDeleteTriggers(sqlite3* connection);
+// Maps each such table to the count of its unique keys, including its primary key.
+Result<std::map<std::string, size_t>> ListTablesWithDeleteTriggers(sqlite3* connection);
 Result<std::vector<std::string>> ListPrimaryKeyColumns(sqlite3* connection,
                                                        const std::string& table_name);
 

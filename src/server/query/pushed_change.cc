@@ -91,6 +91,14 @@ std::string DescribePushedValue(const SqlValue& value) {
   return fmt::format("x'{:02x}'", fmt::join(blob->bytes.substr(0, kMaxDescribedValueBytes), ""));
 }
 
+bool InsertsDeletedKey(const PushedChange& insert, const PushedChange& deletion) {
+  return std::ranges::all_of(deletion.key, [&](const auto& column) {
+    const auto value = insert.values.find(column.first);
+    return value != insert.values.end() &&
+           HashPushedValue(*value->second, 0) == HashPushedValue(*column.second, 0);
+  });
+}
+
 }  // namespace
 
 bool PushedChange::HasNullKey() const {
@@ -109,34 +117,44 @@ std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement) {
   return PushedChangeParser(statement).ParseChange();
 }
 
-bool IsReplacement(std::span<const BoundStatement> statements, size_t index) {
-  if (index + 1 >= statements.size()) return false;
-  const std::optional<PushedChange> deletion = ParsePushedChange(statements[index]);
-  if (!deletion || deletion->kind != PushedChange::Kind::kDelete) return false;
-  const std::optional<PushedChange> insert = ParsePushedChange(statements[index + 1]);
-  return insert && insert->kind == PushedChange::Kind::kInsert &&
-         insert->table_name == deletion->table_name &&
-         std::ranges::all_of(deletion->key, [&](const auto& column) {
-           const auto value = insert->values.find(column.first);
-           return value != insert->values.end() &&
-                  HashPushedValue(*value->second, 0) == HashPushedValue(*column.second, 0);
-         });
+bool IsReplacement(std::span<const BoundStatement> statements, size_t index,
+                   size_t unique_key_count) {
+  const std::optional<PushedChange> first = ParsePushedChange(statements[index]);
+  if (!first || first->kind != PushedChange::Kind::kDelete) return false;
+  const auto parse_change = [&](size_t change_index, PushedChange::Kind kind) {
+    std::optional<PushedChange> change;
+    if (change_index < statements.size()) change = ParsePushedChange(statements[change_index]);
+    if (change && (change->kind != kind || change->table_name != first->table_name)) change.reset();
+    return change;
+  };
+  size_t insert_index = index + 1;
+  while (insert_index < index + unique_key_count &&
+         parse_change(insert_index, PushedChange::Kind::kDelete)) {
+    ++insert_index;
+  }
+  const auto insert = parse_change(insert_index, PushedChange::Kind::kInsert);
+  if (!insert) return false;
+  for (size_t distance = 1; distance <= std::min(unique_key_count, insert_index); ++distance) {
+    const auto deletion = parse_change(insert_index - distance, PushedChange::Kind::kDelete);
+    if (!deletion) break;
+    if (InsertsDeletedKey(*insert, *deletion)) return true;
+  }
+  return false;
 }
 
-Status MakeAmbiguousDeleteError(const PushedChange& deletion, std::string_view effect,
-                                std::string_view keep_remedy) {
+Status MakeAmbiguousDeleteError(const PushedChange& deletion, std::string_view effect) {
   std::vector<std::string> key;
   for (const auto& [name, value] : deletion.key) {
     key.push_back(fmt::format("{}={}", name, DescribePushedValue(*value)));
   }
   return MakeError(
       StatusCode::kUnsupported,
-      "the push deletes the row {} of table {:?} and reuses a deleted key, as REPLACE does too, "
-      "and the client does not send whether that has run {}; if it has not, {}; if it has, delete "
-      "the row with a remote client, or rewrite the change as DELETE FROM main.{} with the option "
-      "transform; then call push() again, before any pull()",
-      fmt::join(key, ", "), deletion.table_name, effect, keep_remedy,
-      QuoteIdentifier(deletion.table_name));
+      "the push deletes the row {} of table {:?} and reuses a deleted key or a child row, as "
+      "REPLACE does too, and the client does not send whether that has run {}; nothing is saved; "
+      "keep the replica's files and do not call pull(), copy its changed rows with a remote client "
+      "in one transaction without foreign keys and triggers, and then create a new replica; "
+      "see docs/guides/replicas.md",
+      fmt::join(key, ", "), deletion.table_name, effect);
 }
 
 uint64_t HashPushedValue(const SqlValue& value, uint64_t seed) {

@@ -33,14 +33,14 @@ struct PushedChange {
 // Returns nullopt for any other statement.
 std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement);
 
-// Returns whether that statement is a DELETE, and the next one inserts the same primary key. The
-// client also sends REPLACE, and an update that assigns an integer key, as such a pair.
-bool IsReplacement(std::span<const BoundStatement> statements, size_t index);
+// Returns whether that statement is one of at most `unique_key_count` adjacent DELETEs, which the
+// insert of one of their primary keys follows. That is how the client sends REPLACE, which deletes
+// a row for each violated key, and an upsert that assigns an integer key or that a pull repeats.
+bool IsReplacement(std::span<const BoundStatement> statements, size_t index,
+                   size_t unique_key_count);
 
 // The refusal of a push that does not show whether `deletion` has had `effect` on the replica.
-// `keep_remedy` tells the user how to omit that effect.
-Status MakeAmbiguousDeleteError(const PushedChange& deletion, std::string_view effect,
-                                std::string_view keep_remedy);
+Status MakeAmbiguousDeleteError(const PushedChange& deletion, std::string_view effect);
 
 // An integer and the equal real number have the same hash.
 uint64_t HashPushedValue(const SqlValue& value, uint64_t seed);

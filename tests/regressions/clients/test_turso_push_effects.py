@@ -140,7 +140,6 @@ CASES = {
           BEGIN UPDATE notes SET title = trim(new.title) WHERE id = new.id; END""",
         "UPDATE notes SET title = ' c'; UPDATE notes SET title = 'b' WHERE id < '3'"),
     "older_orphan": (CONTACTS_SCHEMA, DELETE_COMPANY + "DELETE FROM contacts WHERE id = '0'"),
-    "reused_key": (CONTACTS_SCHEMA, DELETE_COMPANY + "INSERT INTO contacts VALUES ('1', 'b', 'z')"),
     "reused_value": (CONTACTS_SCHEMA,
                      DELETE_COMPANY + "INSERT INTO contacts VALUES ('2', 'b', 'x')"),
     "new_table": ("CREATE TABLE companies(id TEXT PRIMARY KEY)", f"""

@@ -60,6 +60,24 @@ def test_push_saves_cascade_in_table_without_key(deployment: Deployment) -> None
         INSERT INTO tags VALUES (2, 'a'), (2, 'b')""", SOURCE, statements=[KEYS_ON_SQL, DELETE_SQL])
 
 
+def test_push_fires_trigger_of_omitted_set_null(deployment: Deployment) -> None:
+    run_replica_script(deployment, SCHEMA.format("SET NULL") + """
+        CREATE TRIGGER prune AFTER UPDATE ON children WHEN new.parent IS NULL
+          BEGIN DELETE FROM children WHERE id = new.id; END""", """
+        const replica = await openTurso();
+        await replica.exec("DELETE FROM parents WHERE id = 2; UPDATE children SET parent = 1");
+        await replica.push().catch(() => {});
+        await checkPrimary("SELECT id FROM children", [[1], [2]])""")
+
+
+def test_push_omits_conflict_policy_of_trigger(deployment: Deployment) -> None:
+    run_replica_script(deployment, CASCADE_SCHEMA + """
+        CREATE TABLE events(id INTEGER PRIMARY KEY);
+        CREATE TRIGGER ensure AFTER INSERT ON events
+          BEGIN INSERT OR IGNORE INTO parents VALUES (new.id, ''); END""", SOURCE,
+                       statements=[KEYS_ON_SQL, "REPLACE INTO events VALUES (3), (2), (4)"])
+
+
 def test_transform_accepts_push_with_ddl(deployment: Deployment) -> None:
     run_replica_script(deployment, CASCADE_SCHEMA, """
         const replica = await openTurso({ transform: () => null });

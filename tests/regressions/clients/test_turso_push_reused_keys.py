@@ -12,9 +12,9 @@ from support.replicas import run_replica_script
 pytestmark = needs_npm_packages
 
 # Pushes each list of statements, and prints whether it was refused. A refusal must save nothing,
-# and its documented remedy must then give the replica's rows.
+# and the documented remedy must then give the replica's rows. The statement "pull" calls pull().
 SOURCE = """
-    let batch = [], remedy = null;
+    let batch = [], replicaCount = 0;
     const recordBatch = (target, options) => {
       if (isPush(options)) {
         batch = JSON.parse(Buffer.from(options.body)).requests[0].batch.steps.slice(2, -2).map(
@@ -22,49 +22,70 @@ SOURCE = """
       }
       return fetch(target, options);
     };
-    const transform = ({ tableName, changeType, before }) => {
-      if (changeType !== "delete" || !remedy?.tables.includes(tableName)) return null;
-      const stmt = { sql: `DELETE FROM main.${tableName} WHERE id = ?`, values: [before.id] };
-      return { operation: remedy.operation, stmt };
-    };
     const readRows = async (query) => {
       const rows = [];
       for (const [name] of await query(`SELECT name FROM sqlite_schema
           WHERE type = 'table' AND name NOT LIKE '%turso%' AND name NOT LIKE 'sqlite%'`)) {
         for (const row of await query(`SELECT * FROM ${name}`)) {
-          rows.push(name + JSON.stringify(row));
+          rows.push(JSON.stringify([name, ...row]));
         }
       }
       return rows.sort();
     };
-    const replica = await openTurso({
-      fetch: recordBatch, transform: parameters.remedy?.tables && transform });
-    await replica.exec(`PRAGMA foreign_keys = ${parameters.has_foreign_keys ? 1 : 0}`);
+    const openReplica = async () => {
+      const replica = await openTurso({ fetch: recordBatch }, `r${replicaCount++}`);
+      await replica.exec(`PRAGMA foreign_keys = ${parameters.has_foreign_keys ? 1 : 0}`);
+      return replica;
+    };
+    const subtractRows = (rows, otherRows) => rows.filter((row) => !otherRows.includes(row));
+    const copyChangedRows = async (oldRows, newRows) => {
+      const statements = [];
+      for (const [table, ...args] of subtractRows(oldRows, newRows).map((row) => JSON.parse(row))) {
+        const { columns } = await primary.execute(`SELECT * FROM ${table} LIMIT 0`);
+        const condition = columns.map((name) => `${name} IS ?`).join(" AND ");
+        statements.push({ sql: `DELETE FROM ${table} WHERE ${condition}`, args });
+      }
+      for (const [table, ...args] of subtractRows(newRows, oldRows).map((row) => JSON.parse(row))) {
+        statements.push({ sql: `INSERT INTO ${table} VALUES (${args.map(() => "?")})`, args });
+      }
+      for (const statement of statements) {
+        statement.args = statement.args.map((arg) => Number.isInteger(arg) ? BigInt(arg) : arg);
+      }
+      const { rows: triggers } = await primary.execute(
+        "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger'");
+      await primary.migrate([...triggers.map(({ name }) => `DROP TRIGGER "${name}"`),
+                             ...statements, ...triggers.map(({ sql }) => sql)]);
+    };
+    let replica = await openReplica();
     const readReplicaRows = () => readRows((sql) => queryTurso(replica, sql));
+    const pullCommit = async () => {
+      await primary.executeMultiple("CREATE TABLE other(a); DROP TABLE other");
+      await replica.pull();
+    };
     for (const statements of parameters.pushes) {
       const previousRows = await readReplicaRows();
-      for (const sql of statements) await replica.exec(sql);
+      for (const sql of statements) await (sql === "pull" ? pullCommit() : replica.exec(sql));
       const expectedRows = await readReplicaRows();
+      if (parameters.remote_sql) await primary.execute(parameters.remote_sql);
+      const remoteRows = subtractRows(await readRows(queryPrimary), previousRows);
       const checkRows = async (rows) => assert.deepEqual(
-        await readRows(queryPrimary), rows,
+        await readRows(queryPrimary), [...rows, ...remoteRows].sort(),
         [...previousRows, ...statements, ...batch, "expected", ...rows, "actual",
          ...await readRows(queryPrimary)].join("\\n"));
       const error = await replica.push().catch((error) => error);
       if (error) {
-        assert.match(error.message, /deletes the row .* reuses a deleted key.* transform/,
+        assert.match(error.message, /deletes the row .* reuses a deleted key.* new replica/,
                      [error, ...previousRows, ...statements, ...batch].join("\\n"));
         await checkRows(previousRows);
-        remedy = parameters.remedy;
-        if (remedy.sql) await replica.exec(remedy.sql);
-        if (remedy.remote_sql) await primary.execute(remedy.remote_sql);
-        await replica.push();
-        remedy = null;
+        for (const sql of statements) if (sql.startsWith("CREATE")) await primary.execute(sql);
+        await copyChangedRows(previousRows, expectedRows);
+        await replica.close();
+        replica = await openReplica();
       }
       await checkRows(expectedRows);
       console.log(error ? "refused" : "saved");
     }
-    await primary.execute("CREATE TABLE other(a)");
-    await replica.pull();
+    await pullCommit();
     assert.deepEqual(await readReplicaRows(), await readRows(queryPrimary))"""
 SCHEMA = """CREATE TABLE parents(id INTEGER PRIMARY KEY, name UNIQUE COLLATE NOCASE);
     CREATE TABLE children(id INTEGER PRIMARY KEY, parent {});
@@ -86,87 +107,139 @@ INSERT_SQL = "INSERT INTO parents(name) VALUES ('c');"
 REUSE_SQL = DELETE_SQL + INSERT_SQL
 REPLACE_SQL = "REPLACE INTO parents VALUES (2, 'c');"
 UPSERT_SQL = "INSERT INTO parents VALUES (2, 'c') ON CONFLICT(id) DO UPDATE SET id = 2, name = 'c';"
-UPDATE_REMEDY = {"sql": "UPDATE children SET parent = parent"}
-REWRITE_REMEDY = {"tables": ["parents"], "operation": "rewrite"}
-REMOTE_REMEDY = {"remote_sql": DELETE_SQL}
-SKIP_REMEDY = {"tables": ["parents"], "operation": "skip"}
-# The schema, whether the replica has foreign keys, its SQL, and the remedy if the push is refused.
-CASES = {
-    "reused_rowid": (CASCADE_SCHEMA, True, REUSE_SQL, REWRITE_REMEDY),
-    "reused_rowid_set_null": (SET_NULL_SCHEMA, True, REUSE_SQL, REWRITE_REMEDY),
-    "reused_rowid_trigger": (CASCADE_SCHEMA + TRIGGER_SQL, False, REUSE_SQL, REWRITE_REMEDY),
+UPSERT_CHILD_SQL = "INSERT INTO children VALUES (2, {0}) ON CONFLICT(id) DO UPDATE SET parent = {0}"
+COMPOSITE_SCHEMA = """
+    CREATE TABLE parents(a, b, PRIMARY KEY(a, b)); INSERT INTO parents VALUES (1, 1), (1, 2);
+    CREATE TABLE children(id INTEGER PRIMARY KEY, a, b,
+                          FOREIGN KEY(a, b) REFERENCES parents ON DELETE SET NULL);
+    INSERT INTO children VALUES (1, 1, 1)"""
+COMPOSITE_DELETE_SQL = "DELETE FROM parents WHERE b = 1;"
+CHILD_TRIGGER_SCHEMA = CASCADE_SCHEMA + """
+    CREATE TABLE files(id INTEGER PRIMARY KEY); INSERT INTO files VALUES (2);
+    CREATE TRIGGER remove AFTER DELETE ON children BEGIN DELETE FROM files WHERE id = old.id; END"""
+# The schema, whether the replica has foreign keys, and its statements.
+REFUSED_CASES = {
+    "reused_rowid": (CASCADE_SCHEMA, True, REUSE_SQL),
+    "reused_rowid_set_null": (SET_NULL_SCHEMA, True, REUSE_SQL),
+    "reused_rowid_trigger": (CASCADE_SCHEMA + TRIGGER_SQL, False, REUSE_SQL),
     "reused_rowid_unique_child": (
         CASCADE_SCHEMA + "CREATE UNIQUE INDEX single ON children(parent)", True,
-        REUSE_SQL + "INSERT INTO children VALUES (7, 2)", REWRITE_REMEDY),
-    "reused_rowid_after_ddl": (CASCADE_SCHEMA, True,
-                               f"{DELETE_SQL} CREATE TABLE added(a); {INSERT_SQL}", REMOTE_REMEDY),
-    "reused_rowid_remote": (SET_NULL_SCHEMA, True, REUSE_SQL, REMOTE_REMEDY),
-    "replacement": (CASCADE_SCHEMA, False, REPLACE_SQL, UPDATE_REMEDY),
-    "replacement_skipped": (CASCADE_SCHEMA, False, REPLACE_SQL, SKIP_REMEDY),
-    "replacement_set_null": (SET_NULL_SCHEMA, False, REPLACE_SQL, UPDATE_REMEDY),
-    "replacement_with_keys": (CASCADE_SCHEMA, True, REPLACE_SQL, REWRITE_REMEDY),
-    "replacement_by_name": (NAME_SCHEMA, False, "REPLACE INTO parents VALUES (7, 'B')",
-                            UPDATE_REMEDY),
-    "replacement_of_child": (NESTED_SCHEMA, False,
-                             REPLACE_SQL + "REPLACE INTO children VALUES (2, 2)",
-                             {"sql": "UPDATE toys SET child = child"}),
-    "replacement_deletes_one_child": (
-        CASCADE_SCHEMA + "INSERT INTO children VALUES (3, 2)", False,
-        f"{DELETE_SQL} DELETE FROM children WHERE id = 3; {INSERT_SQL}", UPDATE_REMEDY),
-    "upsert": (CASCADE_SCHEMA, True, UPSERT_SQL, UPDATE_REMEDY),
-    "upsert_before_rename": (NAME_SCHEMA, True,
-                             UPSERT_SQL.replace(", name = 'c'", "") +
-                             "UPDATE parents SET name = 'c' WHERE id = 2", None),
-    "own_child_table": (
-        """CREATE TABLE children(id TEXT PRIMARY KEY, parent REFERENCES children ON DELETE CASCADE);
-        INSERT INTO children VALUES ('a', NULL), ('b', 'a'), ('c', 'b')""", False,
-        "REPLACE INTO children VALUES ('b', 'a')", UPDATE_REMEDY),
-    "inserting_trigger": (SCHEMA.format("") + """CREATE TABLE trash(name TEXT PRIMARY KEY);
-        CREATE TRIGGER keep AFTER DELETE ON parents BEGIN INSERT INTO trash VALUES (old.name); END
-        """, False, REUSE_SQL, REMOTE_REMEDY),
-    "trigger_of_replacement": (TRIGGER_SCHEMA, False, REPLACE_SQL, SKIP_REMEDY),
-    "trigger_of_reused_rowid": (TRIGGER_SCHEMA, False, REUSE_SQL, REWRITE_REMEDY),
-    "trigger_before_other_change": (
-        TRIGGER_SCHEMA, False, f"{DELETE_SQL} UPDATE parents SET name = id; {INSERT_SQL}", None),
-    "trigger_without_write": (TRIGGER_SCHEMA, False, "REPLACE INTO parents VALUES (0, 'c')", None),
-    "no_child": (CASCADE_SCHEMA, False, "REPLACE INTO parents VALUES (0, 'c')", None),
-    "other_key": (CASCADE_SCHEMA, True, DELETE_SQL + "INSERT INTO parents VALUES (3, 'c')", None),
-    "deleted_again": (CASCADE_SCHEMA, True, REUSE_SQL + DELETE_SQL, None),
-    "transaction": (NESTED_SCHEMA, True, f"BEGIN; {REUSE_SQL} COMMIT", None),
+        REUSE_SQL + "INSERT INTO children VALUES (7, 2)"),
+    "reused_rowid_after_ddl": (CASCADE_SCHEMA, True, DELETE_SQL, "CREATE TABLE added(a)",
+                               INSERT_SQL),
+    "reused_new_rowid_after_ddl": (
+        CASCADE_SCHEMA, True, "CREATE TABLE added(a)", "INSERT INTO added VALUES (1)", INSERT_SQL,
+        "INSERT INTO children VALUES (3, 3); DELETE FROM parents WHERE id = 3", INSERT_SQL),
+    "reused_rowid_after_move_out": (CASCADE_SCHEMA + "INSERT INTO children VALUES (3, 2)", True,
+                                    "UPDATE children SET parent = 1 WHERE id = 3", REUSE_SQL),
+    "reused_rowid_after_move_in": (CASCADE_SCHEMA, True, "UPDATE children SET parent = 2",
+                                   REUSE_SQL),
     "reused_child_rowid": (NESTED_SCHEMA, True,
-                           REUSE_SQL + "INSERT INTO children(parent) VALUES (2)", None),
+                           REUSE_SQL + "INSERT INTO children(parent) VALUES (2)"),
+    "reused_child_key": (NESTED_SCHEMA, True, DELETE_SQL + "INSERT INTO children VALUES (2, 1)"),
     "update_before_its_insert": (
         NESTED_SCHEMA + """CREATE TRIGGER move AFTER INSERT ON children
           BEGIN UPDATE children SET parent = 1 WHERE id = new.id; END""", True,
-        REUSE_SQL + "INSERT INTO children(parent) VALUES (2)", None),
+        REUSE_SQL + "INSERT INTO children(parent) VALUES (2)"),
+    "replacement": (CASCADE_SCHEMA, False, REPLACE_SQL),
+    "replacement_set_null": (SET_NULL_SCHEMA, False, REPLACE_SQL),
+    "replacement_with_keys": (CASCADE_SCHEMA, True, REPLACE_SQL),
+    "replacement_by_name": (NAME_SCHEMA, False, "REPLACE INTO parents VALUES (7, 'B')"),
+    "replacement_of_child": (NESTED_SCHEMA, False,
+                             REPLACE_SQL + "REPLACE INTO children VALUES (2, 2)"),
+    "replacement_of_child_with_trigger": (CHILD_TRIGGER_SCHEMA, False,
+                                          REPLACE_SQL + "REPLACE INTO children VALUES (2, 2)"),
+    "replacement_deletes_one_child": (
+        CASCADE_SCHEMA + "INSERT INTO children VALUES (3, 2)", False,
+        f"{DELETE_SQL} DELETE FROM children WHERE id = 3; {INSERT_SQL}"),
+    "replacement_of_two_rows": (TRIGGER_SCHEMA, False, "REPLACE INTO parents VALUES (2, 'z')"),
+    "replacement_of_other_row": (TRIGGER_SCHEMA, False, "REPLACE INTO parents VALUES (0, 'b')"),
+    "replacement_with_insert_trigger": (TRIGGER_SCHEMA + """;
+        CREATE TRIGGER normalize AFTER INSERT ON parents
+          BEGIN UPDATE parents SET name = upper(new.name) WHERE id = new.id; END""", False,
+                                        REPLACE_SQL),
+    "child_with_key_of_parent": (SCHEMA.format("") + """
+        CREATE TABLE profiles(id INTEGER PRIMARY KEY REFERENCES parents ON DELETE CASCADE);
+        INSERT INTO profiles VALUES (2)""", False, REPLACE_SQL),
+    "upsert": (CASCADE_SCHEMA, True, UPSERT_SQL),
+    "upsert_before_pull": (CASCADE_SCHEMA, True, UPSERT_SQL.replace("id = 2, ", ""), "pull"),
+    "upsert_before_rename": (NAME_SCHEMA, True, UPSERT_SQL.replace(", name = 'c'", ""),
+                             "UPDATE parents SET name = 'c' WHERE id = 2"),
+    "upsert_before_delete": (
+        NESTED_SCHEMA + "DELETE FROM toys; INSERT INTO parents VALUES (3, 'd')", True, UPSERT_SQL,
+        "INSERT INTO toys VALUES (2, 2)", "DELETE FROM parents WHERE id >= 2"),
+    "upsert_of_child": (NESTED_SCHEMA, False, REPLACE_SQL, UPSERT_CHILD_SQL.format(2)),
+    "upsert_moves_child": (NESTED_SCHEMA, False, DELETE_SQL, UPSERT_CHILD_SQL.format(1)),
+    "upsert_of_child_with_trigger": (CHILD_TRIGGER_SCHEMA, False, DELETE_SQL,
+                                     UPSERT_CHILD_SQL.format(1)),
+    "updated_child": (NESTED_SCHEMA, False, REPLACE_SQL + "UPDATE children SET parent = 1"),
+    "detached_child": (CASCADE_SCHEMA, False, DELETE_SQL + "UPDATE children SET parent = NULL"),
+    "recreated_child": (SCHEMA.format("REFERENCES parents ON DELETE CASCADE, body") + """
+        INSERT INTO children VALUES (2, 2, 'old');
+        CREATE TRIGGER add_child AFTER INSERT ON parents
+          BEGIN INSERT OR IGNORE INTO children VALUES (new.id, new.id, ''); END""", True,
+                        DELETE_SQL + "INSERT INTO parents VALUES (4, 'd'), (2, 'e'), (5, 'f')",
+                        "UPDATE children SET parent = 1 WHERE id = 2"),
+    "part_of_key": (COMPOSITE_SCHEMA, False, COMPOSITE_DELETE_SQL + "UPDATE children SET b = 2"),
+    "part_of_null_key": (COMPOSITE_SCHEMA, True,
+                         COMPOSITE_DELETE_SQL + "UPDATE children SET b = 2"),
+    "part_of_reused_key": (COMPOSITE_SCHEMA, True, COMPOSITE_DELETE_SQL,
+                           "UPDATE children SET a = 1; INSERT INTO parents VALUES (1, 1)"),
+    "own_child_table": (
+        """CREATE TABLE children(id TEXT PRIMARY KEY, parent REFERENCES children ON DELETE CASCADE);
+        INSERT INTO children VALUES ('a', NULL), ('b', 'a'), ('c', 'b')""", False,
+        "REPLACE INTO children VALUES ('b', 'a')"),
+    "inserting_trigger": (SCHEMA.format("") + """CREATE TABLE trash(name TEXT PRIMARY KEY);
+        CREATE TRIGGER keep AFTER DELETE ON parents BEGIN INSERT INTO trash VALUES (old.name); END
+        """, False, REUSE_SQL),
+    "trigger_of_replacement": (TRIGGER_SCHEMA, False, REPLACE_SQL),
+    "trigger_of_reused_rowid": (TRIGGER_SCHEMA, False, REUSE_SQL),
+}
+SAVED_CASES = {
+    "trigger_before_other_change": (
+        TRIGGER_SCHEMA, False, f"{DELETE_SQL} UPDATE parents SET name = id; {INSERT_SQL}"),
+    "trigger_before_other_delete": (
+        TRIGGER_SCHEMA.replace("UNIQUE", ""), False,
+        f"{DELETE_SQL} DELETE FROM parents WHERE id = 0; {INSERT_SQL}"),
+    "trigger_without_write": (TRIGGER_SCHEMA, False, "REPLACE INTO parents VALUES (0, 'c')"),
+    "no_child": (CASCADE_SCHEMA, False, "REPLACE INTO parents VALUES (0, 'c')"),
+    "other_key": (CASCADE_SCHEMA, True, DELETE_SQL + "INSERT INTO parents VALUES (3, 'c')"),
+    "deleted_again": (CASCADE_SCHEMA, True, REUSE_SQL + DELETE_SQL),
+    "transaction": (NESTED_SCHEMA, True, f"BEGIN; {REUSE_SQL} COMMIT"),
+    "reused_leaf_rowid": (CASCADE_SCHEMA, True,
+                          REUSE_SQL + "INSERT INTO children(parent) VALUES (2)"),
     "update_before_omitted_cascade": (CASCADE_SCHEMA + """
         CREATE TABLE toys(id INTEGER PRIMARY KEY, child REFERENCES children ON DELETE CASCADE,
                           owner REFERENCES parents ON DELETE SET NULL);
         INSERT INTO toys VALUES (1, 2, 1), (2, 2, NULL);
         INSERT INTO children VALUES (-1, 0), (-2, 0), (-3, 0), (-4, 0)""", True,
-                                      "DELETE FROM parents", None),
-    "part_of_key": (
-        """CREATE TABLE parents(a, b, PRIMARY KEY(a, b)); INSERT INTO parents VALUES (1, 1), (1, 2);
-        CREATE TABLE children(id INTEGER PRIMARY KEY, a, b,
-                              FOREIGN KEY(a, b) REFERENCES parents ON DELETE SET NULL);
-        INSERT INTO children VALUES (1, 1, 1)""", False,
-        "DELETE FROM parents WHERE b = 1; UPDATE children SET b = 2", None),
-    "updated_child": (NESTED_SCHEMA, False, REPLACE_SQL + "UPDATE children SET parent = 1", None),
-    "replaced_child": (CASCADE_SCHEMA, False,
-                       REPLACE_SQL + "REPLACE INTO children VALUES (2, 2)", None),
+                                      "DELETE FROM parents"),
+    "part_of_deleted_key": (COMPOSITE_SCHEMA, True,
+                            COMPOSITE_DELETE_SQL + "UPDATE children SET a = 1"),
+    "updated_child_set_null": (SET_NULL_SCHEMA, False,
+                               REPLACE_SQL + "UPDATE children SET parent = 1"),
+    "replaced_child": (CASCADE_SCHEMA, False, REPLACE_SQL + "REPLACE INTO children VALUES (2, 2)"),
 }
 
 RANDOM_SCHEMA = """
-    CREATE TABLE parents(id {key_type} PRIMARY KEY, name);
+    CREATE TABLE parents(id {key_type} PRIMARY KEY, name, code UNIQUE);
     CREATE TABLE children(id INTEGER PRIMARY KEY,
       parent {key_type} REFERENCES parents ON DELETE {action}, name);
     CREATE TABLE toys(id INTEGER PRIMARY KEY, child REFERENCES children ON DELETE {toy_action});
-    CREATE TABLE labels(id {key_type} PRIMARY KEY, name)"""
+    CREATE TABLE labels(id {key_type} PRIMARY KEY, name);
+    CREATE TABLE files(id INTEGER PRIMARY KEY);
+    CREATE TABLE projects(team, number, PRIMARY KEY(team, number));
+    CREATE TABLE tasks(id INTEGER PRIMARY KEY, team, number,
+      FOREIGN KEY(team, number) REFERENCES projects ON DELETE {toy_action})"""
 # Their writes depend only on the current rows, so a REPLACE and an update give the same result.
 RANDOM_TRIGGERS = [
     "AFTER INSERT ON children BEGIN UPDATE children SET name = replace(new.name, ' ', '-') "
     "WHERE id = new.id AND new.name LIKE '% %'; END",
-    "AFTER DELETE ON parents BEGIN DELETE FROM labels WHERE id = old.id; END"]
+    "AFTER DELETE ON parents BEGIN DELETE FROM labels WHERE id = old.id; END",
+    "AFTER DELETE ON children BEGIN DELETE FROM files WHERE id = old.id; END",
+    # test_pushed_upsert_fires_insert_trigger has the excluded case.
+    "AFTER INSERT ON parents WHEN new.id + 0 < 9 AND new.name NOT LIKE 'upsert%' "
+    "BEGIN INSERT INTO children VALUES (new.id, new.id, '') ON CONFLICT DO NOTHING; END"]
 
 
 def generate_statement(generator: random.Random, name: str, has_foreign_keys: bool) -> str:
@@ -175,36 +248,58 @@ def generate_statement(generator: random.Random, name: str, has_foreign_keys: bo
         return f"id % 4 {generator.choice(['=', '=', '>='])} {generator.randrange(4)}"
 
     key = generator.randint(1, 4)
-    insert_parent = f"INSERT OR IGNORE INTO parents VALUES ({key}, '{name}')"
+    insert_parent = f"INSERT OR IGNORE INTO parents VALUES ({key}, '{name}', '{name}')"
     insert_children = (f"INSERT INTO children(parent, name) SELECT id, '{name} c' FROM parents "
                        f"WHERE {select_rows()}")
     delete_parents = f"DELETE FROM parents WHERE {select_rows()}"
     delete_children = f"DELETE FROM children WHERE {select_rows()}"
+    delete_projects = f"DELETE FROM projects WHERE number = {key}"
+    upsert_children = ("INSERT INTO children SELECT id, (SELECT max(id) FROM parents), name "
+                       "FROM children WHERE {} ON CONFLICT(id) DO UPDATE SET "
+                       "parent = excluded.parent")
     if not has_foreign_keys:
+        is_orphan = "parent NOT IN (SELECT id FROM parents)"
+        delete_projects += (f"; UPDATE tasks SET number = (SELECT max(number) FROM projects) "
+                            f"WHERE number = {key}")
         delete_toys = "; DELETE FROM toys WHERE child NOT IN (SELECT id FROM children)"
         delete_children += delete_toys
         delete_parents += generator.choice([
-            f"; DELETE FROM children WHERE parent NOT IN (SELECT id FROM parents){delete_toys}",
-            "; UPDATE children SET parent = NULL WHERE parent NOT IN (SELECT id FROM parents)"])
+            f"; DELETE FROM children WHERE {is_orphan}{delete_toys}",
+            f"; UPDATE children SET parent = NULL WHERE {is_orphan}",
+            "; " + upsert_children.format(is_orphan)])
     return generator.choice([
         insert_parent, insert_parent, insert_children, insert_children, delete_parents,
         delete_children, f"DELETE FROM parents WHERE id = {key}; {insert_parent}",
         f"INSERT INTO toys(child) SELECT id FROM children WHERE {select_rows()}",
         f"INSERT OR IGNORE INTO labels VALUES ({key}, '{name}')",
-        f"REPLACE INTO parents VALUES ({key}, '{name}')",
+        f"INSERT OR IGNORE INTO files SELECT id FROM children WHERE {select_rows()}",
+        f"INSERT OR IGNORE INTO projects VALUES (1, {key}); "
+        f"INSERT INTO tasks(team, number) VALUES (1, {key})",
+        delete_projects, f"{delete_projects}; UPDATE tasks SET team = 1 WHERE {select_rows()}",
+        upsert_children.format(select_rows()),
+        f"REPLACE INTO parents VALUES ({key}, '{name}', '{name}')",
+        f"INSERT OR IGNORE INTO parents VALUES (9, '', '{name}'); REPLACE INTO parents "
+        f"SELECT id, '{name}', '{name}' FROM parents WHERE id = {key}",
         f"REPLACE INTO children SELECT id, parent, '{name}' FROM children WHERE {select_rows()}",
-        f"INSERT INTO parents VALUES ({key}, '{name}') "
+        f"INSERT INTO parents VALUES ({key}, 'upsert {name}', '{name}') "
         "ON CONFLICT(id) DO UPDATE SET id = excluded.id, name = excluded.name",
         f"UPDATE children SET name = '{name}' WHERE {select_rows()}",
         f"UPDATE children SET parent = (SELECT max(id) FROM parents) WHERE {select_rows()}"])
 
 
-@pytest.mark.parametrize("case_name", CASES)
+@pytest.mark.parametrize("case_name", REFUSED_CASES | SAVED_CASES)
 def test_push_is_refused_only_if_ambiguous(deployment: Deployment, case_name: str) -> None:
-    schema, has_foreign_keys, sql, remedy = CASES[case_name]
-    output = run_replica_script(deployment, schema, SOURCE, pushes=[[sql]], remedy=remedy,
+    schema, has_foreign_keys, *statements = (REFUSED_CASES | SAVED_CASES)[case_name]
+    output = run_replica_script(deployment, schema, SOURCE, pushes=[statements],
                                 has_foreign_keys=has_foreign_keys)
-    assert output.split() == ["refused" if remedy else "saved"]
+    assert output.split() == ["refused" if case_name in REFUSED_CASES else "saved"]
+
+
+def test_remedy_keeps_rows_of_other_client(deployment: Deployment) -> None:
+    output = run_replica_script(deployment, CASCADE_SCHEMA + TRIGGER_SQL, SOURCE,
+                                pushes=[[REPLACE_SQL]],
+                                remote_sql="INSERT INTO children VALUES (9, 2)")
+    assert output.split() == ["refused"]
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("PUSH_SEED_COUNT", "6"))))
@@ -222,11 +317,10 @@ def test_random_push_with_reused_keys_is_exact(deployment: Deployment, seed: int
         statements = [generate_statement(generator, f"n{push_index}.{index}", has_foreign_keys)
                       for index in range(generator.randint(1, 5))]
         pushes.append(["BEGIN", *statements, "COMMIT"] if generator.random() < 0.3 else statements)
-    # The rewritten statements run all actions and triggers, and the others restore what remains.
-    remedy = {"tables": ["parents", "children"], "operation": "rewrite", "sql": """
-        UPDATE children SET parent = parent; UPDATE toys SET child = child;
-        REPLACE INTO labels SELECT * FROM labels"""}
-    output = run_replica_script(deployment, schema, SOURCE, pushes=pushes, remedy=remedy,
+        # A pull repeats the changes without foreign keys, and would leave orphans on the replica.
+        if not has_foreign_keys and generator.random() < 0.2:
+            pushes[-1].append("pull")
+    output = run_replica_script(deployment, schema, SOURCE, pushes=pushes,
                                 has_foreign_keys=has_foreign_keys)
     print(output.count("refused"), "pushes were refused")
     assert output.count("saved") >= len(pushes) / 3
