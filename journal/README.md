@@ -175,6 +175,7 @@ describes the present.
 - [fix-costs.md](fix-costs.md): The cost of the fixes since 68d8f78
 - [scale.md](scale.md): Running at 2 million tenants and 200 nodes
 - [wide-schema-copies.md](wide-schema-copies.md): Copies for steady wakes with over 150 tables
+- [starved-machines.md](starved-machines.md): Duplicates on a machine that lacks CPU time
 - [where-the-time-goes.md](where-the-time-goes.md): Where the time of a cold first query goes
 
 ## Bugs

@@ -156,7 +156,20 @@ void FetchDispatcher::CancelFetches(const Status& error,
   DispatchQueuedFetches();
 }
 
+// A full link saves bytes by more requests, and by closing the connections of duplicates. On a
+// machine that lacks CPU time, those requests and the new handshakes delay every wake.
+void FetchDispatcher::SampleRunQueueTime() {
+  if (!options_.measure_thread_times) return;
+  const ThreadTimes times = options_.measure_thread_times();
+  const MutexLock lock(mutex_);
+  if (run_queue_monitor_.RecordSample(times, runtime_.GetTime()) &&
+      load_monitor_.GetBottleneck() == Bottleneck::kLink) {
+    load_monitor_.ReportLoad(LoadState::kSaturated, Bottleneck::kCpu);
+  }
+}
+
 int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
+  if (round.priority < Priority::kBackground) SampleRunQueueTime();
   const MutexLock lock(mutex_);
   if (is_shut_down_) return 1;
   const StoreTraits traits = store_.GetTraits();

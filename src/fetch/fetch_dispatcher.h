@@ -46,6 +46,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
 
   PriorityClass& GetClass(const Fetch& fetch) REQUIRES(mutex_);
   bool IsSaturated() const { return load_monitor_.GetState() >= LoadState::kSaturated; }
+  void SampleRunQueueTime();
   CostModel MeasureCostModel() REQUIRES(mutex_);
   bool CanHedge(const Fetch& fetch) const REQUIRES(mutex_);
   bool HasFreeSlot(const Fetch& fetch) REQUIRES(mutex_);
@@ -96,6 +97,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   TimePoint dispatch_time_ GUARDED_BY(mutex_);
   LatencyModel latency_model_ GUARDED_BY(mutex_);
   HedgingPolicy hedging_policy_ GUARDED_BY(mutex_);
+  RunQueueMonitor run_queue_monitor_ GUARDED_BY(mutex_);
   BandwidthModel bandwidth_model_ GUARDED_BY(mutex_);
   UnresponsiveStoreDetector unresponsive_store_detector_ GUARDED_BY(mutex_);
   std::array<UnresponsiveStoreDetector, 2> detectors_by_method_ GUARDED_BY(mutex_);

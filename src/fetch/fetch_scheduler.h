@@ -9,6 +9,7 @@
 #include "fetch/fetch_scope.h"
 #include "fetch/load_monitor.h"
 #include "fetch/query_trace.h"
+#include "fetch/run_queue_monitor.h"
 #include "fetch/store_clock.h"
 #include "store/object_store.h"
 
@@ -88,6 +89,8 @@ struct FetchSchedulerOptions {
   // Failed connections are retried for only this long until the store's first reply, so that a
   // wrong address is reported quickly.
   Duration first_reply_timeout = std::chrono::seconds(3);
+  // Optional. A node sets MeasureRecentThreadTimes, which a simulation must not depend on.
+  std::function<ThreadTimes()> measure_thread_times;
   // Replaces the measurements behind GetCostModel, so that plans are deterministic.
   std::optional<CostInputs> fixed_cost_inputs;
 };

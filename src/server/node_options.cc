@@ -95,6 +95,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   // of the databases. The engine adds 1/32 each for background flushes and small uploads.
   options.engine.cache.memory_bytes = memory_bytes / 4;
   options.engine.fetch.first_reply_timeout = kFirstReplyTimeout;
+  options.engine.fetch.measure_thread_times = MeasureRecentThreadTimes;
   options.engine.cache.disk_bytes =
       std::min(options.cache_bytes, GetMaxCacheBytes(options.cache_directory));
   options.engine.cache.disk_directory = options.cache_directory;
