@@ -19,7 +19,7 @@ constexpr Duration kPromotionInterval = seconds(1);
 constexpr size_t kMaxBurstRequestsPerConnection = 8;
 // More would delay the handshakes that requests wait for.
 constexpr size_t kMaxOptionalTlsHandshakeCount = 8;
-// A burst lasts while this many connections are in use, and through the gaps between its rounds.
+// A burst lasts while this many interactive requests run, and through the gaps between its rounds.
 constexpr size_t kMinBurstConnectionCount = 8;
 constexpr Duration kMaxBurstGap = milliseconds(50);
 // A longer one is a lasting load, which needs its replacements.
@@ -73,15 +73,6 @@ size_t ConnectionPool::CountConnections() const {
   return connection_count;
 }
 
-size_t ConnectionPool::CountUsedConnections() const {
-  size_t used_count = 0;
-  for (const PoolAddress& address : addresses_) {
-    used_count +=
-        address.connection_count - address.idle_connections.size() - address.opening_count;
-  }
-  return used_count;
-}
-
 size_t ConnectionPool::GetReservedCount(TrafficClass traffic_class) const {
   if (traffic_class == TrafficClass::kControl) return 0;
   return spare_connection_count_ / (traffic_class == TrafficClass::kBulk ? 4 : 16);
@@ -91,8 +82,9 @@ size_t ConnectionPool::GetMinConnectionCount() const {
   return options_.uses_tls ? options_.min_connection_count : spare_connection_count_;
 }
 
-void ConnectionPool::UpdateBurst() {
-  if (CountUsedConnections() < kMinBurstConnectionCount) {
+void ConnectionPool::SetInteractiveCount(size_t interactive_count) {
+  interactive_count_ = interactive_count;
+  if (interactive_count < kMinBurstConnectionCount) {
     burst_end_time_ = std::min(burst_end_time_, now_ + kMaxBurstGap);
   } else if (std::exchange(burst_end_time_, kNoDeadline) <= now_) {
     burst_start_time_ = now_;
@@ -158,7 +150,8 @@ ConnectionPointer ConnectionPool::TakeIdleConnection(const ConnectionRequest& re
   connection->state_start_time = now_;
   connection->is_awaiting_response = true;
   connection->may_have_unread_tickets = false;
-  UpdateBurst();
+  connection->is_interactive = request.traffic_class == TrafficClass::kInteractive;
+  if (connection->is_interactive) SetInteractiveCount(interactive_count_ + 1);
   return connection;
 }
 
@@ -231,7 +224,7 @@ void ConnectionPool::ReleaseConnection(const ConnectionPointer& connection,
       ++requested_connect_count_;
     }
   }
-  UpdateBurst();
+  if (connection->is_interactive) SetInteractiveCount(interactive_count_ - 1);
   ServeWaitingRequests();
   options_.wake_connectors(CountDueConnects());
 }
@@ -401,15 +394,18 @@ void ConnectionPool::ReadSessionTickets() {
 
 void ConnectionPool::RequestRenewals() {
   std::vector<Duration> idle_times;
+  size_t opening_count = 0;
   for (const PoolAddress& address : addresses_) {
+    opening_count += address.opening_count;
     for (const ConnectionPointer& connection : address.idle_connections) {
       idle_times.push_back(now_ - connection->state_start_time);
     }
   }
+  const size_t used_count = CountConnections() - idle_times.size() - opening_count;
   idle_times.resize(CountConnections(), Duration::zero());
   const size_t renewal_count = renewal_schedule_.CountDueRenewals(
       now_, options_.get_cpu_time(),
-      std::max(GetMinConnectionCount(), CountUsedConnections() + spare_connection_count_),
+      std::max(GetMinConnectionCount(), used_count + spare_connection_count_),
       std::move(idle_times));
   requested_connect_count_ = std::max(requested_connect_count_, renewal_count);
   options_.wake_connectors(CountDueConnects());

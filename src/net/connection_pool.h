@@ -41,7 +41,8 @@ struct PoolAddress {
 struct PooledConnection {
   std::unique_ptr<HttpConnection> http;
   PoolAddress* address = nullptr;
-  TimePoint state_start_time;  // When it became idle, or was acquired.
+  TimePoint state_start_time;   // When it became idle, or was acquired.
+  bool is_interactive = false;  // Whether its current or last request is.
   bool is_awaiting_response = false;
   bool was_idle = false;                // If so, a request can cross the server's close.
   bool may_have_unread_tickets = true;  // Until its first request, or ReadSessionTickets.
@@ -113,11 +114,9 @@ class ConnectionPool {
   bool IsAvailable(const PoolAddress& address) const REQUIRES(mutex_);
   Supply MeasureSupply() const REQUIRES(mutex_);
   size_t CountConnections() const REQUIRES(mutex_);
-  size_t CountUsedConnections() const REQUIRES(mutex_);
   size_t GetMinConnectionCount() const;
   size_t GetReservedCount(TrafficClass traffic_class) const;
-  // Called after the number of connections in use has changed.
-  void UpdateBurst() REQUIRES(mutex_);
+  void SetInteractiveCount(size_t interactive_count) REQUIRES(mutex_);
   bool AreOptionalConnectsPostponed() const REQUIRES(mutex_);
   size_t CountRequiredConnects(const Supply& supply) const REQUIRES(mutex_);
   size_t CountDueConnects() const REQUIRES(mutex_);
@@ -145,8 +144,9 @@ class ConnectionPool {
   size_t requested_connect_count_ GUARDED_BY(mutex_);      // No request waits for these.
   size_t saturated_request_count_ GUARDED_BY(mutex_) = 0;  // Since saturation began.
   Duration mean_latency_ GUARDED_BY(mutex_);
+  size_t interactive_count_ GUARDED_BY(mutex_) = 0;  // Of the connections in use.
   TimePoint burst_start_time_ GUARDED_BY(mutex_);
-  TimePoint burst_end_time_ GUARDED_BY(mutex_);  // kNoDeadline while many connections are in use.
+  TimePoint burst_end_time_ GUARDED_BY(mutex_);  // kNoDeadline while `interactive_count_` is high.
   // The largest argument of OpenConnections since the last burst began.
   size_t burst_connection_count_ GUARDED_BY(mutex_) = 0;
   TimePoint next_lookup_time_ GUARDED_BY(mutex_);  // kNoDeadline during a lookup.

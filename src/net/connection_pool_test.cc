@@ -309,6 +309,7 @@ TEST_F(ConnectionPoolTest, ReplacementsWaitForTheLastRoundOfABurst) {
 
 TEST_F(ConnectionPoolTest, RenewalsWaitForABurstButNotForALastingLoad) {
   CreatePool(256, 1, /*uses_tls=*/true);
+  for (int index = 0; index < 16; ++index) AcquireConnection(TrafficClass::kBulk);  // No burst.
   ASSERT_GT(RunIdlePeriod(12s).connect_count, 0);
   AcquireConnections(8);
   EXPECT_EQ(RunIdlePeriod(1400ms).connect_count, 0);
