@@ -362,7 +362,8 @@ void ConnectionPool::CloseExpiredConnections() {
           (idle_count > kRetainedConnectionCount ? max_surplus_time : max_idle_time);
       if (!is_closed_ && !IsClosedByServer(*oldest)) {
         if (!has_expired) break;
-        if (!timeout_probe_ && max_idle_time < RenewalSchedule::kMaxIdleTime)
+        if (!timeout_probe_ && options_.min_connection_count > 0 &&
+            max_idle_time < RenewalSchedule::kMaxIdleTime)
           timeout_probe_ = oldest;
       }
       connections.pop_front();

@@ -180,10 +180,22 @@ TEST_F(ConnectionPoolTest, IdleTlsPoolKeepsItsSizeWithEvenRenewals) {
   RunIdlePeriod(10s);
   const IdlePeriod period = RunIdlePeriod(1min);
   EXPECT_GE(period.min_ready_count, kFullReadyCount);
-  EXPECT_EQ(period.server_close_count, 0);
-  // The floor is 256 in 15 s, less 5 polls a second.
-  EXPECT_LE(period.connect_count, 60 * 14);
+  EXPECT_LE(period.server_close_count, 30);  // Only probes.
+  // The floor is 256 in 19.4 s, less 5 polls a second.
+  EXPECT_LE(period.connect_count, 60 * 11);
   EXPECT_LE(period.max_interval_connect_count, 7);
+}
+
+TEST_F(ConnectionPoolTest, ClosesIdleConnectionAfter30SecondsAtMost) {
+  server_idle_timeout_ = 1h;
+  CreatePool(256, 8, /*uses_tls=*/true);
+  RunIdlePeriod(1min, /*sends_polls=*/false);
+  for (int interval_index = 0; interval_index < 300; ++interval_index) {
+    RunIdlePeriod(RenewalSchedule::kInterval, /*sends_polls=*/false);
+    for (const auto& [descriptor, connection] : server_connections_) {
+      ASSERT_LE(now_ - connection.last_use_time, 30s);
+    }
+  }
 }
 
 TEST_F(ConnectionPoolTest, RenewsConnectionsOfABurstBeforeTheyExpireTogether) {
@@ -210,14 +222,14 @@ TEST_F(ConnectionPoolTest, FrequentBurstsNeedNoRenewals) {
 
 TEST_F(ConnectionPoolTest, FollowsIdleTimeoutOfServer) {
   CreatePool(256, 8, /*uses_tls=*/true);
-  for (const int timeout_seconds : {5, 10, 3, 30}) {
+  for (const int timeout_seconds : {5, 10, 3, 20, 60}) {
     server_idle_timeout_ = timeout_seconds * 1s;
     RunIdlePeriod(30s);
     const IdlePeriod period = RunIdlePeriod(30s);
     EXPECT_GE(period.min_ready_count, kFullReadyCount) << timeout_seconds;
     // The server closes only the probes.
-    EXPECT_LE(period.server_close_count, timeout_seconds < 15 ? 60 : 0) << timeout_seconds;
-    EXPECT_LE(period.connect_count, 30 * 256 / (std::min(timeout_seconds, 15) - 1))
+    EXPECT_LE(period.server_close_count, timeout_seconds < 30 ? 60 : 0) << timeout_seconds;
+    EXPECT_LE(period.connect_count, 30 * 256 / (std::min(timeout_seconds, 30) - 1))
         << timeout_seconds;
   }
 }

@@ -15,6 +15,7 @@ constexpr Duration kRenewalLeadTime = 2 * RenewalSchedule::kInterval;
 constexpr int kPeakRateFactor = 2;
 // Renewals stop while handshakes have taken more than 5% of a core.
 constexpr int kElapsedTimePerCpuTime = 20;
+constexpr Duration kCpuTimeWindow = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -30,8 +31,8 @@ size_t RenewalSchedule::CountDueRenewals(TimePoint now, Duration cpu_time, size_
                                          std::vector<Duration> idle_times) {
   const Duration added_cpu_time = cpu_time - std::exchange(last_cpu_time_, cpu_time);
   cpu_repayment_time_ = std::min(
-      std::max(cpu_repayment_time_, now - kMaxIdleTime) + kElapsedTimePerCpuTime * added_cpu_time,
-      now + kMaxIdleTime);
+      std::max(cpu_repayment_time_, now - kCpuTimeWindow) + kElapsedTimePerCpuTime * added_cpu_time,
+      now + kCpuTimeWindow);
   if (now < std::max(resume_time_, cpu_repayment_time_)) return 0;
 
   // A missing connection counts as expired, and the oldest of a surplus need no renewal.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "util/runtime.h"
@@ -12,8 +13,10 @@ class RenewalSchedule {
  public:
   // The time between two calls of CountDueRenewals.
   static constexpr Duration kInterval = std::chrono::milliseconds(200);
+  // Until RecordLongestIdleTime has shown the server's timeout.
+  static constexpr Duration kInitialIdleTime = std::chrono::seconds(15);
   // A firewall can drop an idle connection without a reset.
-  static constexpr Duration kMaxIdleTime = std::chrono::seconds(15);
+  static constexpr Duration kMaxIdleTime = std::chrono::seconds(30);
 
   // Returns the idle time after which the pool closes a connection, before the server does.
   Duration GetMaxIdleTime() const { return max_idle_time_; }
@@ -21,7 +24,9 @@ class RenewalSchedule {
   void RecordLongestIdleTime(Duration idle_time, bool has_server_closed_any);
   // Suspends renewals until the unused connections have expired, which leaves them to other clients
   // of a server that limits their number.
-  void RecordConnectFailure(TimePoint now) { resume_time_ = now + kMaxIdleTime; }
+  void RecordConnectFailure(TimePoint now) {
+    resume_time_ = now + std::max(max_idle_time_, kInitialIdleTime);
+  }
 
   // Returns the connections to open now, so that `connection_count` stay open. `idle_times` has an
   // entry for each one that exists. `cpu_time` is the total of the thread that opens them.
@@ -29,7 +34,7 @@ class RenewalSchedule {
                           std::vector<Duration> idle_times);
 
  private:
-  Duration max_idle_time_ = kMaxIdleTime;
+  Duration max_idle_time_ = kInitialIdleTime;
   TimePoint resume_time_;
   Duration last_cpu_time_{0};
   TimePoint cpu_repayment_time_;  // When the allowed share of a core covers the CPU time so far.
