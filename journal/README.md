@@ -111,6 +111,7 @@ describes the present.
 
 - [admission-control.md](admission-control.md): Admission control
 - [herd.md](herd.md): A herd of wakes
+- [herd-cpu.md](herd-cpu.md): CPU time of a wake in a herd
 - [declined-wakes.md](declined-wakes.md): Declined wakes
 - [full-link.md](full-link.md): Hedging while the link is full
 - [request-context.md](request-context.md): One context for a request, and one schema cache

@@ -6,11 +6,14 @@
 
 #include <cstring>
 
+// Only jemalloc defines these.
+// NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
 [[gnu::weak]] int mallctl(const char* name, void*, size_t*, void*, size_t);
 [[gnu::weak]] void* mallocx(size_t size, int flags);
 [[gnu::weak]] void dallocx(void* block, int flags);
 }
+// NOLINTEND(readability-identifier-naming)
 
 namespace coldpage {
 namespace {
