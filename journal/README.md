@@ -9,6 +9,7 @@ describes the present.
 - [round-one-hints.md](round-one-hints.md): What round 1 fetches
 - [section-prediction.md](section-prediction.md): Predicting sections
 - [section-parts.md](section-parts.md): Sections in parts
+- [feed-join-parts.md](feed-join-parts.md): Third rounds and wide first rounds of joins on 200 nodes
 - [format-4.md](format-4.md): A boot segment in parts by table
 - [encryption.md](encryption.md): Encryption below the formats, in blocks
 - [index-preload.md](index-preload.md): Index preload

@@ -268,6 +268,8 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [limited-token-commits-orphans.md](limited-token-commits-orphans.md): A limited token committed orphans
 - [observed-columns-full.md](observed-columns-full.md): One tenant could fill the fleet's observed columns for good
 - [planner-pins-frames.md](planner-pins-frames.md): The planner kept the frames of a large index in memory
+- [false-overrun-widens-wakes.md](false-overrun-widens-wakes.md): One plan made the fleet request all parts for a week
+- [unpredicted-root-leaf.md](unpredicted-root-leaf.md): A join took a round for each small table that no row reached
 - [round-for-each-miss.md](round-for-each-miss.md): A statement without a prediction took a round for each page
 - [planner-replaces-module.md](planner-replaces-module.md): The planner freed SQLite's FTS5 module
 - [planner-unbounded-search.md](planner-unbounded-search.md): The planner's full-text work had no bound
