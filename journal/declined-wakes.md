@@ -59,8 +59,16 @@ second, different query after 0.6 to 0.9 s. The builds alternated on a host with
 | | After | 473, 402, 392 | 856, 652, 747 | 18% | 219; 393 | 44.0 |
 | One machine gets 14 of the 30 (without the steal factor, and from 35 ms) | Before | 524, 465, 460 | 832, 646, 745 | | 205; 348 | 43.1 |
 | | After | 419, 337, 381 | 625, 450, 569 | 16% | 216; 336 | 44.1 |
+| Random placement on equal machines | Before | 366, 360, 390 | 525, 566, 1,006 | | 193; 291 | 43.6 |
+| | After | 331, 376, 406 | 468, 581, 880 | 3% | 201; 306 | 43.5 |
+| The same with 12 herds of 60, at a load average of 80 to 125 | Before | 937, 1,020, 903 | 1,509, 1,544, 1,550 | | 322; 782 | 49.6 |
+| | After | 992, 834, 698 | 1,406, 1,235, 1,189 | 5% | 296; 673 | 49.8 |
 
-In both cases the clients used the other three machines. The cost falls on the moved tenants: their second query is a wake, and took 292 and 274 ms at p50.
+In the first two cases the clients used the other three machines. The cost falls on the moved tenants: their second query is a wake, and took 292 and 274 ms at p50.
+Equal machines gain nothing beyond the noise, and an overload of all is not amplified.
+
+Two short [fault tests](fault-test.md) on four nodes had no violation. One had 51 faults, on a build that declined every read of a closed database, 67 in all.
+The other had 73 faults, and an upgrade from 0.4.0 with a rollback. The simulator has one database, so it never declines.
 
 ## Left
 
