@@ -48,7 +48,7 @@ TEST(MissHistoryTest, ReadsAheadInLongOverflowChains) {
   EXPECT_LE(result.round_count, 7) << result;
 }
 
-// The table `chunks` is four times as large as the memory for prefetched frames.
+// The table `chunks` is several times as large as the memory for prefetched frames.
 constexpr ReplayOptions kSmallMemoryOptions{.costs = kUnplannedOptions.costs,
                                             .max_prefetch_bytes = 2 * kMiB};
 
@@ -60,9 +60,16 @@ double GetDownloadRoundCount(uint64_t byte_count) {
 }
 
 void ExpectRoundsBoundedByDownload(const std::vector<BoundStatement>& statements) {
+  // It has so many leaves that random ones are rarely close, and so do not look like a scan.
+  static TestDatabase database(R"(
+    PRAGMA page_size = 512;
+    CREATE TABLE chunks(id INTEGER PRIMARY KEY, bytes BLOB);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 40000)
+    INSERT INTO chunks SELECT n, randomblob(300) FROM series;)");
   constexpr int kMaxFixedRoundCount = 9;  // Round 1, the dependent rounds and the first misses.
-  const ReplayResult result = GetChunkDatabase().Replay(statements, kSmallMemoryOptions);
+  const ReplayResult result = database.Replay(statements, kSmallMemoryOptions);
   EXPECT_GT(result.read_page_count, 250U);
+  EXPECT_GT(std::ranges::count(result.reasons, "blocks around a miss"), 0) << result;
   EXPECT_LE(result.round_count, kMaxFixedRoundCount + GetDownloadRoundCount(result.requested_bytes))
       << result;
 }
@@ -70,7 +77,7 @@ void ExpectRoundsBoundedByDownload(const std::vector<BoundStatement>& statements
 TEST(MissHistoryTest, DownloadsATreeThatExceedsMemoryForUnknownKeys) {
   ExpectRoundsBoundedByDownload({{R"(
     WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 500)
-    SELECT bytes FROM series CROSS JOIN chunks ON id = n * 2473 % 4000 + changes())"}});
+    SELECT bytes FROM series CROSS JOIN chunks ON id = n * n * 24733 % 39989 + changes())"}});
 }
 
 TEST(MissHistoryTest, UsesTheSpareBandwidthUnderLoadOnlyAfterSeveralMisses) {
@@ -83,9 +90,19 @@ TEST(MissHistoryTest, UsesTheSpareBandwidthUnderLoadOnlyAfterSeveralMisses) {
 TEST(MissHistoryTest, CountsTheDependentRoundsOfARecursion) {
   ExpectRoundsBoundedByDownload({{R"(
     WITH RECURSIVE path(next_id) AS (SELECT 1 UNION ALL
-      SELECT (id * 2473 + length(bytes) / 1000) % 3989 + 1 FROM path JOIN chunks ON id = next_id
+      SELECT (id * 24733 + length(bytes) / 100) % 39989 + 1 FROM path JOIN chunks ON id = next_id
       LIMIT 500)
     SELECT * FROM path)"}});
+}
+
+TEST(MissHistoryTest, CountsTheMissesOfAllStatementsOfARequest) {
+  // The planner compiles 128 statements at once, and these keys are unknown to it.
+  std::vector<BoundStatement> statements;
+  for (int64_t index = 0; index < 500; ++index) {
+    statements.push_back(
+        {"SELECT bytes FROM chunks WHERE id = ? + changes()", {index * index * 24733 % 39989}});
+  }
+  ExpectRoundsBoundedByDownload(statements);
 }
 
 TEST(MissHistoryTest, DownloadsNoMoreThanTheMissesAreWorth) {

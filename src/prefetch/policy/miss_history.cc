@@ -144,8 +144,10 @@ std::shared_ptr<PageStream> MissHistory::DetectScan(PlannerConnection& connectio
     return recent_pages_[(read_count_ - age) % recent_pages_.size()];
   };
   for (size_t age = 1; leaf && age < recent_pages_.size(); ++age) {
+    // Earlier reads must be closer, or random lookups would often look like a scan.
+    const size_t max_distance = std::max<size_t>(kMaxScanStride / (age * age), 1);
     const std::optional<ptrdiff_t> distance =
-        locator_.FindLeafDistance(*leaf, get_earlier_page(age), kMaxScanStride);
+        locator_.FindLeafDistance(*leaf, get_earlier_page(age), max_distance);
     if (distance.value_or(0) != 0) {
       return std::make_shared<LeafScan>(connection, *leaf, /*is_backward=*/*distance > 0);
     }
@@ -194,7 +196,10 @@ MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostMo
   if (!is_tree_whole && !completes_database && kind != MissKind::kDependent) {
     response.stream = DetectScan(connection, page_number, leaf);
   }
-  const auto byte_count = static_cast<uint64_t>(std::max(max_bytes, 0.0));
+  // The blocks around the page are mostly those of its tree, so they would repeat this batch.
+  const uint64_t tree_bytes = snapshot.GetView().EstimateStoredBytes(response.batch.pages);
+  const auto byte_count =
+      static_cast<uint64_t>(std::max(max_bytes - static_cast<double>(tree_bytes), 0.0));
   if (response.stream) {
     response.window_bytes = byte_count;
   } else {
