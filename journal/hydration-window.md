@@ -53,3 +53,38 @@ The simulation, with 40 nodes at 25 MB/s each and 40 s of inherited tenants:
 
 The last is the most tolerant. A real store's connections vary without any load, which the rig does not model, and a stricter rule could close the window for good there.
 It was not measured on such a store.
+
+## Results
+
+The builds alternated over TLS, on 5 CPUs of a machine with a load average of 34 to 140. The traces were new, and mix `crm` and `suite-uuid` up to 600 MB. Every answer was
+correct. The inherited tenants start cold at once, without a real fault. Ten nodes share a link and a gateway, so a burst hurts them more than it would a fleet. The first three rows, and the third
+run of each later one, also have the change that keeps optional TLS work out of bursts, on both sides.
+
+| Case | Measure | Before | With the window |
+|---|---|---|---|
+| 10 nodes inherit 100 active tenants each, at 37.5 MB/s a node | p50; p99 of 453 first queries, ms | 200, 199, 195; 292, 294, 279 | 181, 182, 189; 290, 267, 275 |
+| | Inherited tenants' later reads that miss, % | 50, 51, 49 | 41, 38, 43 |
+| | For each wake: requests; connections; CPU ms of nodes and gateway | 60; 5.1; 120 | 55; 1.9; 103 |
+| The same without that change, two runs | p50; p99 | 195, 218; 388, 683 | 185, 191; **483**, 398 |
+| The peak on 10 nodes, at 25 MB/s a node | p50; p99 of 595 | 176, 175, 172; 270, 275, 279 | 158, 160, 160; 256, 258, 254 |
+| 25 wakes a second on 4 nodes | p50; p99 of 579 | 139, 137, 140; 251, 238, 238 | 140, 135, 138; 257, 238, 240 |
+| Pages of 200 MB on 2 idle nodes | Median of 30 | 257, 266, 298 | **335, 336, 359** |
+
+In the run with 483 ms, 21 of the 22 wakes above 300 ms began in the first 0.4 s, when every window was still open.
+
+**The cost** is in the last row: a database with over 40 MiB of objects arrives in several rounds instead of one. The bill does not rise: requests fell by 8% among inherited tenants, and are equal elsewhere.
+
+Hydration is 85% of the bytes of a steady wake, and half to two thirds of them in the scaled peak. In the simulation of 200 nodes, it gained the peak's first queries 9 ms at p50 and nothing at p99.
+
+## Built, and not kept
+
+| Variant | Result |
+|---|---|
+| A node lowers its window to 4 MiB when about 5% of the members are suspected, before any transfer is slow | With 5 of 15 nodes killed, p99 was 289 and 260 ms. Without the signal it was 279 and 278, so no gain showed in two runs |
+| A long series of timely transfers raises the window to 96 MiB, and one slow transfer ends that | Pages took 331 and 301 ms, so it recovered little of their time on a busy machine |
+
+## Open
+
+- Sending all waiting requests of a database once one of its statements misses, on an uncongested node, should recover part of a page's time.
+- `DiskCache` closes an evicted file under its mutex. Closing a deleted file of 448 MB, which is a 32nd of 14 GiB, took 28 to 66 ms.
+- A copy that a wake reads reaches the disk only with a later transaction. An active tenant with long pauses loses it from memory first, and downloads it again.
