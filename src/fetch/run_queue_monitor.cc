@@ -10,9 +10,9 @@ namespace {
 
 constexpr Duration kMaxSampleInterval = std::chrono::milliseconds(400);
 constexpr double kSampleWindowMs = 200;
-// The threads of a herd wait up to twice their run time on a machine that can afford duplicates,
-// and 6 to 14 times on one that they delay.
-constexpr double kMaxRunQueueRatio = 3;
+// In a herd, threads wait up to four times their run time on a machine that gains from duplicates,
+// and 6 to 14 times on one that duplicates delay.
+constexpr double kMaxRunQueueRatio = 5;
 // Added to the run time, so that one preemption of a short sample is not a lack of CPU time.
 constexpr double kPriorRunMs = 2;
 

@@ -24,9 +24,9 @@ int CountSamplesUntilStarved(const ThreadTimes& times, Duration interval) {
 }
 
 TEST(RunQueueMonitorTest, DetectsOnlyRepeatedWaitsOfSeveralTimesTheRunTime) {
-  EXPECT_EQ(CountSamplesUntilStarved({1ms, 8ms}, 5ms), 2);
-  EXPECT_EQ(CountSamplesUntilStarved({1ms, 8ms}, 1s), 100);
-  EXPECT_EQ(CountSamplesUntilStarved({10ms, 20ms}, 5ms), 100);
+  EXPECT_EQ(CountSamplesUntilStarved({1ms, 12ms}, 5ms), 2);
+  EXPECT_EQ(CountSamplesUntilStarved({1ms, 12ms}, 1s), 100);
+  EXPECT_EQ(CountSamplesUntilStarved({10ms, 40ms}, 5ms), 100);
   EXPECT_EQ(CountSamplesUntilStarved({}, 5ms), 100);
 }
 
