@@ -393,6 +393,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 ## A feed or position did not identify its history
 
 - [cursor-survived-rollback.md](cursor-survived-rollback.md): A cursor at the end of a full page survived a rollback
+- [feed-ignored-schema-format.md](feed-ignored-schema-format.md): A row feed ignored the file's schema format
 - [feed-omitted-table-after-space.md](feed-omitted-table-after-space.md): The row feed omitted a table whose name followed a space
 - [keyless-reader-hid-commit.md](keyless-reader-hid-commit.md): A reader without the master key hid a crashed node's commit
 - [new-name-repeated-versions-in-recovered-store.md](new-name-repeated-versions-in-recovered-store.md): A name that the backup lacked repeated its versions

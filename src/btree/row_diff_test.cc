@@ -121,7 +121,7 @@ TableLayout ReadFileLayout(const std::string& file, const std::string& table_nam
   MemoryPageSource pages(file);
   const ComparedVersion version = GetValueOrThrow(ReadComparedVersion(pages));
   return GetValueOrThrow(
-      TableLayoutParser(version.header.encoding).ParseLayout(FindTable(version, table_name)));
+      TableLayoutParser(version.header).ParseLayout(FindTable(version, table_name)));
 }
 
 RowDifference CompareFiles(const std::string& base_file, const std::string& next_file,
@@ -286,7 +286,7 @@ TEST(RowDiff, ReadsFewPagesForChangeOfOverflowPageOnly) {
 }
 
 TEST(TableLayoutParser, AcceptsUnknownNamesAndRunsNoStatement) {
-  TableLayoutParser parser(TextEncoding::kUtf8);
+  TableLayoutParser parser(DatabaseHeader{.schema_format = 4});
   const auto parse_layout = [&](const char* sql) {
     return parser.ParseLayout({"table", "it's", "it's", 1000, sql});
   };
@@ -311,7 +311,8 @@ TEST(RowDiff, ReadsDefaultsOfAddedColumnsAsSqliteDoes) {
     for (const char* definition :
          {"REAL DEFAULT 1", "TEXT DEFAULT 1.50", "INT DEFAULT '7'", "ANY DEFAULT '7'",
           "INT DEFAULT -5", "INT DEFAULT true", "TEXT DEFAULT word", "TEXT DEFAULT 'é'",
-          "BLOB DEFAULT x'00ff'", "TEXT DEFAULT ''", "TEXT DEFAULT (CAST(2 AS TEXT))", "TEXT"}) {
+          "BLOB DEFAULT x'00ff'", "TEXT DEFAULT ''", "TEXT DEFAULT (CAST(2 AS TEXT))", "TEXT",
+          "BLOB DEFAULT (CAST('é' AS BLOB))", "TEXT DEFAULT (CAST(x'0041' AS TEXT))"}) {
       database.RunSql(fmt::format("ALTER TABLE t ADD COLUMN c{} {}", ++column_number, definition));
     }
     const std::string file = database.ReadFile();

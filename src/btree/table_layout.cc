@@ -7,12 +7,14 @@
 #include "btree/page_source_connection.h"
 #include "btree/pragma_reader.h"
 #include "btree/record.h"
-#include "btree/text_encoding.h"
 #include "sql/cpu_limit.h"
 #include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
+
+// In a file of a lower schema format, SQLite ignores the DESC of a key.
+constexpr uint32_t kMinDescendingKeySchemaFormat = 4;
 
 // Table options follow the last parenthesis.
 bool IsStrictTable(std::string_view sql) {
@@ -43,12 +45,17 @@ Status EvaluateDefault(std::string_view affinity, const std::string& expression,
   const std::string alteration =
       fmt::format("ALTER TABLE sample ADD COLUMN added {} DEFAULT {}", affinity,
                   is_one_token ? expression : "(" + expression + "\n)");
+  // The result of a CAST between text and a blob depends on the encoding.
+  const char* const encoding_pragma = encoding == TextEncoding::kUtf8 ? "PRAGMA encoding = 'UTF-8'"
+                                      : encoding == TextEncoding::kUtf16Le
+                                          ? "PRAGMA encoding = 'UTF-16le'"
+                                          : "PRAGMA encoding = 'UTF-16be'";
   sqlite3* raw_connection = nullptr;
   int code = sqlite3_open_v2(":memory:", &raw_connection, SQLITE_OPEN_READWRITE, nullptr);
   const SqliteHandle connection(raw_connection);
   StatementHandle statement;
-  for (const char* sql :
-       {"CREATE TABLE sample AS SELECT 1", alteration.c_str(), "SELECT added FROM sample"}) {
+  for (const char* sql : {encoding_pragma, "CREATE TABLE sample AS SELECT 1", alteration.c_str(),
+                          "SELECT added, CAST(added AS BLOB) FROM sample"}) {
     if (code != SQLITE_OK && code != SQLITE_DONE) break;
     sqlite3_stmt* raw_statement = nullptr;
     code = sqlite3_prepare_v2(raw_connection, sql, -1, &raw_statement, nullptr);
@@ -66,10 +73,9 @@ Status EvaluateDefault(std::string_view affinity, const std::string& expression,
   } else if (type == SQLITE_FLOAT) {
     column.default_value = Value::CreateReal(sqlite3_column_double(statement.get(), 0));
   } else if (type != SQLITE_NULL) {
-    const auto* const data = static_cast<const char*>(sqlite3_column_blob(statement.get(), 0));
-    const std::string_view bytes(data, sqlite3_column_bytes(statement.get(), 0));
+    const auto* const data = static_cast<const char*>(sqlite3_column_blob(statement.get(), 1));
     column.default_value.type = type == SQLITE_TEXT ? ValueType::kText : ValueType::kBlob;
-    column.default_bytes = type == SQLITE_TEXT ? ConvertFromUtf8(bytes, encoding) : bytes;
+    column.default_bytes = std::string_view(data, sqlite3_column_bytes(statement.get(), 1));
   }
   return {};
 }
@@ -170,7 +176,9 @@ Result<TableLayout> TableLayoutParser::QueryLayout(const SchemaEntry& table) {
       }
       index_columns.push_back(column->second);
       if (row[5] == "1") {
-        layout.primary_key.push_back({column->second, ParseCollation(row[4]), row[3] == "1"});
+        const bool is_descending =
+            row[3] == "1" && header_.schema_format >= kMinDescendingKeySchemaFormat;
+        layout.primary_key.push_back({column->second, ParseCollation(row[4]), is_descending});
       }
     }
     if (layout.is_without_rowid) layout.record_column_indexes = std::move(index_columns);
@@ -193,7 +201,7 @@ Result<TableLayout::Column> TableLayoutParser::MakeColumn(const std::string& nam
     column.name = name;
     return column;
   }
-  RETURN_IF_ERROR(EvaluateDefault(affinity, default_expression, encoding_, column));
+  RETURN_IF_ERROR(EvaluateDefault(affinity, default_expression, header_.encoding, column));
   return columns_by_default_[key] = std::move(column);
 }
 

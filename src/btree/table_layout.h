@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "btree/compare.h"
+#include "btree/database_header.h"
 #include "btree/tree.h"
 
 namespace coldpage {
@@ -47,7 +48,8 @@ struct TableLayout {
 // schema. It evaluates equal defaults once. Not thread-safe.
 class TableLayoutParser {
  public:
-  explicit TableLayoutParser(TextEncoding encoding) : encoding_(encoding) {}
+  // `header` is that of the tables' database.
+  explicit TableLayoutParser(const DatabaseHeader& header) : header_(header) {}
 
   // `table` is an ordinary table of an untrusted schema.
   Result<TableLayout> ParseLayout(const SchemaEntry& table);
@@ -57,7 +59,7 @@ class TableLayoutParser {
   Result<TableLayout::Column> MakeColumn(const std::string& name, std::string_view affinity,
                                          const std::string& default_expression);
 
-  TextEncoding encoding_;
+  DatabaseHeader header_;
   // By affinity and expression.
   std::map<std::pair<std::string_view, std::string>, TableLayout::Column> columns_by_default_;
 };

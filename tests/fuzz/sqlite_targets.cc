@@ -67,7 +67,7 @@ void CompareRows(PageSource& base_pages, PageSource& next_pages) {
     const auto base_table = std::ranges::find(base->schema, name, &SchemaEntry::name);
     const auto table = std::ranges::find(next->schema, name, &SchemaEntry::name);
     if (base_table == base->schema.end() || table == next->schema.end()) continue;
-    const auto layout = TableLayoutParser(next->header.encoding).ParseLayout(*table);
+    const auto layout = TableLayoutParser(next->header).ParseLayout(*table);
     const auto pages = diff.CompareTrees(base_table->root_page, table->root_page);
     if (!layout.ok() || !pages.ok()) continue;
     std::ignore =

@@ -61,7 +61,9 @@ Status VersionDiffer::WriteChange(const Change& change, const BodyConsumer& writ
   TreeDiff diff(base, next, change.changed_pages, recent_pages_);
   RETURN_IF_ERROR(diff.MarkAllOverflowOwners(change.list_recently_changed_pages));
 
-  layout_parser_.emplace(next.header.encoding);
+  layout_parser_.emplace(next.header);
+  // VACUUM raises the format, and can keep the schema's entries.
+  if (base.header.schema_format != next.header.schema_format) layouts_by_sql_.clear();
   ChangeLineWriter writer(change.version, change.time, next.header.encoding, write);
   if (change.is_reset) RETURN_IF_ERROR(writer.WriteReset());
   std::optional<VisibleSchema> base_schema;  // Set if it differs, perhaps only in root pages.

@@ -12,7 +12,7 @@ import pytest
 from support.deployment import Deployment
 from support.processes import wait_until
 from support.programs import Programs
-from support.row_feed import read_changes
+from support.row_feed import FeedCopy, read_changes, read_tables
 
 EXAMPLE_PATH = Path(__file__).parents[3] / "examples" / "python" / "search_index.py"
 
@@ -28,6 +28,32 @@ def test_table_list_ignores_white_space(deployment: Deployment, table_list: str,
     query = "since=0&tables=" + table_list.replace(" ", "%20").replace('"', "%22")
     for changes in (map(json.loads, output.stdout.splitlines()), read_changes(node, "acme", query)):
         assert [change["table"] for change in changes if "table" in change] == expected_names
+
+
+@pytest.mark.parametrize("schema_format", [1, 3, 4])
+def test_descending_key_has_order_of_schema_format(deployment: Deployment,
+                                                   schema_format: int) -> None:
+    path = deployment.create_file(
+        "source.db", "CREATE TABLE t(id, PRIMARY KEY(id DESC)) WITHOUT ROWID")
+    with path.open("r+b") as file:
+        file.seek(44)
+        file.write(schema_format.to_bytes(4, "big"))
+    deployment.run_command("import", path, "acme")
+    node = deployment.start_node()
+    node.run_sql("acme", "INSERT INTO t VALUES (1), (2), (3), (4), (5)")
+    expected_changes = {}
+    # VACUUM converts the file to format 4, and so reverses the rows of the other formats.
+    for sql, key in (("DELETE FROM t WHERE id = 2", 2), ("INSERT INTO t VALUES (0)", 0),
+                     ("VACUUM", None), ("DELETE FROM t WHERE id = 4", 4)):
+        node.run_sql("acme", sql)
+        if key is not None:
+            expected_changes[node.call_admin("GET", "acme")["version"]] = [{"id": key}]
+    changes = read_changes(node, "acme", "since=0")
+    assert {version: [change["key"] for change in changes if change["version"] == version]
+            for version in expected_changes} == expected_changes
+    copy = FeedCopy()
+    copy.apply_changes(changes)
+    assert read_tables(copy.connection) == {"t": [(0,), (1,), (3,), (5,)]}
 
 
 def test_search_example_follows_schema_changes(deployment: Deployment) -> None:
