@@ -56,6 +56,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [forced-backup-refuses-new-objects.md](forced-backup-refuses-new-objects.md): A forced backup refused objects that its destination never had
 - [lost-name-without-objects.md](lost-name-without-objects.md): A lost name without objects cannot be told from an unused one
 - [recovery-loses-backup-label.md](recovery-loses-backup-label.md): A recovery erased versions that only the backup had
+- [recreated-change-log.md](recreated-change-log.md): A recreated change log continued the lost one
 - [restarted-manifest.md](restarted-manifest.md): A lost manifest restarted at version 1
 - [undo-skips-database.md](undo-skips-database.md): An undo skipped databases silently
 

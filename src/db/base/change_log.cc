@@ -14,7 +14,9 @@ FetchOptions MakeChangeLogFetchOptions() {
 }  // namespace
 
 ChangeLog::ChangeLog(FetchScheduler& scheduler)
-    : scheduler_(scheduler), log_(scheduler, kChangeLogKey, kPendingChangePrefix) {}
+    : scheduler_(scheduler),
+      log_(scheduler, kChangeLogKey, kPendingChangePrefix,
+           NameLog::InitialSequence::kUnixMicroseconds) {}
 
 void ChangeLog::RecordChange(const std::string& database_name) {
   const MutexLock lock(mutex_);
@@ -42,7 +44,8 @@ Status ChangeLog::CheckLogExists() {
 }
 
 Status ChangeLog::StoreNames(const std::set<std::string>& database_names) {
-  // A node creates the log before it lists the databases, so it finds these either way.
+  // A new log continues no earlier one, so each node then lists the databases, and validates those
+  // that it owns.
   const Status status = CheckLogExists();
   if (status.code() == StatusCode::kNotFound) return {};
   RETURN_IF_ERROR(status);

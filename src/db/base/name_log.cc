@@ -134,6 +134,10 @@ Status NameLog::AppendPendingNames() {
 Status NameLog::TryAppendNames(const std::vector<std::string>& database_names, bool should_retry) {
   NameList list;
   RETURN_IF_ERROR(RefreshList(list));
+  if (list.etag.empty() && initial_sequence_ == InitialSequence::kUnixMicroseconds) {
+    list.first_sequence =
+        scheduler_.GetClock().GetTime().time_since_epoch() / std::chrono::microseconds(1);
+  }
   std::vector<std::string>& names = list.database_names;
   names.insert(names.end(), database_names.begin(), database_names.end());
   const size_t removed_count = names.size() - std::min(names.size(), NameList::kMaxNameCount);

@@ -27,8 +27,16 @@ struct NameList {
 // Thread-safe. Every function blocks.
 class NameLog {
  public:
-  NameLog(FetchScheduler& scheduler, std::string key, std::string pending_prefix)
-      : scheduler_(scheduler), key_(std::move(key)), pending_prefix_(std::move(pending_prefix)) {}
+  // The first sequence number of a new object. kUnixMicroseconds is above the numbers of a lost
+  // object, so every follower notices a gap.
+  enum class InitialSequence : uint8_t { kZero, kUnixMicroseconds };
+
+  NameLog(FetchScheduler& scheduler, std::string key, std::string pending_prefix,
+          InitialSequence initial_sequence = InitialSequence::kZero)
+      : scheduler_(scheduler),
+        key_(std::move(key)),
+        pending_prefix_(std::move(pending_prefix)),
+        initial_sequence_(initial_sequence) {}
 
   // Concurrent calls share a write. If the log cannot be written, the name becomes pending. After
   // an error, the next call or StoreChanges stores the name.
@@ -51,6 +59,7 @@ class NameLog {
   FetchScheduler& scheduler_;
   const std::string key_;
   const std::string pending_prefix_;
+  const InitialSequence initial_sequence_;
   FifoSemaphore write_lock_{scheduler_.GetRuntime(), 1};
   Mutex mutex_;
   std::vector<std::string> unstored_names_ GUARDED_BY(mutex_);

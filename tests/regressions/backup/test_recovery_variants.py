@@ -109,6 +109,24 @@ def test_owner_notices_plain_creation(deployment: Deployment, preload_state: str
     wait_until(lambda: node.run_sql("acme", "SELECT x FROM t") == [(2,)], 60)
 
 
+@pytest.mark.parametrize("has_preload", [True, False])
+def test_owner_notices_creation_without_change_log(deployment: Deployment,
+                                                   has_preload: bool) -> None:
+    def has_change_log() -> bool:
+        return bool(deployment.rig.list_objects("preload/changes"))
+
+    deployment.create_database("acme", CREATE_TABLE)
+    node = deployment.start_node(*["--no-index-preload"] * (not has_preload))
+    wait_until(has_change_log, 60)
+    node.run_sql("acme", "UPDATE t SET x = 3")
+    # The node cannot create the log again before the command has looked for it.
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*preload/changes"):
+        deployment.rig.delete_objects("preload/")
+        deployment.rig.delete_objects("-acme/")
+        deployment.create_database("acme", "CREATE TABLE t AS SELECT 2 AS x")
+    wait_until(lambda: node.run_sql("acme", "SELECT x FROM t") == [(2,)], 60)
+
+
 def test_backup_continues_after_both_stores_lost_history(deployment: Deployment) -> None:
     path = deployment.import_database("acme", CREATE_TABLE)
     deployment.run_command("backup", BACKUP_URL)
