@@ -375,6 +375,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [keyless-process-in-encrypted-store.md](keyless-process-in-encrypted-store.md): A process without the master key ran jobs, and stored plain databases
 - [late-ring-reply.md](late-ring-reply.md): A late reply made a node encrypt with a destroyed key
 - [loopback-secrets-reached-proxy.md](loopback-secrets-reached-proxy.md): Requests to a loopback address took their secrets to a proxy
+- [lost-ring-hides-destruction.md](lost-ring-hides-destruction.md): The loss of a ring hides a destruction from the backup
 - [node-missed-vault-restore.md](node-missed-vault-restore.md): A node's exit lost the store after a restore of Vault
 - [orphan-check-reveals-keys.md](orphan-check-reveals-keys.md): The check for orphans revealed keys, and discarded the rows of `OR FAIL`
 - [overlapping-key-destructions.md](overlapping-key-destructions.md): Overlapping `key destroy` commands erased or blocked the name's next database

@@ -210,6 +210,22 @@ def test_destruction_reaches_key_from_before_a_recovery(deployment: Deployment,
         "sql", "acme", QUERY, "--store", BACKUP_URL, exit_code=1).stderr
 
 
+def test_destruction_reaches_backup_after_loss_of_ring(deployment: Deployment) -> None:
+    deployment.import_database("acme", make_notes_script("destroyed"))
+    deployment.run_command("backup", BACKUP_URL)
+    old_objects = deployment.rig.read_objects("-acme/", BACKUP_URL)
+    deployment.run_command("key", "destroy", "acme", "--force")
+    [ring_path] = [path for path in deployment.rig.list_objects("/keys/") if path.endswith("-acme")]
+    deployment.rig.delete_objects(ring_path)
+    deployment.rig.delete_objects("-acme/manifest")
+    path = deployment.create_file("new.db", make_notes_script("new"))
+    deployment.run_command("import", path, "acme", "--force")
+    deployment.run_command("backup", BACKUP_URL, "--force")
+    for object_path, body in old_objects.items():
+        deployment.rig.send_request("PUT", object_path, body)
+    assert deployment.try_command("sql", "acme", QUERY, "--store", BACKUP_URL).stdout == ""
+
+
 @pytest.mark.parametrize("method", ["DELETE", "PUT"], ids=["lost", "damaged"])
 @pytest.mark.parametrize("object_key", ["key-store-id", "keys/id"])
 def test_forced_backup_repairs_its_binding(deployment: Deployment, method: str,
