@@ -29,7 +29,7 @@ The host's load average was 40 to 120, and a p99 is the fourth slowest wake. No 
 | From 3, with samples only on a full link | 606, 572, 543 | 19; 0.8 | 317, 302, 327 |
 | No rule, after optional TLS work left the bursts | 714, 545, 654 | 27; 3.7 | 300, 299, 309 |
 | That build, from 3 | 603, 461, 528 | 17; 0.8 | 322, 305, 359 |
-| **That build, from 5** | 527†, 549 | 20; 1.3 | 392†, 309 |
+| **That build, from 5** | 527†, 549, 487 | 19; 1.2 | 392†, 309, 295 |
 
 † Another benchmark ran on the same CPUs by mistake.
 
