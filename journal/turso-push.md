@@ -70,6 +70,11 @@ which knows its tables, can resolve it with `transform`.
 `DELETE` has a trigger and writes other rows. The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`, unless only the `DELETE`s for the table's other unique keys lie between.
 Treating the pair as one update lost the `DELETE` trigger's row whenever a new row reused the rowid.
 
+## Schema changes
+
+The client names a change's values by the replica's final schema, and sends no rename. `row_identity_check.h` refuses the cases that a node can recognize.
+[The others are open](bugs/push-misreads-changed-schema.md).
+
 ## The position
 
 | Option | Assessment |

@@ -410,6 +410,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 - [pull-moved-value-of-dropped-column.md](pull-moved-value-of-dropped-column.md): A pull moved the value of a dropped column into an added one
 - [pull-overtook-timed-out-push.md](pull-overtook-timed-out-push.md): A pull overtook a push that had timed out
+- [push-misreads-changed-schema.md](push-misreads-changed-schema.md): A push discarded changes after a key was renamed, and other losses of pushes
 - [push-remedies-lose-rows.md](push-remedies-lose-rows.md): The remedies for a refused push lost rows, and its guard guessed
 - [push-takes-reused-rowid-for-replace.md](push-takes-reused-rowid-for-replace.md): A push took a reused rowid for a REPLACE
 - [replica-misreads-database.md](replica-misreads-database.md): A replica misread its database, or kept a write to itself

@@ -1,5 +1,6 @@
 #include "server/query/change_runner.h"
 
+#include "server/query/row_identity_check.h"
 #include "sql/tokenizer.h"
 
 namespace coldpage {
@@ -50,7 +51,9 @@ StatementResult PushedChangeRunner::RunChange(const StatementCall& call,
   if (is_ddl || !has_analyzed_schema_) {
     has_analyzed_schema_ = !is_ddl;
     auto error = session_.RunInternalTask([&](sqlite3* connection) {
-      return is_ddl ? child_guard_.DropTriggers(connection) : AnalyzeSchema(connection);
+      if (!is_ddl) return AnalyzeSchema(connection);
+      const Status status = CheckDroppedColumn(connection, statements_, index);
+      return status.ok() ? child_guard_.DropTriggers(connection) : status;
     });
     if (error) return {std::move(error)};
   }

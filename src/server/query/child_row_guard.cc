@@ -78,7 +78,9 @@ void ChildRowGuard::IndexChanges() {
     if (!change) continue;
     const auto primary_key = primary_keys_.find(change->table_name);
     if (primary_key == primary_keys_.end() || primary_key->second.empty()) continue;
-    if (const auto values = ReadRowKey(*change, primary_key->second)) {
+    const auto values = ReadRowKey(*change, primary_key->second);
+    // Several rows can have the same key with a NULL.
+    if (values && std::ranges::count(*values, SqlValue()) == 0) {
       row_changes_[HashRow(change->table_name, *values)].push_back(index);
     }
   }
@@ -151,17 +153,37 @@ Status ChildRowGuard::DropTriggers(sqlite3* connection) {
   return {};
 }
 
+bool ChildRowGuard::DependsOnAction(const KeyWithAction& key,
+                                    std::span<const size_t> indexes) const {
+  if (!key.deletes_child) {
+    // The action changes the primary key by which those changes select the row.
+    const std::vector<std::string>& primary_key = primary_keys_.at(key.child_table_name);
+    return !indexes.empty() &&
+           std::ranges::find_first_of(primary_key, key.child_columns) != primary_key.end();
+  }
+  bool is_updated = false;
+  for (const size_t index : indexes) {
+    const PushedChange& change = *changes_[index];
+    // An insert can be an upsert or a REPLACE, which fire other triggers than a cascade and INSERT.
+    // An upsert also keeps the columns that the replica lacks.
+    if (change.kind == PushedChange::Kind::kInsert &&
+        (key.child_has_triggers || change.values.size() < key.child_table_column_count)) {
+      return true;
+    }
+    // The cascade fires the DELETE triggers with the values from before the update.
+    if (change.kind == PushedChange::Kind::kDelete && is_updated && key.child_has_triggers) {
+      return true;
+    }
+    is_updated |= change.kind == PushedChange::Kind::kUpdate;
+  }
+  return false;
+}
+
 std::optional<std::vector<SqlValue>> ChildRowGuard::ComputeKeyWithoutAction(
     const KeyWithAction& key, std::span<const SqlValue> values) const {
   const size_t column_count = key.child_columns.size();
   const auto indexes = FindRowChanges(key.child_table_name, values.subspan(column_count));
-  const auto is_insert = [&](size_t index) {
-    return changes_[index]->kind == PushedChange::Kind::kInsert;
-  };
-  // That insert can be an upsert or a REPLACE, which fire other triggers than a cascade and INSERT.
-  if (key.deletes_child && key.child_has_triggers && std::ranges::any_of(indexes, is_insert)) {
-    return std::vector<SqlValue>();
-  }
+  if (DependsOnAction(key, indexes)) return std::vector<SqlValue>();
   const std::span<const SqlValue> old_values = values.first(column_count);
   std::vector<SqlValue> key_values(old_values.begin(), old_values.end());
   std::set<size_t> assigned_columns;

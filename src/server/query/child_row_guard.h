@@ -42,6 +42,8 @@ class ChildRowGuard {
   // Returns the indexes of that row's changes, from the running one on.
   std::span<const size_t> FindRowChanges(const std::string& table_name,
                                          std::span<const SqlValue> primary_key) const;
+  // Returns whether a child row's later changes, at `indexes`, have other effects after the action.
+  bool DependsOnAction(const KeyWithAction& key, std::span<const size_t> indexes) const;
   // `values` are the child row's foreign key, and then its primary key. Returns the value of
   // UnconfirmedAction::parent_values, or nullopt if the push overwrites the action's effect.
   std::optional<std::vector<SqlValue>> ComputeKeyWithoutAction(

@@ -12,7 +12,8 @@ constexpr const char* kListKeyColumnsSql = R"(
     k.on_update NOT IN ('NO ACTION', 'RESTRICT'), lower(k."from"),
     lower(coalesce(k."to",
                    (SELECT name FROM pragma_table_info(k."table", 'main') WHERE pk = k.seq + 1))),
-    lower(t.name) IN (SELECT lower(tbl_name) FROM main.sqlite_schema WHERE type = 'trigger')
+    lower(t.name) IN (SELECT lower(tbl_name) FROM main.sqlite_schema WHERE type = 'trigger'),
+    (SELECT count(*) FROM pragma_table_info(t.name, 'main'))
   FROM main.sqlite_schema AS t, pragma_foreign_key_list(t.name, 'main') AS k
   WHERE t.type = 'table' AND t.sql LIKE '%REFERENCES%'
     AND k.on_delete NOT IN ('NO ACTION', 'RESTRICT')
@@ -29,12 +30,6 @@ struct WriteStatement {
 
 std::string GetLowerCaseName(const SqlToken& token) {
   return ConvertToLowerCase(token.GetUnquotedText());
-}
-
-std::string ReadWrittenName(SqlTokenizer& tokenizer) {
-  SqlToken name = tokenizer.ReadToken();
-  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
-  return GetLowerCaseName(name);
 }
 
 // Returns whether an expression that has `token` can still be idempotent, as trim(title) is.
@@ -136,6 +131,36 @@ SqlToken ReadTriggerEvent(SqlTokenizer& tokenizer) {
   return token;
 }
 
+// Reads up to the first statement of a trigger's body.
+void SkipTriggerHeader(SqlTokenizer& tokenizer) {
+  // BEGIN can also be the name of a column.
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches("BEGIN") &&
+        tokenizer.PeekToken().MatchesAny(
+            {"INSERT", "REPLACE", "UPDATE", "DELETE", "SELECT", "WITH", "VALUES"})) {
+      return;
+    }
+  }
+}
+
+// Pairs the table of each trigger with each table from which its body deletes.
+using DeletePropagations = std::vector<std::pair<std::string, std::string>>;
+
+Result<DeletePropagations> ListTriggerDeletes(sqlite3* connection) {
+  DeletePropagations propagations;
+  RETURN_IF_ERROR(VisitQueryRows(connection, kListTriggersSql, [&](sqlite3_stmt* row) {
+    const std::string sql = GetColumnString(row, 2);
+    SqlTokenizer tokenizer(sql);
+    SkipTriggerHeader(tokenizer);
+    do {
+      const WriteStatement write = ReadWriteStatement(tokenizer, "");
+      if (write.is_delete) propagations.emplace_back(GetColumnString(row, 1), write.table_name);
+    } while (tokenizer.ReadToken());
+    return Status();
+  }));
+  return propagations;
+}
+
 // Returns the value of TriggerConflict::column_name, or nullopt without a conflict.
 std::optional<std::string> FindConflictingColumn(const WriteStatement& write,
                                                  const PushedWrites& pushed) {
@@ -149,6 +174,12 @@ std::optional<std::string> FindConflictingColumn(const WriteStatement& write,
 }
 
 }  // namespace
+
+std::string ReadWrittenName(SqlTokenizer& tokenizer) {
+  SqlToken name = tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
+  return GetLowerCaseName(name);
+}
 
 PushedWrites ListPushedWrites(std::span<const BoundStatement> changes) {
   PushedWrites pushed;
@@ -179,14 +210,7 @@ Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
     const std::string sql = GetColumnString(row, 2);
     SqlTokenizer tokenizer(sql);
     const bool is_insert_trigger = ReadTriggerEvent(tokenizer).Matches("INSERT");
-    // BEGIN can also be the name of a column.
-    while (const SqlToken token = tokenizer.ReadToken()) {
-      if (token.Matches("BEGIN") &&
-          tokenizer.PeekToken().MatchesAny(
-              {"INSERT", "REPLACE", "UPDATE", "DELETE", "SELECT", "WITH", "VALUES"})) {
-        break;
-      }
-    }
+    SkipTriggerHeader(tokenizer);
     while (const SqlToken first = tokenizer.PeekToken()) {
       // The NEW row of an insert has no write of this UPDATE, whose pushed row fires no insert.
       const bool has_fixed_row = is_insert_trigger && first.Matches("UPDATE");
@@ -212,19 +236,23 @@ Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
     if (keys.empty() || sqlite3_column_int(row, 0) == 0) {
       keys.push_back({GetColumnString(row, 1), GetColumnString(row, 2),
                       sqlite3_column_int(row, 3) != 0, sqlite3_column_int(row, 4) != 0,
-                      sqlite3_column_int(row, 7) != 0});
+                      sqlite3_column_int(row, 7) != 0,
+                      static_cast<size_t>(sqlite3_column_int(row, 8))});
     }
     keys.back().child_columns.push_back(GetColumnString(row, 5));
     keys.back().parent_columns.push_back(GetColumnString(row, 6));
     return Status();
   }));
+  if (keys.empty()) return keys;
+  ASSIGN_OR_RETURN(DeletePropagations propagations, ListTriggerDeletes(connection));
+  for (const KeyWithAction& key : keys) {
+    if (key.deletes_child) propagations.emplace_back(key.parent_table_name, key.child_table_name);
+  }
   std::set<std::string> deleted_tables = pushed.deleted_tables;
   for (size_t table_count = 0; table_count != deleted_tables.size();) {
     table_count = deleted_tables.size();
-    for (const KeyWithAction& key : keys) {
-      if (key.deletes_child && deleted_tables.contains(key.parent_table_name)) {
-        deleted_tables.insert(key.child_table_name);
-      }
+    for (const auto& [source_table, target_table] : propagations) {
+      if (deleted_tables.contains(source_table)) deleted_tables.insert(target_table);
     }
   }
   std::erase_if(keys, [&](const KeyWithAction& key) {

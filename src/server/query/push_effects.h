@@ -8,6 +8,7 @@
 #include <span>
 
 #include "prefetch/bytecode/bound_statement.h"
+#include "sql/tokenizer.h"
 #include "util/status.h"
 
 namespace coldpage {
@@ -34,16 +35,19 @@ struct KeyWithAction {
   bool deletes_child = false;  // Otherwise the action is SET NULL or SET DEFAULT.
   bool has_update_action = false;
   bool child_has_triggers = false;
+  size_t child_table_column_count = 0;  // Without generated columns.
   std::vector<std::string> child_columns;
   std::vector<std::string> parent_columns;
 };
 
+// Reads the name of a table, and omits that of its schema.
+std::string ReadWrittenName(SqlTokenizer& tokenizer);
 PushedWrites ListPushedWrites(std::span<const BoundStatement> changes);
 
 // For these functions, kIoError means that `connection` holds the error of a SQLite call.
 Result<std::vector<TriggerConflict>> ListTriggerConflicts(sqlite3* connection,
                                                           const PushedWrites& pushed);
-// Returns the keys whose action a DELETE of the push can run, also through a cascade.
+// Returns the keys whose action a DELETE of the push can run, also through a cascade or trigger.
 Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
                                                        const PushedWrites& pushed);
 // Maps each such table to the count of its unique keys, including its primary key.

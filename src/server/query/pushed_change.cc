@@ -151,10 +151,8 @@ Status MakeAmbiguousDeleteError(const PushedChange& deletion, std::string_view e
       StatusCode::kUnsupported,
       "the push deletes the row {} of table {:?} and reuses a deleted key or a child row, as "
       "REPLACE does too, and the client does not send whether that has run {}; nothing is saved; "
-      "keep the replica's files and do not call pull(), copy its changed rows with a remote client "
-      "in one transaction without foreign keys and triggers, and then create a new replica; "
-      "see docs/guides/replicas.md",
-      fmt::join(key, ", "), deletion.table_name, effect);
+      "{}",
+      fmt::join(key, ", "), deletion.table_name, effect, kCopyRowsRemedy);
 }
 
 uint64_t HashPushedValue(const SqlValue& value, uint64_t seed) {

@@ -30,6 +30,12 @@ struct PushedChange {
   bool is_upsert = false;   // An insert into a table with a primary key.
 };
 
+// The resolution of a refused push that depends on no interpretation of its changes.
+inline constexpr std::string_view kCopyRowsRemedy =
+    "keep the replica's files and do not call pull(), copy its changed rows with a remote client "
+    "in one transaction without foreign keys and triggers, and then create a new replica; "
+    "see docs/guides/replicas.md";
+
 // Returns nullopt for any other statement.
 std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement);
 

@@ -1,6 +1,7 @@
 #include "server/query/turso_push.h"
 
 #include "execution/table_queries.h"
+#include "server/query/row_identity_check.h"
 
 namespace coldpage {
 namespace {
@@ -12,9 +13,6 @@ constexpr std::string_view kSavePushPositionPrefix =
 constexpr size_t kCreatePushTableIndex = 1;
 constexpr size_t kFirstChangeIndex = 2;
 constexpr size_t kMaxClientIdBytes = 1024;
-
-constexpr std::string_view kTransformRemedy =
-    "rewrite or skip that change with the client's option transform";
 
 bool IsPushPositionQuery(std::span<const BoundStatement> statements) {
   return statements.size() == 1 && statements[0].sql == kQueryPushPositionSql &&
@@ -30,11 +28,12 @@ bool SavesPushPosition(const BoundStatement& statement) {
          std::holds_alternative<int64_t>(arguments[2]);
 }
 
-ApiError MakeRowKeyError(const PushedChange& change, std::string_view cause,
-                         std::string_view remedy) {
-  return ToApiError(MakeError(StatusCode::kUnsupported,
-                              "the push cannot identify a row of table {:?}: {}; {}, or {}",
-                              change.table_name, cause, kTransformRemedy, remedy));
+ApiError MakeRowKeyError(const PushedChange& change, std::string_view cause) {
+  return ToApiError(MakeError(
+      StatusCode::kUnsupported,
+      "the push cannot identify a row of table {:?}: {}; rewrite or skip that change with the "
+      "client's option transform, or discard it with a pull() after the database's next commit",
+      change.table_name, cause));
 }
 
 }  // namespace
@@ -151,26 +150,32 @@ Status TursoPush::CheckPosition(const PushPosition& saved) {
                    saved.pull_generation, saved.change_id);
 }
 
+Status TursoPush::CheckRowKey(sqlite3* connection, const PushedChange& change, size_t index) {
+  const Status status = CheckKeyColumns(connection, change);
+  std::optional<size_t>& drop_index = drop_indexes_[change.table_name];
+  if (status.ok() || drop_index > index) return {};
+  ASSIGN_OR_RETURN(drop_index,
+                   FindDiscardingDrop(connection, GetChanges(), index, change.table_name));
+  return drop_index ? Status() : status;
+}
+
 StatementResult TursoPush::ApplyChange(PushedChangeRunner& runner, const StatementCall& call,
                                        StatementSummary& summary) {
   const std::optional<PushedChange> change = ParsePushedChange(statements_[call.index]);
   if (!change) return runner.RunChange(call, summary);
-  constexpr std::string_view kPullRemedy =
-      "discard it with a pull() after the database's next commit";
-  if (change->uses_rowid) {
-    return {MakeRowKeyError(*change,
-                            "it has no primary key, and the replica's rowid can be another row's",
-                            "give the table a primary key and create the replica again")};
+  if (change->kind != PushedChange::Kind::kInsert) {
+    auto error = session_.RunInternalTask([&](sqlite3* connection) {
+      return CheckRowKey(connection, *change, call.index - kFirstChangeIndex);
+    });
+    if (error) return {std::move(error)};
   }
-  if (change->HasNullKey())
-    return {MakeRowKeyError(*change, "its primary key is NULL", kPullRemedy)};
+  if (change->HasNullKey()) return {MakeRowKeyError(*change, "its primary key is NULL")};
   StatementResult result = runner.RunChange(call, summary);
   if (!result.error && change->AssignsKey() && summary.affected_row_count == 0) {
     result.error = MakeRowKeyError(
         *change,
         "an UPDATE assigns its primary key, and the client does not send the old value (change a "
-        "key with DELETE and INSERT)",
-        kPullRemedy);
+        "key with DELETE and INSERT)");
   }
   return result;
 }

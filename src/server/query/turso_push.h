@@ -39,6 +39,8 @@ class TursoPush {
   Status BeginChanges(sqlite3* connection);
   Status ReadPosition(sqlite3* connection);
   Status CheckPosition(const PushPosition& saved);
+  // CheckKeyColumns for the change at `index` of GetChanges(), unless DROP TABLE discards it.
+  Status CheckRowKey(sqlite3* connection, const PushedChange& change, size_t index);
   StatementResult ApplyChange(PushedChangeRunner& runner, const StatementCall& call,
                               StatementSummary& summary);
   StatementResult CommitChanges(const StatementCall& call, StatementSummary& summary);
@@ -51,7 +53,8 @@ class TursoPush {
   const RequestContext& context_;
   PushTracker& tracker_ = GetPushTracker();
   std::shared_ptr<void> running_push_;
-  std::optional<ClientPosition> pushed_;  // Empty for a batch without changes.
+  std::optional<ClientPosition> pushed_;                       // Empty for a batch without changes.
+  std::map<std::string, std::optional<size_t>> drop_indexes_;  // FindDiscardingDrop's, by table.
   bool has_changed_session_ = false;
   bool is_already_saved_ = false;
   std::optional<PushedChangeRunner> runner_;  // Empty if the batch is already saved.

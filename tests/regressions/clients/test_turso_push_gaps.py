@@ -83,3 +83,61 @@ def test_transform_accepts_push_with_ddl(deployment: Deployment) -> None:
         const replica = await openTurso({ transform: () => null });
         await replica.exec("CREATE TABLE added(a)");
         await replica.push()""")
+
+
+MOVE_SQL = "UPDATE children SET parent = 1 WHERE id = 2"
+NAMES_SCHEMA = """CREATE TABLE parents(id INTEGER PRIMARY KEY, name UNIQUE);
+    CREATE TABLE children(parent REFERENCES parents(name) ON UPDATE CASCADE, id, PRIMARY KEY({}));
+    INSERT INTO parents VALUES (1, 'a'); INSERT INTO children VALUES ('a', 1)"""
+RENAME_SQL = "UPDATE parents SET name = 'b'"
+# The schema, the replica's SQL, and its pushOperationsThreshold.
+MISREAD_CASES = {
+    "divided_push": (CASCADE_SCHEMA, f"{DELETE_SQL}; {MOVE_SQL}", 1),
+    "delete_by_update_trigger": (CASCADE_SCHEMA + """
+        CREATE TABLE accounts(id INTEGER PRIMARY KEY, is_closed);
+        INSERT INTO accounts VALUES (2, 0);
+        CREATE TRIGGER remove AFTER UPDATE ON accounts
+          BEGIN DELETE FROM parents WHERE id = old.id; END""", f"""
+        INSERT INTO accounts VALUES (2, 1) ON CONFLICT(id) DO UPDATE SET is_closed = 1;
+        {MOVE_SQL}""", None),
+    "update_action": (NAMES_SCHEMA.format("id"),
+                      f"{RENAME_SQL}; INSERT INTO parents VALUES (2, 'a')", None),
+    "update_or_replace": ("""CREATE TABLE children(id TEXT PRIMARY KEY, body);
+        INSERT INTO children VALUES ('a', 1), ('b', 2)""",
+                          "UPDATE OR REPLACE children SET id = 'b' WHERE id = 'a'", None),
+    "nocase_replacement": ("""CREATE TABLE parents(id TEXT COLLATE NOCASE PRIMARY KEY);
+        CREATE TABLE children(id INTEGER PRIMARY KEY, parent);
+        INSERT INTO parents VALUES ('a'); INSERT INTO children VALUES (1, 'a');
+        CREATE TRIGGER remove AFTER DELETE ON parents
+          BEGIN DELETE FROM children WHERE parent = old.id; END""",
+                           "REPLACE INTO parents VALUES ('A')", None),
+}
+
+
+@pytest.mark.parametrize("case_name", MISREAD_CASES)
+def test_acknowledged_push_equals_replica(deployment: Deployment, case_name: str) -> None:
+    schema, sql, threshold = MISREAD_CASES[case_name]
+    run_replica_script(deployment, schema, """
+        const replica = await openTurso({
+          pushOperationsThreshold: parameters.threshold ?? undefined });
+        await replica.exec(parameters.sql);
+        const expectedRows = await queryTurso(replica, "SELECT * FROM children");
+        const error = await replica.push().catch((error) => error);
+        if (!error) await checkPrimary("SELECT * FROM children", expectedRows)""",
+                       sql=sql, threshold=threshold)
+
+
+def test_push_saves_cascade_to_primary_key(deployment: Deployment) -> None:
+    run_replica_script(deployment, NAMES_SCHEMA.format("parent, id"), SOURCE,
+                       statements=[KEYS_ON_SQL, RENAME_SQL])
+
+
+def test_transform_skips_cascade_to_primary_key(deployment: Deployment) -> None:
+    run_replica_script(deployment, NAMES_SCHEMA.format("parent, id"), """
+        const replica = await openTurso({ transform: ({ tableName, changeType, before, after }) =>
+          tableName === "children" && changeType === "update" && before.parent !== after.parent
+            ? { operation: "skip" } : null });
+        await replica.exec(parameters.sql);
+        await replica.push();
+        await checkPrimary("SELECT * FROM children", [["b", 1]])""",
+                       sql=f"{KEYS_ON_SQL}; {RENAME_SQL}")

@@ -39,15 +39,35 @@ SOURCE = """
     };
     const subtractRows = (rows, otherRows) => rows.filter((row) => !otherRows.includes(row));
     const copyChangedRows = async (oldRows, newRows) => {
-      const statements = [];
-      for (const [table, ...args] of subtractRows(oldRows, newRows).map((row) => JSON.parse(row))) {
-        const { columns } = await primary.execute(`SELECT * FROM ${table} LIMIT 0`);
-        const condition = columns.map((name) => `${name} IS ?`).join(" AND ");
-        statements.push({ sql: `DELETE FROM ${table} WHERE ${condition}`, args });
+      const deletes = [], updates = [], inserts = [];
+      const parseRows = (rows) => rows.map((row) => JSON.parse(row));
+      const addedRows = parseRows(subtractRows(newRows, oldRows));
+      const listColumns = (table) => queryPrimary(
+        `SELECT cid, name, pk FROM pragma_table_info('${table}')`);
+      for (const [table, ...values] of parseRows(subtractRows(oldRows, newRows))) {
+        const columns = (await listColumns(table)).slice(0, values.length);
+        const primaryKey = columns.filter(([, , pk]) => pk);
+        const key = primaryKey.length > 0 ? primaryKey : columns;
+        const condition = key.map(([, name]) => `${name} IS ?`).join(" AND ");
+        const args = key.map(([cid]) => values[cid]);
+        const index = addedRows.findIndex(([name, ...newValues]) =>
+          name === table && key.every(([cid]) => newValues[cid] === values[cid]));
+        if (index < 0) {
+          deletes.push({ sql: `DELETE FROM ${table} WHERE ${condition}`, args });
+          continue;
+        }
+        const [[, ...newValues]] = addedRows.splice(index, 1);
+        const changed = columns.filter(([cid]) => newValues[cid] !== values[cid]);
+        updates.push({
+          sql: `UPDATE ${table} SET ${changed.map(([, name]) => `${name} = ?`)} WHERE ${condition}`,
+          args: [...changed.map(([cid]) => newValues[cid]), ...args] });
       }
-      for (const [table, ...args] of subtractRows(newRows, oldRows).map((row) => JSON.parse(row))) {
-        statements.push({ sql: `INSERT INTO ${table} VALUES (${args.map(() => "?")})`, args });
+      for (const [table, ...args] of addedRows) {
+        const names = (await listColumns(table)).slice(0, args.length).map(([, name]) => name);
+        inserts.push({ sql: `INSERT INTO ${table}(${names}) VALUES (${args.map(() => "?")})`,
+                       args });
       }
+      const statements = [...deletes, ...updates, ...inserts];
       for (const statement of statements) {
         statement.args = statement.args.map((arg) => Number.isInteger(arg) ? BigInt(arg) : arg);
       }
@@ -65,20 +85,21 @@ SOURCE = """
     for (const statements of parameters.pushes) {
       const previousRows = await readReplicaRows();
       for (const sql of statements) await (sql === "pull" ? pullCommit() : replica.exec(sql));
-      const expectedRows = await readReplicaRows();
-      if (parameters.remote_sql) await primary.execute(parameters.remote_sql);
-      const remoteRows = subtractRows(await readRows(queryPrimary), previousRows);
+      const replicaRows = await readReplicaRows();
+      if (parameters.remote_sql) await primary.executeMultiple(parameters.remote_sql);
+      const remoteRows = parameters.remote_sql ? await readRows(queryPrimary) : previousRows;
+      const expectedRows = parameters.merged_rows?.map((row) => JSON.stringify(row)) ?? replicaRows;
       const checkRows = async (rows) => assert.deepEqual(
-        await readRows(queryPrimary), [...rows, ...remoteRows].sort(),
+        await readRows(queryPrimary), rows,
         [...previousRows, ...statements, ...batch, "expected", ...rows, "actual",
          ...await readRows(queryPrimary)].join("\\n"));
       const error = await replica.push().catch((error) => error);
       if (error) {
         assert.match(error.message, /deletes the row .* reuses a deleted key.* new replica/,
                      [error, ...previousRows, ...statements, ...batch].join("\\n"));
-        await checkRows(previousRows);
+        await checkRows(remoteRows);
         for (const sql of statements) if (sql.startsWith("CREATE")) await primary.execute(sql);
-        await copyChangedRows(previousRows, expectedRows);
+        await copyChangedRows(previousRows, replicaRows);
         await replica.close();
         replica = await openReplica();
       }
@@ -106,6 +127,7 @@ DELETE_SQL = "DELETE FROM parents WHERE id = 2;"
 INSERT_SQL = "INSERT INTO parents(name) VALUES ('c');"
 REUSE_SQL = DELETE_SQL + INSERT_SQL
 REPLACE_SQL = "REPLACE INTO parents VALUES (2, 'c');"
+REPLACED_ROWS = [["parents", 0, "z"], ["parents", 1, "a"], ["parents", 2, "c"]]
 UPSERT_SQL = "INSERT INTO parents VALUES (2, 'c') ON CONFLICT(id) DO UPDATE SET id = 2, name = 'c';"
 UPSERT_CHILD_SQL = "INSERT INTO children VALUES (2, {0}) ON CONFLICT(id) DO UPDATE SET parent = {0}"
 COMPOSITE_SCHEMA = """
@@ -192,6 +214,25 @@ REFUSED_CASES = {
     "inserting_trigger": (SCHEMA.format("") + """CREATE TABLE trash(name TEXT PRIMARY KEY);
         CREATE TRIGGER keep AFTER DELETE ON parents BEGIN INSERT INTO trash VALUES (old.name); END
         """, False, REUSE_SQL),
+    "parent_deleted_by_trigger": (CASCADE_SCHEMA + """
+        CREATE TABLE accounts(id INTEGER PRIMARY KEY); INSERT INTO accounts VALUES (2);
+        CREATE TRIGGER remove AFTER DELETE ON accounts
+          BEGIN DELETE FROM parents WHERE id = old.id; END""", False,
+                                  "DELETE FROM accounts; UPDATE children SET parent = 1"),
+    "child_updated_before_its_trigger": (CASCADE_SCHEMA + """
+        ALTER TABLE children ADD COLUMN body; CREATE TABLE trash(id INTEGER PRIMARY KEY, body);
+        CREATE TRIGGER keep AFTER DELETE ON children
+          BEGIN REPLACE INTO trash VALUES (old.id, old.body); END""", True, UPSERT_SQL,
+                                         "UPDATE children SET body = 'new' WHERE id = 2",
+                                         "DELETE FROM children WHERE id = 2"),
+    "set_default_of_primary_key": (SCHEMA.format("") + """
+        CREATE TABLE members(parent DEFAULT 1 REFERENCES parents ON DELETE SET DEFAULT, team,
+                             PRIMARY KEY(parent, team));
+        INSERT INTO members VALUES (2, 'x')""", False, DELETE_SQL + "DELETE FROM members"),
+    "null_child_key": (SCHEMA.format("") + """
+        CREATE TABLE posts(id INT PRIMARY KEY, parent REFERENCES parents ON DELETE CASCADE);
+        INSERT INTO posts VALUES (NULL, 2)""", True, UPSERT_SQL,
+                       "INSERT INTO posts VALUES (NULL, 1)"),
     "trigger_of_replacement": (TRIGGER_SCHEMA, False, REPLACE_SQL),
     "trigger_of_reused_rowid": (TRIGGER_SCHEMA, False, REUSE_SQL),
 }
@@ -296,9 +337,28 @@ def test_push_is_refused_only_if_ambiguous(deployment: Deployment, case_name: st
 
 
 def test_remedy_keeps_rows_of_other_client(deployment: Deployment) -> None:
-    output = run_replica_script(deployment, CASCADE_SCHEMA + TRIGGER_SQL, SOURCE,
-                                pushes=[[REPLACE_SQL]],
-                                remote_sql="INSERT INTO children VALUES (9, 2)")
+    output = run_replica_script(
+        deployment, CASCADE_SCHEMA + TRIGGER_SQL, SOURCE, pushes=[[REPLACE_SQL]],
+        remote_sql="INSERT INTO children VALUES (9, 2)",
+        merged_rows=[["children", 1, 1], ["children", 2, 2], ["children", 9, 2], *REPLACED_ROWS])
+    assert output.split() == ["refused"]
+
+
+def test_remedy_keeps_column_of_other_client(deployment: Deployment) -> None:
+    output = run_replica_script(
+        deployment, CASCADE_SCHEMA + "ALTER TABLE children ADD COLUMN body", SOURCE,
+        pushes=[["UPDATE children SET parent = 0 WHERE id = 1", REUSE_SQL]], has_foreign_keys=True,
+        remote_sql="UPDATE children SET body = 'remote' WHERE id = 1",
+        merged_rows=[["children", 1, 0, "remote"], *REPLACED_ROWS])
+    assert output.split() == ["refused"]
+
+
+def test_cascade_keeps_column_that_replica_lacks(deployment: Deployment) -> None:
+    output = run_replica_script(
+        deployment, CASCADE_SCHEMA, SOURCE, pushes=[[UPSERT_SQL, UPSERT_CHILD_SQL.format(1)]],
+        has_foreign_keys=True,
+        remote_sql="ALTER TABLE children ADD COLUMN body; UPDATE children SET body = 'remote'",
+        merged_rows=[["children", 1, 1, "remote"], ["children", 2, 1, "remote"], *REPLACED_ROWS])
     assert output.split() == ["refused"]
 
 
