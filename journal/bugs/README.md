@@ -314,6 +314,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 - [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script
 - [cache-drop-keeps-idle-database.md](cache-drop-keeps-idle-database.md): An idle database stayed warm after a cache drop
+- [cold-feeds-wait-for-history-memory.md](cold-feeds-wait-for-history-memory.md): Cold row feeds start one at a time on a small node
 - [compaction-stalls-commits.md](compaction-stalls-commits.md): A large compaction stops its database's commits for seconds
 - [create-waits-for-transaction.md](create-waits-for-transaction.md): The creation of an existing database waited for its transaction
 - [drain-behind-haproxy.md](drain-behind-haproxy.md): HAProxy ended the requests that a draining node forwarded
