@@ -8,10 +8,13 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
+from support.hrana import Json
 from support.processes import wait_until
-from support.streams import CLOSE_REQUEST, encode_pipeline
+from support.streams import (CLOSE_REQUEST, encode_pipeline, make_sequence_request,
+                             make_store_request)
 
-SCHEMA_SQL = "CREATE TABLE counter(value); INSERT INTO counter VALUES (0)"
+SCHEMA_SQL = """CREATE TABLE counter(value); INSERT INTO counter VALUES (0);
+                CREATE VIEW version_view AS SELECT * FROM pragma_data_version"""
 READ_SQL = "SELECT value FROM counter"
 INCREMENT_SQL = "UPDATE counter SET value = value + 1 RETURNING value"
 NODE_OPTIONS = ["--threads", "1", "--no-index-preload"]
@@ -126,6 +129,36 @@ def test_entry_node_runs_declined_reads_but_no_writes(deployment: Deployment,
     assert placement_node.run_sql(name, INCREMENT_SQL) == [(1,)]
     assert entry_node.run_sql(name, READ_SQL) == [(1,)]
     assert entry_node.read_metric(ACCEPTED_METRIC) == 1
+
+
+@pytest.mark.parametrize("first_request", [
+    make_sequence_request("SELECT 1; PRAGMA recursive_triggers=1"),
+    "EXPLAIN PRAGMA recursive_triggers=1",
+    "SELECT * FROM pragma_data_version",
+    "SELECT * FROM version_view",
+    {"type": "describe", "sql": "CREATE TEMP TABLE scratch(value)"},
+    make_store_request(READ_SQL),
+], ids=["sequence", "explain", "pragma_table", "view", "describe", "stored_sql"])
+def test_declined_read_leaves_no_stream_on_its_entry_node(
+        deployment: Deployment, start_backlog: BacklogStarter, first_request: str | Json) -> None:
+    placement_node, entry_node = deployment.start_nodes(2, *NODE_OPTIONS)
+    start_backlog(placement_node, 32)
+    names = iterate_cold_databases(deployment, placement_node)
+
+    def can_stream_write() -> bool:
+        name = next(names)
+        stream = entry_node.open_stream(name)
+        assert stream.run_sql(first_request, READ_SQL) == [(0,)]
+        assert entry_node.read_metric(ACCEPTED_METRIC) == 0
+        assert entry_node.run_sql(name, INCREMENT_SQL) == [(1,)]
+        reply = stream.send_sql(INCREMENT_SQL)
+        return reply.error_code != "STREAM_EXPIRED" and reply.get_rows() == [(2,)]
+
+    # After a timeout of the placement node, the stream starts on the entry node, and can expire.
+    wait_until(can_stream_write)
+    # A stream without state is still declined.
+    while entry_node.read_metric(ACCEPTED_METRIC) == 0:
+        assert entry_node.open_stream(next(names)).run_sql(READ_SQL) == [(0,)]
 
 
 def test_no_wake_moves_between_equally_loaded_nodes(deployment: Deployment,

@@ -105,6 +105,7 @@ std::string FindTransactionBaton(const HttpResponse& response) {
 }
 
 // Returns whether a pipeline that only reads can leave a stream with a setting that cannot move.
+// It is a lexical hint: QueryRunner checks the session after the pipeline has run.
 bool MayConfigureStream(const Pipeline& pipeline) {
   return !ClosesStream(pipeline) &&
          std::ranges::any_of(pipeline.statements, [](const BoundStatement& statement) {
@@ -441,6 +442,8 @@ class RoutedQuery {
 
   // Returns whether the query is a read that needs neither the owner nor a stream of this node.
   bool CanMoveWake() const {
+    // Whether stored SQL can move depends on the size of the stream's next request.
+    if (!query_.stored_sql.texts.empty() && !ClosesStream(query_.pipeline)) return false;
     return !query_.pipeline.baton && !query_.is_detached_stream && !query_.identity &&
            !request_.can_commit && !request_.may_take_lock && !MayConfigureStream(query_.pipeline);
   }

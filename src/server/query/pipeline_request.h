@@ -10,6 +10,8 @@ namespace coldpage {
 // A client's request, as far as it has been checked.
 struct PipelineRequest {
   bool IsWakeDeclined() const { return wake_limit && wake_limit->excessive_backlog; }
+  // Returns whether this is the entry node of a wake that its placement node has declined.
+  bool IsWakeAccepted() const { return wake_limit && !is_forwarded; }
   // Replaces a stateless baton by `stream_state`, after which the query is a new stream.
   void ResolveStatelessBaton() {
     if (!pipeline.baton) return;

@@ -101,6 +101,10 @@ Status CheckStreamCanStay(const PipelineRequest& query, const SqlSession& sessio
     return {};
   if (!query.pipeline.baton) {
     const bool is_held = !outcome.is_stream_closed && !session.IsStreamPortable();
+    // Without an owner, the placement node gets the database's next write.
+    if (is_held && query.IsWakeAccepted()) {
+      return {StatusCode::kFenced, "the stream must start on the database's placement node"};
+    }
     if (!is_held || !query.is_owned_remotely()) return {};
     return {StatusCode::kFenced, "another node owns the database"};
   }
