@@ -168,6 +168,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [blocked-write-status.md](blocked-write-status.md): A blocked write has status 500 (as documented)
 - [commit-after-failed-write.md](commit-after-failed-write.md): A request committed after one of its writes had failed
 - [commit-after-undetected-rollback.md](commit-after-undetected-rollback.md): `COMMIT` succeeded after an automatic rollback
+- [declined-wake-strands-stream.md](declined-wake-strands-stream.md): A declined wake left a stream on a node that could not write
 - [describe-takes-snapshot.md](describe-takes-snapshot.md): The snapshot of a `describe` depended on the pooled connection
 - [float-argument-digits.md](float-argument-digits.md): A long float argument was stored as another number
 - [forwarded-disconnect.md](forwarded-disconnect.md): A forwarded write continued for 2 s after its client disconnected
@@ -272,6 +273,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [false-overrun-widens-wakes.md](false-overrun-widens-wakes.md): One plan made the fleet request all parts for a week
 - [unpredicted-root-leaf.md](unpredicted-root-leaf.md): A join took a round for each small table that no row reached
 - [round-for-each-miss.md](round-for-each-miss.md): A statement without a prediction took a round for each page
+- [concurrent-misses-exceed-disk-cache.md](concurrent-misses-exceed-disk-cache.md): Concurrent unpredicted reads that exceed the disk cache became slower (open)
 - [planner-replaces-module.md](planner-replaces-module.md): The planner freed SQLite's FTS5 module
 - [planner-unbounded-search.md](planner-unbounded-search.md): The planner's full-text work had no bound
 - [query-time-limit-misreports-outcome.md](query-time-limit-misreports-outcome.md): The query time limit reported the wrong error
