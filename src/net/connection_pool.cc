@@ -28,6 +28,8 @@ constexpr Duration kLookupInterval = seconds(5);  // The TTL of Amazon S3's addr
 // An address is overdue after twice the mean latency. The first value is that of RFC 8305.
 constexpr Duration kInitialResponseTimeout = milliseconds(250);
 constexpr Duration kMinResponseTimeout = milliseconds(50);
+// A request that ends sooner without a response counts as cancelled, not as timed out.
+constexpr Duration kMinTimedOutRequestDuration = seconds(1);
 constexpr int kLatencyWindowSampleCount = 32;
 
 size_t SubtractSaturating(size_t left, size_t right) { return left - std::min(left, right); }
@@ -127,8 +129,8 @@ size_t ConnectionPool::CountDueConnects() const {
 ConnectionPointer ConnectionPool::TakeIdleConnection(const ConnectionRequest& request) {
   const Supply supply = MeasureSupply();
   if (supply.idle_count <= GetReservedCount(request.traffic_class)) return nullptr;
-  const bool is_recent = request.prefers_recent_connection;
-  const bool can_probe = !is_recent && request.traffic_class != TrafficClass::kControl;
+  const bool can_probe =
+      !request.prefers_recent_connection && request.traffic_class != TrafficClass::kControl;
   const auto get_rank = [&](const PoolAddress& address) {
     return std::tuple(!can_probe && address.health.GetFailureTime(),
                       address.health.GetPendingCount(),
@@ -142,6 +144,8 @@ ConnectionPointer ConnectionPool::TakeIdleConnection(const ConnectionRequest& re
   }
   COLDPAGE_CHECK(best != nullptr);
   auto& idle_connections = best->idle_connections;
+  const bool is_recent = request.prefers_recent_connection || !supply.has_available_address ||
+                         now_ < recent_preference_end_time_;
   const auto entry = is_recent ? std::prev(idle_connections.end()) : idle_connections.begin();
   ConnectionPointer connection = std::move(*entry);
   idle_connections.erase(entry);
@@ -208,6 +212,10 @@ void ConnectionPool::ReleaseConnection(const ConnectionPointer& connection,
       address.health.RecordFailure(now_);
     }
     address.health.EndOperation();
+    if (connection->was_idle &&
+        now_ - connection->state_start_time >= kMinTimedOutRequestDuration) {
+      recent_preference_end_time_ = now_ + RenewalSchedule::kMaxIdleTime;
+    }
   }
   if (disposition == Disposition::kReuse && !is_closed_) {
     connection->state_start_time = now_;

@@ -5,6 +5,8 @@
 //  - A request goes to the available address with the fewest pending operations, so duplicates use
 //    different addresses. Unavailable addresses are used only if the server has no other.
 //  - A read takes the least recently used connection, so ordinary traffic keeps the pool open.
+//    While no address responds, and after a timeout, it takes the most recently used one, because
+//    a firewall may have dropped the others without a reset.
 //  - A request without a connection takes the first one that is opened or released.
 //  - A pool with a minimum size replaces its idle connections before they expire.
 //  - TLS handshakes that no request waits for are postponed during a burst of requests.
@@ -150,6 +152,8 @@ class ConnectionPool {
   // The largest argument of OpenConnections since the last burst began.
   size_t burst_connection_count_ GUARDED_BY(mutex_) = 0;
   TimePoint next_lookup_time_ GUARDED_BY(mutex_);  // kNoDeadline during a lookup.
+  // When all connections that were idle at the last timeout of a request have expired.
+  TimePoint recent_preference_end_time_ GUARDED_BY(mutex_);
   TimePoint next_expiry_time_ GUARDED_BY(mutex_);
   TimePoint next_promotion_time_ GUARDED_BY(mutex_);
   bool is_closed_ GUARDED_BY(mutex_) = false;

@@ -234,6 +234,33 @@ TEST_F(ConnectionPoolTest, FollowsIdleTimeoutOfServer) {
   }
 }
 
+TEST_F(ConnectionPoolTest, DuplicateOfOverdueRequestTakesMostRecentConnection) {
+  CreatePool(32);
+  const ConnectionPointer recent_connection = AcquireConnection();
+  FinishRequest(recent_connection);
+  EXPECT_NE(AcquireConnection(), recent_connection);
+  now_ += 300ms;
+  EXPECT_EQ(AcquireConnection(), recent_connection);
+}
+
+TEST_F(ConnectionPoolTest, AvoidsOlderConnectionsAfterTimeoutUntilTheyHaveExpired) {
+  CreatePool(32);
+  now_ += 1s;
+  const ConnectionPointer dropped_connection = AcquireConnection();
+  now_ += 1s;
+  pool_->ReleaseConnection(dropped_connection, ConnectionPool::Disposition::kClose);
+  const TimePoint timeout_time = now_;
+  EXPECT_EQ(OpenDueConnections(), 1);
+  std::set<ConnectionPointer> used_connections;
+  for (; now_ < timeout_time + 30s; now_ += 1s) {
+    const ConnectionPointer connection = AcquireConnection();
+    FinishRequest(connection);
+    used_connections.insert(connection);
+  }
+  EXPECT_EQ(used_connections.size(), 1);
+  EXPECT_FALSE(used_connections.contains(AcquireConnection()));
+}
+
 TEST_F(ConnectionPoolTest, RecoversFromServerRestart) {
   CreatePool(256, 1, /*uses_tls=*/true);
   RunIdlePeriod(10s);
