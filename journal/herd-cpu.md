@@ -92,7 +92,7 @@ The pool measured only timeouts below 15 s. It now starts at 15 s, and the same 
 | 15 s | 10.9, 11.0, 11.0 | 42.6, 39.4, 41.3 | 259 |
 | 30 s | 6.7, 6.8, 6.7 | 30.4, 28.4, 28.4 | 259 |
 
-A firewall that silently drops connections after 15 to 30 s would now make requests fail or stall until they are repeated.
+A firewall that silently drops connections after 15 to 30 s now [delays some requests](bugs/dropped-store-connections.md).
 
 ### One core at 130 wakes a second
 

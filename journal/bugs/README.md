@@ -293,6 +293,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 - [cached-store-reply.md](cached-store-reply.md): A caching proxy served an old manifest
 - [damaged-replies.md](damaged-replies.md): One damaged reply counted as the stored state
+- [dropped-store-connections.md](dropped-store-connections.md): Store connections that a firewall had dropped stopped a node (narrowed)
 - [embedded-store-unsynced-commit.md](embedded-store-unsynced-commit.md): The embedded store acknowledged a commit after a failed fsync
 - [incompressible-database-not-hydrated.md](incompressible-database-not-hydrated.md): A database of 150 MB was not hydrated
 - [key-write-limit.md](key-write-limit.md): A limit of one write a second for each key revoked healthy nodes
