@@ -2,7 +2,7 @@
 
 These are the runs behind [the benchmarks](../docs/benchmarks.md). They check that the fixes and speed changes since 0.4.0 (beabd032) made
 no main scenario slower. The two commits alternated three times, 0.4.0 first, on an otherwise idle virtual machine with 32 AMD EPYC CPUs.
-The seed was 61873, which no earlier run had used. There were no warm-up runs. Every run is below, none was repeated, and no answer was wrong.
+The seed was 61873, which no earlier run had used. There were no warm-up runs. Every run is below, and no answer was wrong.
 
 ## Method
 
@@ -42,7 +42,18 @@ No cause was isolated.
 | `new-fleet`: databases preloaded in 90 s | 437, 609, 864 | 649, 905, 738 |
 | `one-core-130`: p99 of the slowest class | 339, 317, 344 ms | 1,014, 317, 322 ms |
 
-The later wakes are slower in all three pairs. With seed 90417, 0.4.0 took 200 to 242 ms for them, so a sample this small may not show a regression.
+The later wakes are slower in all three pairs, but a repetition on another such machine did not confirm that. It ran two `third-killed` at once, on 13 CPUs
+each, and alternated the builds three times. Each cell has the three runs of the same trace, and then those of `schedule.py --trace-seed b`. No answer was wrong.
+
+| p99 in ms, unless marked | 8d3afe7d | 0.4.0 |
+|---|---|---|
+| The later wakes | 174, 194, 180; 199, 253, 238 | 190, 195, 177; 252, 177, 221 |
+| Their p90 | 166, 166, 163; 166, 167, 166 | 163, 164, 166; 166, 168, 165 |
+| Wakes in the first 15 s | 213, 217, 175; 259, 183, 178 | 227, 295, 245; 254, 214, 211 |
+| Writes in the first 15 s | 947, 943, 996; 1,061, 971, 918 | 966, 1,024, 1,057; 1,161, 1,018, 985 |
+| Other tenants' wakes | 206, 206, 207; 215, 207, 208 | 213, 234, 224; 220, 241, 232 |
+| Count of failed requests | 0, 1, 1; 2, 2, 2 | 2, 1, 0; 2, 3, 1 |
+| Count of unchecked answers | 0, 12, 12; 35, 82, 18 | 22, 5, 0; 41, 50, 3 |
 
 ## What got better or stayed
 
