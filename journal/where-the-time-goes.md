@@ -126,5 +126,99 @@ Two further runs were lost, because the script that started them had fixed start
 - **One class had three or four rounds** in a tenth of its wakes: a join of five tables in the wide schema's smallest tenant.
 - **Most of a herd's "client and forwarding" is the rig.** 500 simultaneous `GET /health` on new connections from one load machine take 35 to 61 ms at p50, in a Python client.
   The few wakes that entered at their own node had 23 to 26 ms, against 29 for the others.
-- **15 shards do not carry a herd when one is starved.** One had 72 to 79% of its CPU time stolen. Its backlog holds the 96 workers of each gateway, which delays all keys.
+- **15 shards do not carry a herd when one is starved.** One had 66 to 79% of its CPU time stolen. Its backlog holds the 96 workers of each gateway, which delays all keys.
   So the runs with the gateways on their own cores measured only that shard.
+
+## The changes
+
+Each has its own gain in its entry, measured on one machine. On the fleet they were timed only together.
+
+| Finding | Change |
+|---|---|
+| Steal is predictable, and machines get uneven numbers of wakes | [A node declines a wake](declined-wakes.md) that its entry node would finish sooner |
+| Duplicates on a machine without CPU time | [Fewer requests there](starved-machines.md) |
+| A wake's CPU time, and handshakes during a herd | [A heap reserve, and postponed handshakes](herd-cpu.md) |
+| Hydration fills the link | [A congestion window](hydration-window.md) |
+| Late rounds without duplicates | [A larger budget, and up to six copies](wide-schema-copies.md) |
+| Third rounds, and wide first rounds | [Three fixes of the planner](feed-join-parts.md) |
+
+## The second table: 8d3afe7d, alternating with 0.4.0
+
+New machines of the same size ran six fleets, 0.4.0 first. Both runs of a pair had the same trace, and 40,000 active tenants. **The rig differs from the first table:** it had 24 shards
+instead of 15. Those and the coordinator were the 25 of 31 machines with the least steal in a test of 20 s. No node or load machine was selected. So compare the builds here, and not the two tables.
+
+The hosts grew busier throughout. The node machines' mean steal at the peak was 7, 12 and 18% in the runs of 0.4.0, and 10, 15 and 18% in those of 8d3afe7d. In the first table it was 4%.
+
+| Case | Target | 8d3afe7d: p50 | p90 | p99 | 0.4.0: p50 | p90 | p99 | Worst p99 / limit |
+|---|---|---|---|---|---|---|---|---|
+| Steady | 300 | 178, 185, 189 | 226, 241, 244 | 268, **328, 335** | 190, 201, 218 | 252, 269, 294 | 386, 482, 531 | 1.4 |
+| Its wide tenants | 250 | | | **268, 333, 344** | | | 373, 438, 514 | |
+| Its slowest class of 15 | 300 | | | **318, 511, 456** | | | 449, 803, 1,171 | |
+| Peak | 300 | 179, 188, 191 | 230, 245, 247 | 291, **332, 323** | 205, 221, 231 | 260, 289, 314 | 371, 546, 614 | 1.4 |
+| Its slowest class | 300 | | | **345, 383, 376** | | | 454, 748, 766 | |
+| Herd | 300 | 244, 260, 257 | 332, 345, 322 | **543, 488, 425** | 269, 360, 368 | 488, 689, 664 | 1,206, 1,317, 1,231 | **2.2** |
+| A zone paused: its tenants | 400 | 190, 197, 204 | 264, 262, 276 | **493, 485, 456** | 217, 238, 246 | 317, 393, 381 | 886, 915, 787 | 2.0 |
+| The others | 300 | 189, 196, 205 | 249, 265, 291 | **331, 500, 530** | 214, 241, 243 | 285, 442, 395 | 580, 1,356, 849 | 2.2 |
+| Its tenants' successful writes | 2,000 | | | 1,609, 1,691, 1,796 | | | 1,525, 4,229, 2,095 | |
+| A herd 1 s after that fault | | 300 | 449 | 607 | 370 | 726 | 1,054 | 2.5 |
+| Later reads | | 11, 18, 20 | 140, 163, 169 | 320, 397, 426 | 10, 17, 23 | 148, 187, 197 | 344, 801, 639 | |
+
+The p99 of first queries is lower in every pair, by a factor of 1.3 to 2.9. **Only the writes meet their target in all runs.** No wake of 8d3afe7d in these runs took a third round, scans aside; 0.4.0 had 27 to 41 a run.
+
+Of 2,430,804 requests, no answer was wrong and no read failed. 49 writes of 8d3afe7d and 48 of 0.4.0 got `COMMIT_OUTCOME_UNKNOWN`, so 1,613 later answers were not compared. The checker found no violation in 94,653
+operations. Beyond the paused nodes, 1, 2 and 0 leases expired under 8d3afe7d, and 0, 3 and 1 under 0.4.0. Starved machines are the likely cause; that was not checked. The only fault was a pause.
+
+The details are of the first run of 8d3afe7d, which had the least steal:
+
+| Phase | Steady wake: p50; p99 | Herd's wake: p50; p99 | Herd: ended on half of the machines | On 90% | On the last |
+|---|---|---|---|---|---|
+| Client and forwarding | 6.7; 33 | 17; 127 | 51 | 132 | 746 |
+| Round 1 | 92; 139 | 106; 238 | 217 | 303 | 890 |
+| Planning | 1.0; 11 | 1.6; 40 | 219 | 313 | 891 |
+| Round 2 | 71; 151 | 104; 294 | 330 | 510 | 1,118 |
+| After the last round | 0.7; 8 | 1.0; 23 | 332 | 511 | 1,119 |
+
+| % of the critical path, up to p90 | Steady | Peak | Herd | Zone paused | Herd in that |
+|---|---|---|---|---|---|
+| Computing | 1.7 | 1.8 | 2.3 | 1.9 | 2.2 |
+| Sending | 2.5 | 3.1 | 2.0 | 2.5 | 1.8 |
+| Waiting for the store's delay | 89 | 87 | 77 | 86 | 62 |
+| Waiting on the node's machine | 2.0 | 2.4 | 5.7 | 3.6 | 19 |
+| Waiting for a late rig | 0.3 | 0.4 | 3.9 | 0.8 | 6.7 |
+| Client and forwarding | 5.0 | 5.2 | 9.2 | 4.8 | 9.0 |
+| **% of the node machines' CPUs:** computing; sending; disk | 19; 2.2; 0.2 | 23; 2.5; 0.1 | 47; 3.0; 0.1 | 23; 2.4; 0.1 | 40; 2.8; 0 |
+| Of that, the nodes; the gateway | 10; 6 | 12; 8 | 24; 17 | 11; 7 | 20; 13 |
+| Steal: mean; highest | 6.6; 43 | 9.7; 62 | 11; 67 | 9.8; 61 | 9.8; 71 |
+| **% of the store's link** | 83 | 85 | 24 | 72 | 31 |
+
+| Why the slowest 1% were last | Steady | Peak | Herd | Zone paused | Herd in that |
+|---|---|---|---|---|---|
+| A slower machine | 5 | 37 | 10 | 6 | 6 |
+| Waiting: the store's delay; of those, without a duplicate | 16; 4 | 33; 7 | 0 | 1; 0 | 0 |
+| Waiting: a late shard | 1 | 5 | 2 | 1 | 0 |
+| Waiting: the client, forwarding or the node | 1 | 24 | 2 | 1 | 5 |
+| More work | 0 | 1 | 0 | 0 | 0 |
+| The fault | | | | 2 | 3 |
+
+About 2 to 6% of the steady wakes, 5 to 12% at the peak and 22 to 25% of a herd ran on another machine than their placement node's. The next request of such a tenant is a wake again.
+
+### Larger herds
+
+One run of 8d3afe7d, without active tenants. Nothing broke: no wake was refused and no answer was wrong. From 6,000 wakes on, the limit is the link.
+
+| Wakes | p50 | p99 | Limit p99 | Requests for a wake | Slowest scan; in the first table |
+|---|---|---|---|---|---|
+| 3,000 | 424 | 786 | 321 | 26 | 2.9 s; 2.4 s |
+| 6,000 | 648 | 1,212 | 541 | 17 | 5.3 s; 3.4 s |
+| 12,000 | 1,098 | 1,878 | 1,014 | 11 | 7.9 s; 4.0 s |
+
+The slowest scans got slower. They took up to 57 rounds, and the cause was not sought.
+
+## What stands in the way
+
+1. **Machines whose CPU time is stolen.** 27 to 58 of the 100 had under 5% steal. Wakes that both entered and ran on those had a p99 of 251, 262 and 251 ms when steady, and 256, 257 and 257 at the peak,
+   where the limit is 243. That is a selection afterwards, and no result. A wake can leave a slow placement node, but not a slow entry node, nor once it has started.
+2. **A herd needs more CPU time than the slack allows**, on those machines too: their p99 is 556, 472 and 389 ms, as they also take the declined wakes. About 15 wakes of 40 ms, half of it the
+   gateway's, are 200 ms on three cores, and the slack is 54 ms. The [node's profile is flat](herd-cpu.md), except for SQLite's parse of a wide schema. Fewer distinct requests need a format change.
+3. **The client's own 17 to 29 ms in a herd** are up to half of that slack, and the limit does not count them.
+4. **Late shards.** All copies of a key are late together, so no duplicate helps.
