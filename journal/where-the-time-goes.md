@@ -214,11 +214,29 @@ One run of 8d3afe7d, without active tenants. Nothing broke: no wake was refused 
 
 The slowest scans got slower. They took up to 57 rounds, and the cause was not sought.
 
+### Gateways on their own cores
+
+100 other machines had 5 cores: three for the nodes, and two for the gateway. The store and the load machines were the same. Each run was one herd on a new fleet without active tenants, 0.4.0 first.
+All 9,000 answers were correct. This is a better rig, and no gain of the product.
+
+| Herd | 8d3afe7d | 0.4.0 |
+|---|---|---|
+| At the client: p50 | 282, 273, 299 | 326, 313, 376 |
+| At the client: p99 | **401, 408, 484** | 897, 812, 1,074 |
+| On the serving node: p50 | 209, 208, 210 | 242, 238, 271 |
+| On the serving node: p99 | 288, 289, 313 | 815, 686, 976 |
+| Client and forwarding: p50 | 72, 58, 74 | 71, 59, 87 |
+| Node machines' mean steal, % | 14, 12, 18 | 14, 14, 16 |
+
+The median at the client is worse than on shared cores, because client and forwarding took three to four times as long, for both builds. A load machine had 24 to 40% steal by then, and without active tenants the
+clients have few open connections. Those two causes were not separated. Wakes that moved had the same median there as the others. That phase set 31 of the 42 slowest wakes of 8d3afe7d.
+
 ## What stands in the way
 
 1. **Machines whose CPU time is stolen.** 27 to 58 of the 100 had under 5% steal. Wakes that both entered and ran on those had a p99 of 251, 262 and 251 ms when steady, and 256, 257 and 257 at the peak,
    where the limit is 243. That is a selection afterwards, and no result. A wake can leave a slow placement node, but not a slow entry node, nor once it has started.
 2. **A herd needs more CPU time than the slack allows**, on those machines too: their p99 is 556, 472 and 389 ms, as they also take the declined wakes. About 15 wakes of 40 ms, half of it the
    gateway's, are 200 ms on three cores, and the slack is 54 ms. The [node's profile is flat](herd-cpu.md), except for SQLite's parse of a wide schema. Fewer distinct requests need a format change.
-3. **The client's own 17 to 29 ms in a herd** are up to half of that slack, and the limit does not count them.
+3. **The clients' own time in a herd**, 17 to 74 ms at p50 with forwarding, takes a third to all of that slack. The limit does not count it. With the gateways on their own cores it is the main cause: the nodes'
+   own p99 is then 288 to 313 ms. The next series needs more load machines.
 4. **Late shards.** All copies of a key are late together, so no duplicate helps.
