@@ -168,51 +168,59 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     self->lease_deadline_ = self->start_time_ + kLeaseAcquisitionTime;
   }
   self->UpdateServingState();
+  // Once the port is open, requests can take every thread that the system allows.
+  self->StartPeriodicThreads();
+  GetSystemRuntime().ReserveThreads(kReservedThreadCount);
   RETURN_IF_ERROR(self->StartServer());
   if (self->is_serving_) {
     self->needs_announcement_ = false;
     self->discovery_.AnnounceJoin();
   }
-  self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
-                                     [self] { self->RefreshMembers(); });
-  self->periodic_tasks_.emplace_back(kProbeInterval, [self] {
-    self->discovery_.ProbeSuspectedMembers();
-    self->discovery_.ProbeActiveMembers();
-    self->discovery_.IdentifyMembers();
-    if (!self->is_serving_) return;
-    ReleaseMisplacedDatabases(*self->engine_,
-                              std::bind_front(&QueryRunner::IsDatabaseInUse, &self->runner_));
-  });
-  self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] {
-    self->AnnounceIfNeeded();
-    self->router_.UpdateIsolation();
-  });
-  self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] {
-    if (self->PurgeIfDue()) self->runner_.GetUsageMeter().StoreDueCounts();
-  });
-  self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
+  self->runs_periodic_tasks_ = true;
   self->pooled_tasks_.emplace_back(kFeedRelayInterval, [self] {
     RelayFleetChanges(*self->engine_, *self->membership_, self->transport_);
   });
   self->pooled_tasks_.emplace_back(kFeedMaintenanceInterval, [self] {
     if (self->is_serving_) MaintainFleetFeed(*self->engine_, *self->membership_);
   });
-  static_assert(FailureGossip::kRoundInterval == LoadMeter::kSampleInterval &&
-                LoadMeter::kReportInterval == HandoverPlanner::kPlanInterval);
-  self->periodic_tasks_.emplace_back(FailureGossip::kRoundInterval, [self] {
-    self->gossip_.RunRound();
-    self->SampleLoad();
-  });
-  self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] {
-    self->memory_monitor_.CheckMemory();
-    self->ReclaimMemory();
-  });
   self->pooled_tasks_.emplace_back(HeapReserve::kInterval, [self] { self->AdjustHeapReserve(); });
   self->pooled_tasks_.emplace_back(JobScheduler::kPollInterval,
                                    [self] { self->job_scheduler_.StartDueJobs(); });
-  // Any earlier, the reserve could leave no thread for the tasks above.
-  GetSystemRuntime().ReserveThreads(kReservedThreadCount);
   return node;
+}
+
+void Node::StartPeriodicThreads() {
+  const auto add_task = [this](Duration interval, Task task) {
+    periodic_tasks_.emplace_back(interval, [this, task = std::move(task)] {
+      if (runs_periodic_tasks_) task();
+    });
+  };
+  add_task(MemberDiscovery::kRefreshInterval, [this] { RefreshMembers(); });
+  add_task(kProbeInterval, [this] {
+    discovery_.ProbeSuspectedMembers();
+    discovery_.ProbeActiveMembers();
+    discovery_.IdentifyMembers();
+    if (!is_serving_) return;
+    ReleaseMisplacedDatabases(*engine_, std::bind_front(&QueryRunner::IsDatabaseInUse, &runner_));
+  });
+  add_task(kMaintenanceInterval, [this] {
+    AnnounceIfNeeded();
+    router_.UpdateIsolation();
+  });
+  add_task(kMaintenanceInterval, [this] {
+    if (PurgeIfDue()) runner_.GetUsageMeter().StoreDueCounts();
+  });
+  add_task(kMaintenanceInterval, [this] { RunMaintenance(); });
+  static_assert(FailureGossip::kRoundInterval == LoadMeter::kSampleInterval &&
+                LoadMeter::kReportInterval == HandoverPlanner::kPlanInterval);
+  add_task(FailureGossip::kRoundInterval, [this] {
+    gossip_.RunRound();
+    SampleLoad();
+  });
+  add_task(kMemoryCheckInterval, [this] {
+    memory_monitor_.CheckMemory();
+    ReclaimMemory();
+  });
 }
 
 Node::Node(NodeOptions options, Resources resources)
@@ -287,12 +295,13 @@ Status Node::StartServer() {
       .request_budget = &request_budget_,
       .writer_request_budget = &writer_request_budget_};
   memory_budget_.SetReclaimFunction(std::bind_front(&HttpServer::ReclaimMemory, server_.get()));
-  RETURN_IF_ERROR(server_->Start(service_, options_.http));
-  if (!metrics_server_) return {};
-  const Status status =
-      metrics_server_->Start({.make_metrics_response = [this] { return MakeMetricsResponse(); },
-                              .route_health_request = service_.route_request});
-  return status.AddContext("--metrics-listen");
+  if (metrics_server_) {  // It needs a thread, so it starts before any query.
+    const Status status =
+        metrics_server_->Start({.make_metrics_response = [this] { return MakeMetricsResponse(); },
+                                .route_health_request = service_.route_request});
+    RETURN_IF_ERROR(status.AddContext("--metrics-listen"));
+  }
+  return server_->Start(service_, options_.http);
 }
 
 Status Node::ReloadCertificates() {

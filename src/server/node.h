@@ -54,6 +54,7 @@ class Node {
   static Status BindServer(const NodeOptions& options, Resources& resources);
   static Status CreateEngine(const NodeOptions& options, Resources& resources);
   Node(NodeOptions options, Resources resources);
+  void StartPeriodicThreads();
   Status StartServer();
   // Returns whether a process at another URL holds this node's lease, and replies. Blocks.
   bool IsNodeIdInUse();
@@ -163,6 +164,7 @@ class Node {
   std::unique_ptr<MetricsServer> metrics_server_;  // Can be null.
   JobScheduler job_scheduler_{*engine_, *membership_, job_worker_,
                               [this] { return is_serving_.load(); }};
+  std::atomic<bool> runs_periodic_tasks_ = false;  // Their threads start before the server does.
   std::list<PeriodicTask> periodic_tasks_;
   std::list<PooledPeriodicTask> pooled_tasks_;
 };

@@ -7,6 +7,7 @@
 #include "server/admission/limits.h"
 #include "server/http/origin_policy.h"
 #include "util/process_limits.h"
+#include "util/thread_pool.h"
 
 namespace coldpage {
 namespace {
@@ -41,6 +42,19 @@ void DivideProcessLimits(NodeOptions& options) {
   options.engine.fetch.max_hedging_connection_count = 2 * options.store_connection_count;
   options.http.max_connection_count = std::min(kMaxClientConnectionCount, descriptor_count / 2);
   options.websockets.max_connection_count = options.http.max_connection_count / 2;
+}
+
+// A node does not survive every refused allocation. It maps a stack for each running request, and
+// its allocator keeps the mappings of freed memory.
+Status CheckMappingLimit(const NodeOptions& options) {
+  const uint64_t required_bytes =
+      2 * options.memory_limit_bytes + options.max_request_count * kThreadStackBytes;
+  const uint64_t limit_bytes = GetMappingLimit();
+  if (limit_bytes >= required_bytes) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "`ulimit -v` or `ulimit -d` allows {} MiB, but a node with a --memory-limit of "
+                   "{} MiB can map {} MiB; raise that limit, or limit the memory with a cgroup",
+                   limit_bytes / kMiB, options.memory_limit_bytes / kMiB, required_bytes / kMiB);
 }
 
 Status NormalizeAllowedOrigins(NodeOptions& options) {
@@ -117,7 +131,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.max_request_count = std::min(memory_bytes / kMemoryBytesPerRequest, kMaxRequestCount);
   options.query.admission.max_tenant_request_count = options.max_request_count / 2;
   DivideProcessLimits(options);
-  return {};
+  return CheckMappingLimit(options);
 }
 
 }  // namespace coldpage

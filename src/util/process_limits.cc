@@ -52,6 +52,14 @@ uint64_t GetThreadLimit() {
   return std::min<uint64_t>(limit.rlim_cur, container_limit);
 }
 
+uint64_t GetMappingLimit() {
+  rlimit address_space_limit{};
+  rlimit data_limit{};
+  getrlimit(RLIMIT_AS, &address_space_limit);
+  getrlimit(RLIMIT_DATA, &data_limit);
+  return std::min(address_space_limit.rlim_cur, data_limit.rlim_cur);
+}
+
 size_t GetAvailableCpuCount() {
   cpu_set_t cpus;
   return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;

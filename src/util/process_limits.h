@@ -20,6 +20,8 @@ uint64_t GetDescriptorLimit();
 // Returns the lower of the thread limits of this process's user and of its container. Other
 // processes can count against both.
 uint64_t GetThreadLimit();
+// Returns the lower of RLIMIT_AS and RLIMIT_DATA, in bytes. Both count the whole of each stack.
+uint64_t GetMappingLimit();
 // Returns the number of CPUs in the affinity mask of the calling thread.
 size_t GetAvailableCpuCount();
 // Returns the CPU time that the calling thread has used, or up to kMaxThreadCpuTimeError more. It

@@ -13,8 +13,6 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kThreadRetryDelay = std::chrono::milliseconds(50);
-// SQLite runs on these threads, and the depth that it may reach must not depend on `ulimit -s`.
-constexpr size_t kThreadStackBytes = 4 * kMiB;
 
 void* RunThreadTask(void* task) {
   const std::unique_ptr<Task> owned_task(static_cast<Task*>(task));

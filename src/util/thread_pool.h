@@ -4,9 +4,13 @@
 #include <condition_variable>
 #include <deque>
 
+#include "util/bytes.h"
 #include "util/runtime.h"
 
 namespace coldpage {
+
+// SQLite runs on these threads, and the depth that it may reach must not depend on `ulimit -s`.
+inline constexpr size_t kThreadStackBytes = 4 * kMiB;
 
 // Runs `task` on a new detached thread. Returns false if the system refuses the thread.
 bool StartDetachedThread(Task task);

@@ -9,6 +9,7 @@ import socket
 import ssl
 import subprocess
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -163,13 +164,17 @@ def test_running_requests_of_one_tenant_have_a_share(
         check_other_tenant(node)
 
 
+def make_thread_limit_prefix() -> list[str]:
+    """Linux counts threads by user ID. The capability keeps the test's files accessible."""
+    return ["prlimit", "--nproc=200", "setpriv", f"--reuid={2**30 + os.getpid()}",
+            "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+
+
 @pytest.mark.skipif(os.getuid() != 0, reason="needs a user ID that no other process has")
 @pytest.mark.parametrize("other_process_count", [0, 160])
 def test_node_survives_its_thread_limit(cluster: Cluster, open_socket: SocketOpener,
                                         other_process_count: int) -> None:
-    # Linux counts threads by user ID. The capability keeps the test's files accessible.
-    prefix = ["prlimit", "--nproc=200", "setpriv", f"--reuid={2**30 + os.getpid()}",
-              "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+    prefix = make_thread_limit_prefix()
     with contextlib.ExitStack() as processes:
         for _ in range(other_process_count):
             processes.enter_context(subprocess.Popen([*prefix, "cat"], stdin=subprocess.PIPE))
@@ -182,3 +187,31 @@ def test_node_survives_its_thread_limit(cluster: Cluster, open_socket: SocketOpe
     assert 200 in statuses and set(statuses) <= {200, 503}
     assert node.connect("heavy").execute("SELECT count(*) FROM items") == [(statuses.count(200),)]
     assert "lease" not in node.read_log()
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="needs a user ID that no other process has")
+def test_start_needs_no_thread_after_port_opens(cluster: Cluster) -> None:
+    """A paused peer delays the start. Other processes take the free threads, as requests can."""
+    peer = cluster.start_node()
+    node = cluster.start_node(node_id="limited")
+    port = node.port
+    node.terminate()
+    peer.pause()
+    prefix = make_thread_limit_prefix()
+    with contextlib.ExitStack() as processes, ThreadPoolExecutor(1) as executor:
+        # Without a limit of their own, they can exceed that of the node.
+        idle_processes = [processes.enter_context(subprocess.Popen(
+            ["sh", "-c", 'read line && exec "$@"', "sh", *prefix[2:], "cat"],
+            stdin=subprocess.PIPE, bufsize=0)) for _ in range(200)]
+        started_node = executor.submit(cluster.start_node, node_id="limited",
+                                       address=f"127.0.0.1:{port}", command_prefix=prefix)
+
+        def is_port_open() -> bool:
+            with socket.socket() as connection:
+                return connection.connect_ex(("127.0.0.1", port)) == 0
+
+        wait_until(is_port_open)
+        for process in idle_processes:
+            assert process.stdin and process.stdin.write(b"\n")
+        started_node.result()
+    wait_until(started_node.result().is_healthy)

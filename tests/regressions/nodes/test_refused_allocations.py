@@ -3,6 +3,7 @@
 import http.client
 import random
 import resource
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -37,3 +38,16 @@ def test_data_limit_crashes_node(deployment: Deployment) -> None:
             exit_code = node.process.poll()
             node.kill()
         assert exit_code is None
+
+
+@pytest.mark.parametrize("limit_option", ["--data", "--as"])
+def test_low_mapping_limit_refuses_start(deployment: Deployment, limit_option: str) -> None:
+    process = deployment.start_process(
+        ["prlimit", f"{limit_option}={3 << 30}", deployment.executable, "serve", "--listen",
+         "127.0.0.1:0", "--node-id", "refused", "--cache-dir", deployment.work_directory / "cache"],
+        stderr=subprocess.STDOUT)
+    assert process.stdout and "allows 3072 MiB" in process.stdout.readline()
+    assert process.wait(60) == 1
+    node = deployment.start_node("--memory-limit", "256MiB",
+                                 command_prefix=["prlimit", f"{limit_option}={3 << 30}"])
+    node.create_database("acme", "CREATE TABLE items(body)")
