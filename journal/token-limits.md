@@ -48,4 +48,4 @@ A model that tested it as a user found these. The tests are in `test_token_limit
 | A WebSocket's `hello` left no record if its token was revoked or for another database. | The routes record both |
 | With a named pipe without a reader as the audit log, a refused token blocked the thread that routed its request. | The file is opened without blocking |
 
-`rtreecheck` and `PRAGMA quick_check(NAME)` still tell whether an unlisted virtual table is intact, because they open its shadow tables while they run.
+Functions, `EXPLAIN` and integrity checks [were added later](bugs/tables-token-exceeds-claim.md).

@@ -271,6 +271,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [observed-columns-full.md](observed-columns-full.md): One tenant could fill the fleet's observed columns for good
 - [planner-pins-frames.md](planner-pins-frames.md): The planner kept the frames of a large index in memory
 - [false-overrun-widens-wakes.md](false-overrun-widens-wakes.md): One plan made the fleet request all parts for a week
+- [tables-token-exceeds-claim.md](tables-token-exceeds-claim.md): A `tables` token read and wrote tables outside its claim
 - [unpredicted-root-leaf.md](unpredicted-root-leaf.md): A join took a round for each small table that no row reached
 - [round-for-each-miss.md](round-for-each-miss.md): A statement without a prediction took a round for each page
 - [concurrent-misses-exceed-disk-cache.md](concurrent-misses-exceed-disk-cache.md): Concurrent unpredicted reads that exceed the disk cache became slower (open)

@@ -11,9 +11,13 @@ did not apply.
 It assumed that SQLite had undone an aborted statement, but inside `BEGIN`, SQLite opens no statement journal for a type
 check.
 
-**Fix.** That part is removed: `RunCheckedChange` rolls its transaction back after any error.
+**Fix.** At first, `RunCheckedChange` rolled its transaction back after any error, so `OR FAIL` kept no row. Now
+`HasKeptChanges` requires a constraint error, and then either a nonzero `sqlite3_changes`, which only `FAIL` leaves, or a
+`Halt` instruction with `FAIL` and that same extended code. No instruction has the code of a type error. If one with
+`ABORT` has the same code, SQLite has opened a statement journal, so the commit saves no row of an aborted statement.
 
-**Cost.** Outside a transaction, such a token's `OR FAIL` or `RAISE(FAIL)` keeps no row, which is a known issue.
+**Cost.** A failed statement without changes of its own is compiled again. If it has both resolutions for one code, an abort
+can commit a version without changed rows, and its error then has `saved`.
 
-**Tests.** `test_strict_type_error_commits_no_row`. The `fail` cases of `test_conflict_keeps_same_rows_as_sqlite` and
-`test_raise_keeps_same_rows_as_sqlite` are expected to fail.
+**Tests.** `test_strict_type_error_commits_no_row`, `test_failed_statements_keep_same_rows_as_unlimited_token` (162
+statements), `test_conflict_keeps_same_rows_as_sqlite` and `test_raise_keeps_same_rows_as_sqlite`.

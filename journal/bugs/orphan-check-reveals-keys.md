@@ -12,9 +12,8 @@ rolled back after any error.
 token must be able to read those.
 
 **Failed attempt.** The transaction was committed after a constraint error if the statement had any `FAIL` resolution.
-That [committed parts of aborted statements](failed-statement-commits-partial-rows.md), so `OR FAIL` again keeps no row.
+That [committed parts of aborted statements](failed-statement-commits-partial-rows.md), whose entry has the later fix.
 
-**Cost.** Such a token must list the related tables, [and some more](tables-token-needs-unused-tables.md), and each such
-write is compiled again.
+**Cost.** Such a token must list the related tables. At first it [needed more](tables-token-needs-unused-tables.md).
 
 **Tests.** `tests/regressions/clients/test_limited_token_orphans.py`.

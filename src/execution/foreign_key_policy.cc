@@ -115,6 +115,30 @@ bool CanCreateOrphans(SqlTokenizer tokenizer) {
   return false;
 }
 
+// Returns whether `statement`, which has failed inside a transaction with the extended result code
+// `constraint_code`, has kept its earlier changes by the resolution FAIL.
+//
+// SQLite does not report the resolution, but sqlite3_changes is zero after every other one. That
+// count omits the changes of triggers, so then the instruction that can have halted must tell. If
+// one with ABORT has the same code, SQLite has a statement journal and has undone the changes. It
+// has none for errors that no such instruction raises, such as the type error of a STRICT table.
+bool HasKeptChanges(sqlite3_stmt* statement, int constraint_code) {
+  enum { kOpcode = 1, kResultCode = 2, kResolution = 3 };
+  constexpr int kFailResolution = 3;  // OE_Fail.
+  sqlite3* const connection = sqlite3_db_handle(statement);
+  if (constraint_code == SQLITE_OK || sqlite3_get_autocommit(connection) != 0) return false;
+  if (sqlite3_changes64(connection) != 0) return true;
+  bool has_fail_resolution = false;
+  const auto visit_instruction = [&](sqlite3_stmt* row) {
+    has_fail_resolution |= GetColumnString(row, kOpcode).starts_with("Halt") &&
+                           sqlite3_column_int(row, kResultCode) == constraint_code &&
+                           sqlite3_column_int(row, kResolution) == kFailResolution;
+    return Status();
+  };
+  const std::string sql = fmt::format("EXPLAIN {}", GetExplainableSql(statement));
+  return VisitQueryRows(connection, sql, visit_instruction).ok() && has_fail_resolution;
+}
+
 }  // namespace
 
 bool HasDeferredViolations(sqlite3* connection) {
@@ -293,9 +317,9 @@ void ForeignKeyPolicy::RunCheckedChange(sqlite3_stmt* statement,
   }
   const bool has_succeeded = change_check_ && callbacks.step_statement(statement);
   if (!is_autocommit) return;
-  // Any error rolls back, also with OR FAIL: inside BEGIN, SQLite can keep the earlier rows of an
-  // aborted statement too, and does not report which resolution applied.
-  if (has_succeeded && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
+  const bool needs_commit =
+      has_succeeded || HasKeptChanges(statement, callbacks.get_constraint_code());
+  if (needs_commit && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
   if (sqlite3_get_autocommit(connection_) == 0) {
     sqlite3_exec(connection_, "ROLLBACK", nullptr, nullptr, nullptr);
   }

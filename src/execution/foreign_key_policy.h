@@ -21,6 +21,9 @@ struct StatementCallbacks {
   std::function<void()> record_sqlite_error;
   // Records a constraint error.
   std::function<void(std::string message)> record_violation;
+  // Returns the extended result code if the last stepped statement has failed a constraint, and
+  // otherwise SQLITE_OK. Only SetRefusesNewOrphans requires it.
+  std::function<int()> get_constraint_code;
 };
 
 bool HasDeferredViolations(sqlite3* connection);

@@ -221,6 +221,18 @@ Result<std::set<std::string>> ListCascadeTargets(sqlite3* connection,
   return names;
 }
 
+Result<RelatedTableMap> ListRelatedTables(sqlite3* connection, std::string_view schema_name) {
+  ASSIGN_OR_RETURN(const auto keys, ForeignKeyReader(connection, schema_name).ListKeys());
+  RelatedTableMap related_tables;
+  for (const ForeignKeyDefinition& key : keys) {
+    if (!key.has_parent_table) continue;
+    const std::string child_name = ConvertToLowerCase(key.child.name);
+    related_tables[child_name].insert(key.parent_name);
+    related_tables[key.parent_name].insert(child_name);
+  }
+  return related_tables;
+}
+
 Status OrphanCheck::AddParent(const std::string& parent_name) {
   const ForeignKeyReader reader(connection_, schema_name_);
   if (initial_orphans_.empty()) {

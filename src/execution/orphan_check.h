@@ -27,6 +27,11 @@ Result<std::optional<ChildTable>> FindChildTable(sqlite3* connection,
 Result<std::set<std::string>> ListCascadeTargets(sqlite3* connection,
                                                  const QualifiedTableName& parent);
 
+// For each table, the tables that its foreign keys reference, and those that reference it. All
+// names are in lower case.
+using RelatedTableMap = std::map<std::string, std::set<std::string>>;
+Result<RelatedTableMap> ListRelatedTables(sqlite3* connection, std::string_view schema_name);
+
 // Detects the orphans that one transaction adds to one schema. Orphans that existed before are
 // identified by their key values, so their table can be renamed or rebuilt. Not thread-safe.
 class OrphanCheck {

@@ -19,6 +19,8 @@ struct TableUses {
   std::map<int64_t, TreeUse> trees;  // By root page.
   // By the address that EXPLAIN shows, and whether the program writes each.
   std::map<std::string, bool> virtual_tables;
+  std::set<std::string> function_names;  // In lower case.
+  bool checks_virtual_table = false;     // EXPLAIN does not show which.
   bool uses_other_schema = false;
   bool verifies_schema = false;
 };
@@ -35,6 +37,37 @@ constexpr const char* kAllowedFunctions[] = {"json_each",
                                              "pragma_index_info",
                                              "pragma_index_xinfo",
                                              "pragma_foreign_key_list"};
+
+// Scalar and aggregate functions beyond SQLite's core that read only their arguments, the current
+// row of a full-text table, or the version. Others can run statements that no bytecode shows, as
+// optimize() and rtreecheck() do.
+constexpr std::string_view kAllowedModuleFunctions[] = {"bm25",
+                                                        "highlight",
+                                                        "match",
+                                                        "matchinfo",
+                                                        "offsets",
+                                                        "snippet",
+                                                        "fts5_get_locale",
+                                                        "fts5_insttoken",
+                                                        "fts5_locale",
+                                                        "fts5_source_id",
+                                                        "rtreedepth",
+                                                        "rtreenode",
+                                                        "geopoly_area",
+                                                        "geopoly_bbox",
+                                                        "geopoly_blob",
+                                                        "geopoly_ccw",
+                                                        "geopoly_contains_point",
+                                                        "geopoly_group_bbox",
+                                                        "geopoly_json",
+                                                        "geopoly_overlap",
+                                                        "geopoly_regular",
+                                                        "geopoly_svg",
+                                                        "geopoly_within",
+                                                        "geopoly_xform",
+                                                        "coldpage_record_action",
+                                                        "coldpage_version",
+                                                        "coldpage_version_time"};
 
 // EXPLAIN also lists the programs of triggers and foreign key actions, after the main program.
 Result<TableUses> ListTableUses(sqlite3* connection, std::string_view sql) {
@@ -64,18 +97,44 @@ Result<TableUses> ListTableUses(sqlite3* connection, std::string_view sql) {
           add_tree(row, kP1, kP2, /*writes=*/true);
         } else if (opcode == "VOpen" || opcode == "VUpdate") {
           uses.virtual_tables[GetColumnString(row, kP4)] |= opcode == "VUpdate";
+        } else if (opcode == "VCheck") {
+          uses.checks_virtual_table = true;
+        } else if (opcode == "Function" || opcode == "PureFunc" || opcode == "AggStep") {
+          const std::string signature = GetColumnString(row, kP4);  // NAME(ARGUMENT_COUNT).
+          uses.function_names.insert(ConvertToLowerCase(signature.substr(0, signature.rfind('('))));
         }
         return Status();
       }));
   return uses;
 }
 
+Status CheckFunctions(sqlite3* connection, std::set<std::string> names) {
+  std::erase_if(names, [](const std::string& name) {
+    return std::ranges::count(kAllowedModuleFunctions, name) != 0;
+  });
+  if (names.empty()) return {};
+  RETURN_IF_ERROR(VisitQueryRows(connection, "PRAGMA function_list", [&](sqlite3_stmt* row) {
+    enum { kName = 0, kIsBuiltIn = 1 };
+    if (sqlite3_column_int(row, kIsBuiltIn) != 0) names.erase(GetColumnString(row, kName));
+    return Status();
+  }));
+  if (names.empty()) return {};
+  return MakeError(StatusCode::kPermissionDenied,
+                   "a token that is limited to tables does not allow function {}", *names.begin());
+}
+
 Result<TableUses> ListStatementUses(sqlite3_stmt* statement) {
-  std::string_view sql = sqlite3_sql(statement);
-  sql.remove_prefix(TokenizeFirstStatement(sql).ReadToken().text.data() - sql.data());
-  ASSIGN_OR_RETURN(TableUses uses, ListTableUses(sqlite3_db_handle(statement), sql));
-  if (!uses.uses_other_schema) return uses;
-  return Status(StatusCode::kPermissionDenied, "the token allows no temporary table");
+  sqlite3* const connection = sqlite3_db_handle(statement);
+  ASSIGN_OR_RETURN(TableUses uses, ListTableUses(connection, GetExplainableSql(statement)));
+  if (uses.uses_other_schema) {
+    return Status(StatusCode::kPermissionDenied, "the token allows no temporary table");
+  }
+  if (uses.checks_virtual_table) {
+    return Status(StatusCode::kPermissionDenied,
+                  "a token that is limited to tables allows no integrity check of a virtual table");
+  }
+  RETURN_IF_ERROR(CheckFunctions(connection, uses.function_names));
+  return uses;
 }
 
 // Removes the virtual table that `source` names from `uses`. Returns nullopt if it was not there,
@@ -90,8 +149,11 @@ std::optional<bool> TakeVirtualTable(sqlite3* connection, std::string_view sourc
   return use ? std::optional(use.mapped()) : std::nullopt;
 }
 
-Status CheckTables(const StatementTables& used, const std::map<std::string, bool>& allowed_tables) {
-  for (const auto& [name, writes] : used.tables) {
+// The plan of a statement reveals statistics of its tables, but EXPLAIN writes none of them.
+Status CheckTables(const StatementTables& used, const std::map<std::string, bool>& allowed_tables,
+                   bool is_explain) {
+  for (const auto& [name, can_write] : used.tables) {
+    const bool writes = can_write && !is_explain;
     const auto table = allowed_tables.find(name);
     if (table != allowed_tables.end() && (table->second || !writes)) continue;
     return MakeError(StatusCode::kPermissionDenied,
@@ -112,6 +174,7 @@ Status TableLimitChecker::ReadTableNames(sqlite3* connection) {
   if (names_generation_ == GetSchemaGeneration()) return {};
   table_names_by_root_page_.clear();
   virtual_table_names_.clear();
+  related_tables_.reset();
   RETURN_IF_ERROR(VisitQueryRows(
       connection,
       "SELECT rootpage, tbl_name FROM main.sqlite_schema WHERE type IN ('table', 'index')",
@@ -179,14 +242,45 @@ Status TableLimitChecker::UpdateTables(sqlite3_stmt* statement, StatementTables&
 
 Status TableLimitChecker::CheckStatement(sqlite3_stmt* statement, const SqlLimits& limits,
                                          StatementTables& cached_tables) {
-  if (!limits.tables || sqlite3_stmt_isexplain(statement) != 0) return {};
+  if (!limits.tables) return {};
   // These use no table, and their EXPLAIN would reset PRAGMA defer_foreign_keys in autocommit mode.
-  const SqlToken keyword = TokenizeFirstStatement(sqlite3_sql(statement)).PeekToken();
+  const SqlToken keyword = SqlTokenizer(GetExplainableSql(statement)).PeekToken();
   if (keyword.MatchesAny({"BEGIN", "SAVEPOINT"})) return {};
   RETURN_IF_ERROR(UpdateTables(statement, cached_tables));
+  const bool is_explain = sqlite3_stmt_isexplain(statement) != 0;
   // The reads of a request all select the same version.
-  if (sqlite3_stmt_readonly(statement) != 0) ReleaseVersion();
-  return CheckTables(cached_tables, *limits.tables);
+  if (sqlite3_stmt_readonly(statement) != 0 || is_explain) ReleaseVersion();
+  return CheckTables(cached_tables, *limits.tables, is_explain);
+}
+
+Status TableLimitChecker::CheckRelatedTables(sqlite3_stmt* statement, const SqlLimits& limits,
+                                             const StatementTables& used_tables) {
+  if (!limits.tables) return {};
+  sqlite3* const connection = sqlite3_db_handle(statement);
+  if (!related_tables_) {
+    ASSIGN_OR_RETURN(related_tables_, ListRelatedTables(connection, "main"));
+  }
+  StatementTables unlisted;
+  for (const auto& [name, writes] : used_tables.tables) {
+    const auto entry = related_tables_->find(name);
+    if (!writes || entry == related_tables_->end()) continue;
+    for (const std::string& related_name : entry->second) {
+      if (!limits.tables->contains(related_name)) unlisted.tables[related_name] = false;
+    }
+  }
+  if (unlisted.tables.empty()) return {};
+  // With foreign keys on, SQLite opens a related table only if the statement can change their key.
+  // If that program does not compile, as after a "foreign key mismatch", each related table counts.
+  ReleaseVersion();
+  StatementTables enforced;
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FKEY, 1, nullptr);
+  const Status status = UpdateTables(statement, enforced);
+  ReleaseVersion();
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
+  std::erase_if(unlisted.tables, [&](const auto& table) {
+    return status.ok() && !enforced.tables.contains(table.first);
+  });
+  return CheckTables(unlisted, *limits.tables, /*is_explain=*/false);
 }
 
 }  // namespace coldpage

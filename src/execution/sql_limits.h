@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "execution/orphan_check.h"
 #include "util/sqlite_api.h"
 #include "util/status.h"
 
@@ -29,13 +30,19 @@ struct StatementTables {
 class TableLimitChecker {
  public:
   // Returns kPermissionDenied if `statement` can use a table that `limits` does not allow, also
-  // through a view, a trigger or a foreign key. kIoError means that the connection holds the error
-  // of a SQLite call. `cached_tables` belongs to the statement.
+  // through a view, a trigger or a foreign key, or a function that can use tables by itself.
+  // kIoError means that the connection holds the error of a SQLite call. `cached_tables` belongs to
+  // the statement.
   //
   // A statement that writes would select the newest version, and be recompiled for its schema. So
   // the checked version and the writer lock are held until ReleaseVersion.
   Status CheckStatement(sqlite3_stmt* statement, const SqlLimits& limits,
                         StatementTables& cached_tables);
+  // For a write inside a transaction, with foreign keys off, that CheckStatement has accepted with
+  // the result `used_tables`. Whether it leaves orphans depends on the rows of its related tables,
+  // so `limits` must list those. The errors are the same.
+  Status CheckRelatedTables(sqlite3_stmt* statement, const SqlLimits& limits,
+                            const StatementTables& used_tables);
   // Call it after a failed check, or when the statement has ended. It can clear the connection's
   // error.
   void ReleaseVersion() { sqlite3_reset(schema_probe_.get()); }
@@ -48,9 +55,10 @@ class TableLimitChecker {
   Status UpdateTables(sqlite3_stmt* statement, StatementTables& cached_tables);
 
   StatementHandle schema_probe_;
-  int names_generation_ = -1;  // Of the next two members.
+  int names_generation_ = -1;  // Of the next three members.
   std::map<int64_t, std::string> table_names_by_root_page_;
   std::vector<std::string> virtual_table_names_;
+  std::optional<RelatedTableMap> related_tables_;  // Read at its first use.
 };
 
 }  // namespace coldpage

@@ -338,6 +338,12 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
   return *std::move(rewritten);
 }
 
+std::string_view GetExplainableSql(sqlite3_stmt* statement) {
+  SqlTokenizer tokenizer = TokenizeFirstStatement(sqlite3_sql(statement));
+  if (tokenizer.SkipToken("EXPLAIN") && tokenizer.SkipToken("QUERY")) tokenizer.SkipToken("PLAN");
+  return tokenizer.GetRemainingText();
+}
+
 std::string_view FindLibsqlSyntaxHint(std::string_view sql, std::string_view error_message) {
   std::string_view remaining_sql = sql;
   const auto clauses = ParseLimitedWrite(ConsumeStatement(remaining_sql).text);

@@ -23,6 +23,9 @@ struct PrepareResult {
 // every build of SQLite. Debian's parser has that syntax, and the official amalgamation's does not.
 PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql);
 
+// Returns the text of `statement` from its first keyword after any EXPLAIN or EXPLAIN QUERY PLAN.
+std::string_view GetExplainableSql(sqlite3_stmt* statement);
+
 // Returns what to append to the error of the first statement of `sql`, if that has syntax which
 // libSQL accepts and this build does not. Otherwise returns an empty string.
 std::string_view FindLibsqlSyntaxHint(std::string_view sql, std::string_view error_message);

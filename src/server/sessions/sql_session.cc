@@ -588,6 +588,7 @@ void SqlSession::SelectStatement(const StatementCall& call, bool is_write) {
 StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStatement& prepared,
                                          StatementSummary* summary,
                                          std::string_view& remaining_sql) {
+  if (call.record_prepared_sql) call.record_prepared_sql(remaining_sql);
   sqlite3_stmt* const statement = prepared.handle.get();
   const bool is_explain = sqlite3_stmt_isexplain(statement) != 0;
   const bool is_write = !sqlite3_stmt_readonly(statement) && !is_explain &&
@@ -687,30 +688,18 @@ Status SqlSession::UpdateColumns(PreparedStatement& prepared, const SizeReserver
 
 std::optional<ApiError> SqlSession::CheckTableLimits(PreparedStatement& prepared) {
   if (GetSqlLimits() == nullptr) return std::nullopt;
-  const auto check_limits = [&](const SqlLimits& limits,
-                                StatementTables& tables) -> std::optional<ApiError> {
-    const Status status = table_checker_.CheckStatement(prepared.handle.get(), limits, tables);
-    if (status.ok()) return std::nullopt;
-    ApiError error = status.code() == StatusCode::kIoError || HasStatementFailed()
-                         ? MakeSqliteError(sqlite3_errcode(handle_))
-                         : ApiError{"SQLITE_AUTH", status.message()};
-    table_checker_.ReleaseVersion();
-    return error;
-  };
-  // The outcome of the check for new orphans depends on rows of the related tables. So the token
-  // must be able to read each table that the statement would use with foreign keys on.
-  if (GetSqlLimits()->tables && prepared.is_dml && !IsAutocommit() &&
+  sqlite3_stmt* const statement = prepared.handle.get();
+  Status status = table_checker_.CheckStatement(statement, *GetSqlLimits(), prepared.tables);
+  if (status.ok() && prepared.is_dml && !IsAutocommit() &&
       foreign_keys_.ChecksUnenforcedChanges()) {
-    std::map<std::string, bool> readable_tables = *GetSqlLimits()->tables;
-    for (auto& [name, allows_writes] : readable_tables) allows_writes = true;
-    StatementTables enforced_tables;
-    sqlite3_db_config(handle_, SQLITE_DBCONFIG_ENABLE_FKEY, 1, nullptr);
-    std::optional<ApiError> error = check_limits({std::move(readable_tables)}, enforced_tables);
-    table_checker_.ReleaseVersion();
-    sqlite3_db_config(handle_, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
-    if (error) return error;
+    status = table_checker_.CheckRelatedTables(statement, *GetSqlLimits(), prepared.tables);
   }
-  return check_limits(*GetSqlLimits(), prepared.tables);
+  if (status.ok()) return std::nullopt;
+  ApiError error = status.code() == StatusCode::kIoError || HasStatementFailed()
+                       ? MakeSqliteError(sqlite3_errcode(handle_))
+                       : ApiError{"SQLITE_AUTH", status.message()};
+  table_checker_.ReleaseVersion();
+  return error;
 }
 
 StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
@@ -725,16 +714,20 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
         if (tracked && remaining_sql.size() != remaining_size) {
           tracked->position.statement_count = next_number;
         }
+        // After an error, this is the COMMIT of the changes that OR FAIL or RAISE(FAIL) keeps.
+        std::optional<ApiError> constraint_error = std::move(result.error);
         // Another check before the policy's own COMMIT could reset sqlite3_changes.
         const bool needs_check = statement == prepared.handle.get() || IsAutocommit();
         result = {needs_check ? CheckTableLimits(prepared) : std::nullopt};
         if (!result.error) result = StepToEnd(statement, prepared.row_count_plan, call.consume_row);
+        if (!result.error) result.error = std::move(constraint_error);
         return !result.error;
       },
       [&] { result.error = MakeSqliteError(sqlite3_errcode(handle_)); },
       [&](std::string message) {
         result.error = ApiError{"SQLITE_CONSTRAINT", std::move(message)};
-      }};
+      },
+      [&] { return result.constraint_code; }};
   foreign_keys_.SetRefusesNewOrphans(GetSqlLimits() != nullptr);
   foreign_keys_.RunStatement(prepared.handle.get(), prepared.actions, remaining_sql, callbacks);
   result.includes_next_statement = remaining_sql.size() != remaining_size;
@@ -770,6 +763,7 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
     if (!statement_error_.ok()) consumed = statement_error_;
   }
   std::optional<ApiError> error;
+  int constraint_code = SQLITE_OK;
   if (!consumed.ok()) {
     error = HasStatementFailed() ? MakeSqliteError(SQLITE_ERROR) : ToApiError(consumed);
     // A reset alone would commit the changes of a statement with RETURNING.
@@ -778,7 +772,9 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
       sqlite3_step(statement);
     }
   } else if (result != SQLITE_DONE || HasStatementFailed()) {
+    const int extended_code = sqlite3_extended_errcode(handle_);
     error = MakeSqliteError(result);
+    if (error->code == "SQLITE_CONSTRAINT") constraint_code = extended_code;
   }
   sqlite3_reset(statement);
   table_checker_.ReleaseVersion();
@@ -800,7 +796,7 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
       (!error || error->status_code != StatusCode::kCommitUnknown)) {
     error = ToApiError({StatusCode::kCommitUnknown, "the commit may or may not be saved"});
   }
-  return {std::move(error), commit};
+  return {.error = std::move(error), .commit = commit, .constraint_code = constraint_code};
 }
 
 // SQLite leaves two rollbacks incomplete. If an R-tree had a blob open, the read transaction stays

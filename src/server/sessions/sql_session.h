@@ -42,6 +42,8 @@ struct StatementCall {
   RowConsumer consume_row;                 // Optional.
   SizeReserver reserve_bytes;              // Optional. For the JSON of the columns.
   bool is_exempt_from_sql_limits = false;  // A limited token may run it, although it is DDL.
+  // Optional. It is called once SQLite has prepared the statement, with the rest of its script.
+  std::function<void(std::string_view remaining_sql)> record_prepared_sql;
 };
 
 struct StatementSummary {
@@ -59,7 +61,8 @@ struct StatementResult {
   CommitOutcome commit = CommitOutcome::kNotSaved;
   bool ends_transaction = false;         // See StatementActions.
   bool includes_next_statement = false;  // See ForeignKeyPolicy::RunStatement.
-  std::string schema_change_sql;  // The statement, if it has or may have changed the main schema.
+  std::string schema_change_sql;    // The statement, if it has or may have changed the main schema.
+  int constraint_code = SQLITE_OK;  // The extended result code of a step that failed a constraint.
 };
 
 // A sandboxed connection with a cache of prepared statements. Not thread-safe. Between

@@ -1,5 +1,7 @@
 """A token that cannot change the schema cannot break its foreign keys either."""
 
+import itertools
+import re
 import time
 
 import pytest
@@ -125,3 +127,50 @@ def test_failed_statement_commits_no_orphan(node: Node) -> None:
         OFF, "INSERT OR FAIL INTO notes VALUES (1, 2), (1, 1)")
     assert reply.error_code == "SQLITE_CONSTRAINT"
     assert node.run_sql("acme", "SELECT count(*) FROM notes") == [(0,)]
+
+
+def test_invalid_foreign_keys_fail_no_unenforced_write(node: Node) -> None:
+    node.run_sql("acme", "CREATE TABLE notes(a REFERENCES absent, b REFERENCES parents(name))")
+    insert_sql = "INSERT INTO notes VALUES (NULL, 'old')"
+    for tables, error_code in (({"notes": "rw", "parents": "ro"}, None),
+                               ({"notes": "rw"}, "SQLITE_AUTH")):
+        stream = open_limited_stream(node, {"access": "tables", "tables": tables})
+        assert stream.send_sql(OFF, insert_sql).error_code == error_code
+
+
+def test_write_of_trigger_needs_related_table(node: Node) -> None:
+    node.run_sql("acme", "CREATE TABLE notes(body)", "CREATE TRIGGER copy AFTER INSERT ON notes "
+                 "BEGIN INSERT INTO children VALUES (new.body); END")
+    claims = {"access": "tables", "tables": {"notes": "rw", "children": "rw"}}
+    for key in (1, 2):
+        reply = open_limited_stream(node, claims).send_sql(OFF, f"INSERT INTO notes VALUES ({key})")
+        assert reply.error_code == "SQLITE_AUTH"
+
+
+def test_failed_statements_keep_same_rows_as_unlimited_token(node: Node) -> None:
+    """Without a limit, the statement runs in SQLite's autocommit mode."""
+    schema = """CREATE TABLE items(id INTEGER PRIMARY KEY, a INTEGER NOT NULL CHECK (a != 7),
+            b INTEGER UNIQUE ON CONFLICT FAIL) STRICT;
+        CREATE TABLE log(a); CREATE VIRTUAL TABLE boxes USING rtree(id, low, high);
+        CREATE VIEW inbox AS SELECT * FROM items;
+        CREATE TRIGGER forward INSTEAD OF INSERT ON inbox BEGIN
+            INSERT INTO items VALUES (new.id, new.a, new.b); END;
+        CREATE TRIGGER record BEFORE INSERT ON items BEGIN INSERT INTO log VALUES (new.a);
+            SELECT RAISE(FAIL, 'fail') WHERE new.a = 8;
+            SELECT RAISE(ABORT, 'abort') WHERE new.a = 9;
+            SELECT abs(-9223372036854775807 - new.b) WHERE new.a = 10; END"""
+    rows = ["(1, 2, 2)", "(2, NULL, 2)", "(2, 7, 2)", "(2, 8, 2)", "(2, 9, 2)", "(2, 10, 1)",
+            "(2, 2, 1)", "(2, 'text', 2)", "('text', 2, 2)"]
+    node.run_sql("acme", *(sql + ";" for sql in re.split(r";\s+(?=CREATE)", schema)))
+    for resolution, table, first_row, row in itertools.product(
+            ["", "OR FAIL", "OR ABORT"], ["items", "inbox", "boxes"], ["", "(1, 1, 1),"], rows):
+        sql = f"INSERT {resolution} INTO {table} VALUES {first_row} {row}"
+        outcomes = []
+        for claims in ({"access": "rw"}, CLAIMS["data"]):
+            error_code = open_limited_stream(node, claims).send_sql(OFF, sql).error_code
+            outcomes.append((error_code, node.run_sql(
+                "acme", "SELECT (SELECT count(*) FROM items), (SELECT count(*) FROM log), "
+                "(SELECT count(*) FROM boxes)")))
+            node.run_sql("acme", "BEGIN", "DELETE FROM items", "DELETE FROM log",
+                         "DELETE FROM boxes", "COMMIT")
+        assert outcomes[0] == outcomes[1], sql

@@ -2,6 +2,9 @@
 
 import time
 
+import pytest
+
+from support.cluster import Node
 from support.deployment import Deployment
 from support.node_limits import make_series
 from support.tokens import TOKEN_ENVIRONMENT, sign_token
@@ -31,3 +34,45 @@ def test_optimize_function_keeps_read_only_table(deployment: Deployment) -> None
     node.send_sql("acme", "SELECT optimize(help) FROM help LIMIT 1",
                   token=sign_tables_token(notes="rw", help="ro"))
     assert node.run_sql("acme", "SELECT count(*) FROM help_segdir") == [(2,)]
+
+
+@pytest.fixture
+def node(deployment: Deployment) -> Node:
+    deployment.environment |= TOKEN_ENVIRONMENT
+    started_node = deployment.start_node()
+    started_node.create_database("acme", """CREATE TABLE notes(body); CREATE TABLE salaries(amount);
+        CREATE VIEW salary_view AS SELECT * FROM salaries;
+        CREATE VIRTUAL TABLE help USING fts4; INSERT INTO help VALUES ('first');
+        INSERT INTO help VALUES ('second'); CREATE VIRTUAL TABLE search USING fts5(body);
+        CREATE VIRTUAL TABLE boxes USING rtree(id, low, high); INSERT INTO boxes VALUES (1, 2, 3);
+        CREATE VIRTUAL TABLE shapes USING geopoly; CREATE VIRTUAL TABLE hidden USING fts5(body)""")
+    return started_node
+
+
+def send_limited_sql(node: Node, sql: str) -> str | None:
+    """Returns the error code."""
+    token = sign_tables_token(notes="rw", help="ro", search="rw", shapes="rw")
+    return node.send_sql("acme", sql, token=token).error_code
+
+
+def test_indirect_use_of_table_is_refused(node: Node) -> None:
+    for sql in ("EXPLAIN SELECT * FROM salaries", "; explain /**/ query plan DELETE FROM salaries",
+                "EXPLAIN QUERY PLAN SELECT * FROM salary_view", "SELECT rtreecheck('boxes')",
+                "SELECT \"OPTIMIZE\"(help) FROM help LIMIT 1",
+                "SELECT 1 FROM notes WHERE body = (SELECT max(rtreecheck('main', 'boxes')))",
+                "PRAGMA quick_check(boxes)", "PRAGMA integrity_check(hidden)",
+                "SELECT * FROM pragma_quick_check('boxes')", "SELECT * FROM dbstat('main')"):
+        node.run_sql("acme", "BEGIN", sql, "ROLLBACK")  # The statement is valid, and now cached.
+        assert send_limited_sql(node, sql) == "SQLITE_AUTH", sql
+    assert node.run_sql("acme", "SELECT count(*) FROM help_segdir") == [(2,)]
+
+
+def test_functions_and_plans_of_listed_tables_are_allowed(node: Node) -> None:
+    for sql in ("EXPLAIN DELETE FROM help", "EXPLAIN BEGIN", "EXPLAIN QUERY PLAN SELECT 1",
+                "SELECT snippet(help), offsets(help), matchinfo(help) FROM help('first')",
+                "SELECT bm25(search), highlight(search, 0, '', '') FROM search('a')",
+                "INSERT INTO search(search) VALUES ('optimize')", "PRAGMA quick_check(notes)",
+                "INSERT INTO shapes(_shape) VALUES (geopoly_regular(0, 0, 1, 3))",
+                "SELECT coldpage_version(), UPPER('a') LIKE 'a', '[1]' ->> 0, current_time",
+                "SELECT sum(body), rank() OVER (), lag(body) OVER (), median(body) FROM notes"):
+        assert send_limited_sql(node, sql) is None, sql
