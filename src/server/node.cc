@@ -2,6 +2,8 @@
 
 #include "cluster/peer_protocol.h"
 #include "cluster/store_identity.h"
+#include "db/base/store_id.h"
+#include "db/manifest/manifest_times.h"
 #include "fetch/retry_policy.h"
 #include "server/admin/fleet_feed_routes.h"
 #include "server/admission/slot_releasing_runtime.h"
@@ -136,6 +138,9 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
   resources.membership->SetStoreFormat(resources.engine->GetWritableFormat());
   ASSIGN_OR_RETURN(resources.store_identity,
                    ReadStoreIdentity(resources.engine->GetScheduler(), options.store_url));
+  FetchScheduler& scheduler = resources.engine->GetScheduler();
+  ASSIGN_OR_RETURN(resources.recovery_time,
+                   ReadRecoveryTime(scheduler, ReadClocks(scheduler).store_time));
   return {};
 }
 
@@ -231,7 +236,8 @@ Node::Node(NodeOptions options, Resources resources)
       locator_(std::move(resources.locator)),
       engine_(std::move(resources.engine)),
       store_identity_(resources.store_identity),
-      authenticator_(options_.credentials, std::move(resources.public_keys)),
+      authenticator_(options_.credentials, std::move(resources.public_keys),
+                     resources.recovery_time),
       span_exporter_(std::move(resources.span_exporter)),
       memory_budget_(GetRequestMemoryBytes(options_)),
       request_budget_(options_.max_request_count, kTenantRequestFraction),

@@ -47,6 +47,7 @@ class Node {
     std::unique_ptr<OwnerLocator> locator;
     std::unique_ptr<Engine> engine;
     uint64_t store_identity = 0;
+    uint64_t recovery_time = 0;
     std::unique_ptr<PublicKeyStore> public_keys;
     std::unique_ptr<SpanExporter> span_exporter;
   };

@@ -18,4 +18,13 @@ Result<bool> HasStoreId(FetchScheduler& scheduler);
 // Blocks until one call for `store` has succeeded.
 Result<bool> HasBeenBackup(FetchScheduler& scheduler, const std::shared_ptr<ObjectStore>& store);
 
+// A backup lacks the revocations since its last run. So the first node that serves it records the
+// time of that recovery, and nodes refuse the database tokens that were issued before it.
+//
+// Makes the next ReadRecoveryTime of the backup `destination` record its own time. Blocks.
+Status ResetRecoveryTime(FetchScheduler& destination);
+// Returns that time, or zero for a store that is no recovered backup. `current_time` and the result
+// are milliseconds since 1970, by the store's clock. Blocks.
+Result<uint64_t> ReadRecoveryTime(FetchScheduler& scheduler, uint64_t current_time);
+
 }  // namespace coldpage

@@ -272,6 +272,7 @@ Status Backup::Prepare() {
   RETURN_IF_ERROR(ProbeConditionalWrites(stores_.destination));
   RETURN_IF_ERROR(ProbeRacingWrites(stores_.destination));
   RETURN_IF_ERROR(CheckSourceIdentity());
+  RETURN_IF_ERROR(ResetRecoveryTime(stores_.destination));
   ASSIGN_OR_RETURN(const StoreFormat format,
                    CopyFormatObject(stores_.source.scheduler, stores_.destination));
   destination_features_ = GetStoreFeatures(format);

@@ -114,6 +114,14 @@ Result<TokenGrant> Authenticator::VerifyToken(std::string_view text) const {
     return Status(StatusCode::kPermissionDenied, "an admin token is signed with COLDPAGE_TOKEN");
   }
   if (grant.kind != GrantKind::kAdmin && has_admin_signature && !has_key_signature) return invalid;
+  // Without "iat", a new token cannot be told from an earlier one, and must keep working.
+  if (grant.kind == GrantKind::kDatabase && grant.issue_milliseconds != 0 &&
+      grant.issue_milliseconds < recovery_time_) {
+    return MakeError(
+        StatusCode::kPermissionDenied,
+        R"(the store was recovered from a backup, so a token needs an "iat" of at least {})",
+        recovery_time_ / 1000);
+  }
   return grant;
 }
 

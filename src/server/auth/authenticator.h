@@ -40,12 +40,16 @@ struct Access {
 // Thread-safe.
 class Authenticator {
  public:
-  Authenticator(Credentials credentials, std::unique_ptr<PublicKeyStore> public_keys)
-      : credentials_(std::move(credentials)), public_keys_(std::move(public_keys)) {}
+  // `recovery_time` is the result of ReadRecoveryTime.
+  Authenticator(Credentials credentials, std::unique_ptr<PublicKeyStore> public_keys,
+                uint64_t recovery_time)
+      : credentials_(std::move(credentials)),
+        public_keys_(std::move(public_keys)),
+        recovery_time_(recovery_time) {}
 
   bool IsEnabled() const { return !credentials_.admin_token.empty(); }
   // `authorization` is the value of the header field. The error is kPermissionDenied, or that of
-  // PublicKeyStore. It does not check the token's times.
+  // PublicKeyStore. It does not compare the token's times with the current one.
   Result<Access> Authenticate(std::string_view authorization);
   // For a failed Authenticate. Returns whether the public keys are being read again for it.
   bool RequestKeyRefresh(std::string_view authorization);
@@ -57,6 +61,7 @@ class Authenticator {
 
   const Credentials credentials_;
   const std::unique_ptr<PublicKeyStore> public_keys_;
+  const uint64_t recovery_time_;
   Mutex mutex_;
   // Decoding a token costs as much as a warm query.
   std::unordered_map<std::string, TokenGrant> verified_tokens_ GUARDED_BY(mutex_);

@@ -14,7 +14,7 @@ from support.processes import poll_until
 from support.rig import BACKUP_URL
 from support.sockets import WebSocketStream
 from support.streams import Stream
-from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
+from support.tokens import TOKEN_ENVIRONMENT, sign_database_token, sign_token
 
 SCHEMA = "CREATE TABLE notes AS SELECT 'private' AS body"
 QUERY = "SELECT body FROM notes"
@@ -178,10 +178,42 @@ def test_token_of_fast_clock_ends_with_revocation(node: Node) -> None:
 
 @pytest.mark.slow
 def test_recovery_keeps_token_revoked(deployment: Deployment, node: Node) -> None:
-    token = sign_database_token("acme")
+    check_recovery_keeps_token_revoked(deployment, node, sign_database_token("acme"))
+
+
+@pytest.mark.slow
+def test_recovery_keeps_undated_token_revoked(deployment: Deployment, node: Node) -> None:
+    token = sign_token({"db": "acme", "access": "ro", "exp": time.time() + 3600})
+    check_recovery_keeps_token_revoked(deployment, node, token)
+
+
+def check_recovery_keeps_token_revoked(deployment: Deployment, node: Node, token: str) -> None:
     deployment.run_command("backup", BACKUP_URL)
     node.call_admin("POST", "acme/revoke")
     node.kill()
     deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
     reply = deployment.start_node().send_sql("acme", QUERY, token=token)
     assert reply.error_code == "UNAUTHORIZED"
+
+
+def test_each_recovery_ends_only_earlier_tokens(deployment: Deployment, node: Node) -> None:
+    """The second round is a recovery from a backup on which nodes have run in a drill."""
+    source_environment = dict(deployment.environment)
+    node.kill()
+    token = sign_database_token("acme", iat=time.time() - 1)
+    undated_token = sign_token({"db": "acme", "access": "ro", "exp": time.time() + 3600})
+    for _ in range(2):
+        deployment.environment = dict(source_environment)
+        deployment.run_command("backup", BACKUP_URL, "--force")
+        deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
+        first_node = deployment.start_node()
+        reply = first_node.send_sql("acme", QUERY, token=token)
+        assert reply.error_code == "UNAUTHORIZED" and "recovered" in reply.error["message"]
+        token = sign_database_token("acme", iat=int(time.time()))
+        first_node.run_sql("acme", QUERY, token=token)
+        time.sleep(1)  # A later node must not record its own start time.
+        second_node = deployment.start_node()
+        for valid_token in (token, undated_token):
+            second_node.run_sql("acme", QUERY, token=valid_token)
+        first_node.terminate()
+        second_node.terminate()
