@@ -128,5 +128,24 @@ TEST(MissHistoryTest, FetchesAValueInReusedPagesByStorageOrder) {
   EXPECT_LE(result.round_count, 9) << result;
 }
 
+TEST(MissHistoryTest, FetchesEachValueInOneRoundAfterEvictions) {
+  TestDatabase database(R"(
+    CREATE TABLE files(id INTEGER PRIMARY KEY, bytes BLOB);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 400)
+    INSERT INTO files SELECT n, randomblob(30000) FROM series;)");
+  constexpr int kLookupCount = 200;
+  ReplayOptions options = kSmallMemoryOptions;
+  options.knows_statements = false;
+  options.evicts_earlier_rounds = true;
+  const ReplayResult result = database.Replay(
+      {{fmt::format("WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series "
+                    "LIMIT {}) SELECT bytes FROM series CROSS JOIN files ON id = n * 173 % 400",
+                    kLookupCount)}},
+      options);
+  EXPECT_GT(result.read_page_count, 7U * kLookupCount);
+  // A leaf, and then its overflow pages.
+  EXPECT_LE(result.round_count, 2 * kLookupCount + 5) << result;
+}
+
 }  // namespace
 }  // namespace coldpage

@@ -48,6 +48,7 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
       : database_(database),
         cold_(database.LoadColdSnapshot()),
         has_sections_(options.has_sections),
+        evicts_earlier_rounds_(options.evicts_earlier_rounds),
         max_prefetch_bytes_(std::min(options.max_prefetch_bytes, cold_->GetMaxPrefetchBytes())),
         result_(result) {}
 
@@ -146,6 +147,10 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
 
   void FinishRound() {
     result_.round_count += std::exchange(has_requests_in_flight_, false) ? 1 : 0;
+    if (!evicts_earlier_rounds_) return;
+    std::erase_if(page_rounds_,
+                  [&](const auto& entry) { return entry.second < result_.round_count; });
+    blocks_.clear();
   }
 
  private:
@@ -169,6 +174,7 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
   PackedDatabase& database_;
   std::shared_ptr<Snapshot> cold_;  // Nothing is fetched through it.
   bool has_sections_;
+  bool evicts_earlier_rounds_;
   uint64_t max_prefetch_bytes_;
   ReplayResult& result_;
   std::unordered_map<PageNumber, int> page_rounds_;

@@ -19,6 +19,7 @@ struct ReplayOptions {
   bool knows_statements = true;
   CostInputs costs = kIdleNodeCosts;
   uint64_t max_prefetch_bytes = UINT64_MAX;  // Lowers Snapshot::GetMaxPrefetchBytes.
+  bool evicts_earlier_rounds = false;        // Each round evicts the pages of all earlier ones.
   // Replaces `costs` with those of an idle node, on which a surge starts during the first pass.
   bool starts_surge = false;
   // The sections of round 1 arrive only when the prefetcher waits for them.

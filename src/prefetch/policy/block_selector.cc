@@ -11,6 +11,12 @@ namespace {
 // Bounds the memory for a manifest with a wrong object size. Later blocks are never selected.
 constexpr uint64_t kMaxSelectableBytes = 1024 * kGiB;
 
+// The sides alternate with `step`. An index before the first block wraps around, and is out of
+// range.
+size_t GetNearbyIndex(size_t center_index, size_t step) {
+  return step % 2 == 0 ? center_index - step / 2 : center_index + step / 2 + 1;
+}
+
 }  // namespace
 
 BlockSelector::BlockSelector(const Content& content) : content_(content), first_block_indexes_{0} {
@@ -56,9 +62,7 @@ std::vector<ObjectRange> BlockSelector::SelectNearestBlocks(const FrameLocation&
   if (center_index == block_count) return {};
   std::vector<size_t> block_indexes;
   for (size_t step = 0; step < 2 * block_count; ++step) {
-    // The sides alternate. An index before the first block wraps around, and is out of range.
-    const size_t block_index =
-        step % 2 == 0 ? center_index - step / 2 : center_index + step / 2 + 1;
+    const size_t block_index = GetNearbyIndex(center_index, step);
     if (block_index >= block_count || is_selected_[block_index]) continue;
     const uint64_t block_bytes = GetBlock(block_index).range.length;
     if (block_bytes > max_bytes) break;
@@ -71,6 +75,15 @@ std::vector<ObjectRange> BlockSelector::SelectNearestBlocks(const FrameLocation&
   blocks.reserve(block_indexes.size());
   for (const size_t block_index : block_indexes) blocks.push_back(GetBlock(block_index));
   return blocks;
+}
+
+void BlockSelector::DeselectNearestBlocks(const FrameLocation& frame, uint64_t max_bytes) {
+  const size_t center_index = FindBlockIndex(frame.object_identity, frame.offset);
+  if (center_index == is_selected_.size()) return;
+  for (size_t step = 0; step < max_bytes / kHydrationBlockBytes; ++step) {
+    const size_t block_index = GetNearbyIndex(center_index, step);
+    if (block_index < is_selected_.size()) is_selected_[block_index] = false;
+  }
 }
 
 }  // namespace coldpage

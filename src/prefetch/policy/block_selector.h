@@ -7,8 +7,8 @@
 namespace coldpage {
 
 // Selects blocks of a database's objects by their distance from a frame in storage order, each at
-// most once. A tree's pages are stored together with their overflow pages, and so are the pages of
-// one commit or flush, so that needs no knowledge of the frame's contents.
+// most once unless it is deselected. A tree's pages are stored together with their overflow pages,
+// and so are the pages of one commit or flush, so that needs no knowledge of the frame's contents.
 class BlockSelector {
  public:
   // `content` outlives the selector.
@@ -18,6 +18,8 @@ class BlockSelector {
   bool IsSelected(const FrameLocation& frame) const;
   // Returns the unselected blocks nearest to `frame`, in storage order, up to `max_bytes`.
   std::vector<ObjectRange> SelectNearestBlocks(const FrameLocation& frame, uint64_t max_bytes);
+  // Lets the next selection return the `max_bytes` nearest to `frame` again.
+  void DeselectNearestBlocks(const FrameLocation& frame, uint64_t max_bytes);
 
  private:
   // Returns the index of the block with the byte at `offset`, or the block count if none has it.

@@ -15,6 +15,8 @@ constexpr int kExpectedDependentMissCount = 4;
 // The first misses spend less by a power of this factor, so a short descent wastes little.
 constexpr double kSpendingGrowthFactor = 4;
 constexpr int kFullSpendingMissCount = 3;
+// Fetched around each miss even after evictions, once the request has missed an overflow page.
+constexpr uint64_t kMinLongValueFetchBytes = 256 * kKiB;
 // Bounds the search for absent pages in a range that is mostly resident.
 constexpr size_t kVisitsPerPage = 16;
 
@@ -165,6 +167,7 @@ MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostMo
   const std::optional<LeafPosition> leaf = locator_.FindLeaf(connection, page_number);
   // Any other page is taken to be an overflow page in the tree of the last missed leaf.
   if (leaf) last_root_page_ = leaf->root_page;
+  has_missed_overflow_page_ |= !leaf && last_root_page_ != 0;
   const SchemaEntry* tree =
       last_root_page_ != 0 ? connection.FindSchemaEntry(last_root_page_) : nullptr;
   // A plan that has failed once is usually right about the rest.
@@ -182,6 +185,11 @@ MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostMo
   const double round_bytes = GetBytesPerMiss(model, miss_count_);
   double max_bytes = std::min((earned_round_count_ - spent_round_count_) * round_bytes,
                               static_cast<double>(policy.GetBudgetBytes()));
+
+  if (eviction_count_ > 0 && has_missed_overflow_page_) {
+    block_selector_->DeselectNearestBlocks(frame, kMinLongValueFetchBytes);
+    max_bytes = std::max(max_bytes, static_cast<double>(kMinLongValueFetchBytes));
+  }
 
   MissResponse response;
   const bool is_tree_whole =

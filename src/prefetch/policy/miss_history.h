@@ -57,6 +57,7 @@ class MissHistory {
   int dependent_miss_count_ = 0;
   int miss_count_ = 0;
   int eviction_count_ = 0;  // Misses on blocks that this history has selected.
+  bool has_missed_overflow_page_ = false;
   double earned_round_count_ = 0;
   double spent_round_count_ = 0;  // On blocks and on read-ahead.
   PageNumber last_root_page_ = 0;
