@@ -166,7 +166,10 @@ The hosts grew busier throughout. The node machines' mean steal at the peak was 
 The p99 of first queries is lower in every pair, by a factor of 1.3 to 2.9. **Only the writes meet their target in all runs.** No wake of 8d3afe7d in these runs took a third round, scans aside; 0.4.0 had 27 to 41 a run.
 
 Of 2,430,804 requests, no answer was wrong and no read failed. 49 writes of 8d3afe7d and 48 of 0.4.0 got `COMMIT_OUTCOME_UNKNOWN`, so 1,613 later answers were not compared. The checker found no violation in 94,653
-operations. Beyond the paused nodes, 1, 2 and 0 leases expired under 8d3afe7d, and 0, 3 and 1 under 0.4.0. Starved machines are the likely cause; that was not checked. The only fault was a pause.
+operations. Beyond the paused nodes, 1, 2 and 0 leases expired under 8d3afe7d, and 0, 3 and 1 under 0.4.0. The only fault was a pause.
+
+Each of those seven nodes ran on a machine with 31 to 63% steal in the 3 s before its lease ended. For the three machines whose peers' logs were
+read, over ten peers had suspected the node. So the failure detector worked as designed on starved machines.
 
 The details are of the first run of 8d3afe7d, which had the least steal:
 
@@ -212,7 +215,17 @@ One run of 8d3afe7d, without active tenants. Nothing broke: no wake was refused 
 | 6,000 | 648 | 1,212 | 541 | 17 | 5.3 s; 3.4 s |
 | 12,000 | 1,098 | 1,878 | 1,014 | 11 | 7.9 s; 4.0 s |
 
-The slowest scans got slower. They took up to 57 rounds, and the cause was not sought.
+The slowest scans first looked like a regression. The nodes' logs show other tenants and machines instead:
+
+| Scans in the herd of 12,000 | Count | Median; slowest s | Median; highest CPU s | Median; most rounds |
+|---|---|---|---|---|
+| 57 MB, first table | 8 | 3.0; 3.3 | 0.47; 0.59 | 8; 10 |
+| 57 MB, second | 11 | 2.8; 3.1 | 0.45; 0.59 | 9; 10 |
+| 174 MB, first | 1 | 3.9 | 1.2 | 18 |
+| 174 MB, second | 8 | 4.9; 7.8 | 1.6; 4.7 | 20; 57 |
+
+The first run had only one large scan. The scan with 57 rounds needed three times the usual CPU time for the same bytes, which is what a machine with
+high steal reports. Its rounds are overlapping windows of read-ahead, whose count grows with the scan's duration. One scan in the first run cannot exclude a smaller regression.
 
 ### Gateways on their own cores
 
