@@ -53,7 +53,8 @@ Result<std::optional<LeaseRecord>> OwnerLocator::VerifyOwner(EngineContext& engi
       holder->build.max_format < engine.store_format.GetWritableFormat()) {
     return holder;
   }
-  if (!member || member->url != holder->url) {
+  // On a slow store, the read of the lease outlasts the result of the first round.
+  if (!member || member->url != holder->url || round->IsOutdated()) {
     round = JoinProbeRound(engine, {holder->node_id, holder->url});
   }
   // Later results can only show a route, so the slower check starts meanwhile.

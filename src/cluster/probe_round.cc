@@ -35,9 +35,14 @@ bool ProbeRound::CanBeShared(const Member& target) const {
   return JustifiesRevocation() && outcome_.WaitForValue().end_time >= start_time_ + kProbeTimeout;
 }
 
+bool ProbeRound::IsOutdated() const {
+  return outcome_.IsReady() &&
+         runtime_.GetTime() >= outcome_.WaitForValue().end_time + kMaxProbeAge;
+}
+
 bool ProbeRound::JustifiesRevocation() const {
   const Outcome& outcome = outcome_.WaitForValue();
-  return permits_revocation_ && runtime_.GetTime() < outcome.end_time + kMaxProbeAge &&
+  return permits_revocation_ && !IsOutdated() &&
          (outcome.result == ProbeResult::kFailed || outcome.result == ProbeResult::kStalled);
 }
 

@@ -37,6 +37,8 @@ class ProbeRound {
   // Returns whether the round is running, or has just ended with a timeout that justifies a
   // revocation.
   bool CanBeShared(const Member& target) const;
+  // Returns whether the round ended at least kMaxProbeAge ago.
+  bool IsOutdated() const;
   // Blocks until the round has ended.
   bool JustifiesRevocation() const;
 

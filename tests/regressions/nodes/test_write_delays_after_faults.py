@@ -52,8 +52,10 @@ def test_failover_on_slow_store(deployment: Deployment) -> None:
     time.sleep(8)
     entry_node.send_sql(name, INSERT_SQL)
     owner.kill()
-    # 4 s for the detection and the revocation delay, and eight store requests.
-    assert is_write_saved(entry_node, name, 4 + 8)
+    assert is_write_saved(entry_node, name, 60)
+    # Without that confirmation, the revocation follows seven further reads of the lease.
+    assert any(f"{owner.node_id} is unreachable, also for other members" in node.read_log()
+               for node in deployment.nodes)
 
 
 def test_write_resumes_after_unanswered_manifest_writes(deployment: Deployment) -> None:
