@@ -327,6 +327,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [failed-release-ends-lease-reads.md](failed-release-ends-lease-reads.md): A refused release ended lease reads for good
 - [fleet-availability.md](fleet-availability.md): Availability of a fleet under faults (open)
 - [hello-delays-shutdown.md](hello-delays-shutdown.md): A WebSocket's revocation check could not be stopped
+- [hung-manifest-write-outlasts-fault.md](hung-manifest-write-outlasts-fault.md): An unanswered manifest write blocked its database after the fault
 - [idle-compaction.md](idle-compaction.md): Idle compaction never ended, or kept replaced blobs
 - [large-schema-parsed-repeatedly.md](large-schema-parsed-repeatedly.md): A large schema was parsed for each request, and for each table of a row feed
 - [load-balancer-waits-for-paused-node.md](load-balancer-waits-for-paused-node.md): HAProxy waited minutes for a paused node

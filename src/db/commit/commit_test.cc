@@ -113,6 +113,40 @@ TEST_F(CommitTest, WriteThatAppliesAfterTheTimeoutWasNotReportedAsFailed) {
   EXPECT_EQ(ReadCold(), 3);
 }
 
+TEST_F(CommitTest, UnansweredAttemptDelaysTheNextForFiveSecondsAtMost) {
+  TestProcess& owner = StartOwner();
+  int64_t commit_count = 1;
+  for (Duration fault_time = 1s; fault_time < 60s; fault_time += 3s) {
+    const TimePoint end_time = runtime_.GetTime() + fault_time;
+    owner.store->SetFaultHook([this, end_time](const StoreRequest& request) {
+      if (!IsManifestWrite(request) || runtime_.GetTime() >= end_time) return StoreFault();
+      return StoreFault{.apply_delay = 10min};
+    });
+    StartTask([&] { return owner.Increment(); });
+    runtime_.SleepFor(fault_time + 5500ms);
+    ASSERT_EQ(ReadCold(), ++commit_count) << ToMilliseconds(fault_time);
+  }
+}
+
+TEST_F(CommitTest, ReplyAfterTheNextAttemptEndsTheWrite) {
+  TestProcess& owner = StartOwner();
+  owner.FailManifestWrites({.apply_delay = 3s, .reply_delay = 4s}, 1000);
+  EXPECT_OK(owner.Increment());
+  EXPECT_EQ(ReadCold(), 2);
+}
+
+TEST_F(CommitTest, RefusalBesideAnUnansweredAttemptDoesNotFailTheCommit) {
+  TestProcess& owner = StartOwner();
+  owner.store->SetFaultHook([attempt_count = 0](const StoreRequest& request) mutable {
+    if (!IsManifestWrite(request)) return StoreFault();
+    if (++attempt_count < 3) return StoreFault::Fail();
+    return attempt_count == 3 ? StoreFault{.apply_delay = 7s}
+                              : StoreFault::Fail(StatusCode::kPermissionDenied);
+  });
+  EXPECT_OK(owner.Increment());
+  EXPECT_EQ(ReadCold(), 2);
+}
+
 TEST_F(CommitTest, DefiniteErrorOfFirstAttemptFailsTheCommit) {
   TestProcess& owner = StartOwner();
   owner.FailManifestWrites(StoreFault::Fail(StatusCode::kPermissionDenied));

@@ -1,6 +1,7 @@
 #include "db/commit/manifest_writer.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "db/commit/cleanup_markers.h"
 #include "db/commit/time_barrier.h"
@@ -19,6 +20,64 @@ namespace {
 constexpr Backoff kManifestWriteBackoff{std::chrono::milliseconds(25), std::chrono::seconds(1)};
 // The timeout of an attempt grows to this multiple, so that a slow store still makes progress.
 constexpr int kMaxTimeoutFactor = 8;
+// After this multiple of the first timeout without a result, the next attempt starts.
+constexpr int kMaxAttemptIntervalFactor = 2;
+
+// The attempts of one manifest write. They can overlap, so an attempt that gets no reply does not
+// delay the write for its whole timeout, and one that gets a late reply still ends it. The
+// destructor cancels those in flight. Not thread-safe.
+class ManifestAttempts {
+ public:
+  ManifestAttempts(FetchScheduler& scheduler, const StoreRequest& request, Duration max_interval)
+      : scheduler_(scheduler),
+        request_(request),
+        max_interval_(max_interval + ComputeTimeoutExtension(request.body.size())) {
+    results_->condition = scheduler.GetRuntime().CreateCondition();
+  }
+  ManifestAttempts(const ManifestAttempts&) = delete;
+  ManifestAttempts& operator=(const ManifestAttempts&) = delete;
+  ~ManifestAttempts() {
+    if (result_count_ == fetch_ids_.size()) return;
+    for (const FetchId fetch_id : fetch_ids_) scheduler_.Cancel(fetch_id);
+  }
+
+  // Starts an attempt, and returns the next result of any attempt. Returns kUnavailable if none
+  // arrives within `max_interval`.
+  Result<StoreResponse> SendAttempt(const FetchOptions& options) {
+    fetch_ids_.push_back(
+        scheduler_.Submit(request_, options, [results = results_](Result<StoreResponse> result) {
+          const MutexLock lock(results->mutex);
+          results->queue.push_back(std::move(result));
+          results->condition->NotifyAll();
+        }));
+    Results& results = *results_;
+    MutexLock lock(results.mutex);
+    if (!results.condition->WaitUntil(
+            lock, scheduler_.GetRuntime().GetTime() + max_interval_,
+            [&]() REQUIRES(results.mutex) { return !results.queue.empty(); })) {
+      return MakeError(StatusCode::kUnavailable, "the store gave no reply within {:.0f} ms",
+                       ToMilliseconds(max_interval_));
+    }
+    Result<StoreResponse> result = std::move(results.queue.front());
+    results.queue.pop_front();
+    ++result_count_;
+    return result;
+  }
+
+ private:
+  struct Results {
+    Mutex mutex;
+    std::unique_ptr<Condition> condition;
+    std::deque<Result<StoreResponse>> queue GUARDED_BY(mutex);
+  };
+
+  FetchScheduler& scheduler_;
+  const StoreRequest& request_;
+  const Duration max_interval_;
+  const std::shared_ptr<Results> results_ = std::make_shared<Results>();
+  std::vector<FetchId> fetch_ids_;
+  size_t result_count_ = 0;
+};
 
 bool MayStillApply(const Status& status) {
   switch (status.code()) {
@@ -110,9 +169,10 @@ WriteOutcome SendManifest(EngineContext& engine, const StoredManifest& base, Man
                        .tenant = next.database_name(),
                        .should_retry = false,
                        .timeout = first_timeout};
+  ManifestAttempts attempts(engine.scheduler, request, kMaxAttemptIntervalFactor * first_timeout);
   bool may_have_applied = false;
   for (int attempt_count = 1;; ++attempt_count) {
-    const Result<StoreResponse> response = engine.scheduler.Execute(request, options);
+    const Result<StoreResponse> response = attempts.SendAttempt(options);
     if (response.ok()) {
       if (engine.lease) engine.lease->ReportSavedWrite();
       if (auto key = FindUnneededCatalogMarker(base.manifest.state(), next)) {

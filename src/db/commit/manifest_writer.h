@@ -3,7 +3,7 @@
 // One conditional manifest write, from its first send to its outcome (P1, P3).
 //
 // Invariants:
-//  1. Every attempt sends the same bytes with the same condition.
+//  1. Every attempt sends the same bytes with the same condition, so attempts can overlap.
 //  2. After an attempt without a definite reply, only a 200 or a 412 ends the attempts.
 //  3. Every 412, also a first one, is resolved from the history of a manifest read after it.
 //  4. The caller starts no other write of this manifest before WriteManifest returns, so a saved
