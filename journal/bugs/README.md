@@ -317,6 +317,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 ## A lease, lock or queue outlasted its purpose
 
 - [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script
+- [baton-waits-for-failed-link.md](baton-waits-for-failed-link.md): Each statement of a transaction waited for a failed link
 - [cache-drop-keeps-idle-database.md](cache-drop-keeps-idle-database.md): An idle database stayed warm after a cache drop
 - [cold-feeds-wait-for-history-memory.md](cold-feeds-wait-for-history-memory.md): Cold row feeds start one at a time on a small node
 - [compaction-stalls-commits.md](compaction-stalls-commits.md): A large compaction stops its database's commits for seconds

@@ -151,6 +151,27 @@ std::shared_ptr<ProbeRound> OwnerLocator::JoinProbeRound(EngineContext& engine,
   return rounds_[owner.node_id] = round;
 }
 
+std::shared_ptr<ProbeRound> OwnerLocator::ProbeIfSuspected(EngineContext& engine,
+                                                           const Member& member) {
+  if (membership_.FindActiveMember(member.node_id)) return nullptr;
+  MutexLock lock(mutex_);
+  const auto entry = rounds_.find(member.node_id);
+  std::shared_ptr<ProbeRound> round = entry != rounds_.end() ? entry->second : nullptr;
+  lock.unlock();
+  if (!round || round->IsOutdated()) round = JoinProbeRound(engine, member);
+  return round->GetOutcome().WaitUntil(round->GetReportDeadline()) ? round : nullptr;
+}
+
+std::optional<Member> OwnerLocator::FindRelay(EngineContext& engine, const Member& member) {
+  const std::shared_ptr<ProbeRound> round = ProbeIfSuspected(engine, member);
+  if (!round || membership_.FindActiveMember(member.node_id)) return std::nullopt;
+  const ProbeRound::Outcome& outcome = round->GetOutcome().WaitForValue();
+  if (outcome.result != ProbeResult::kServing || outcome.next_hop.node_id == member.node_id) {
+    return std::nullopt;
+  }
+  return outcome.next_hop;
+}
+
 ProbeResult OwnerLocator::ProbeDirectly(const Member& member) {
   const PeerReply reply = transport_.Send(member, MakeProbeRequest(kLongInactivityTimeout));
   if (reply.is_stalled) return ProbeResult::kStalled;

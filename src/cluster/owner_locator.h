@@ -33,6 +33,9 @@ class OwnerLocator {
   // Returns the member through which the last probe reached `incarnation`, which can be that node.
   std::optional<Member> FindNextHop(const std::string& node_id, uint64_t incarnation) const;
   void InvalidateNextHop(const std::string& node_id);
+  // Returns another member that reaches `member`, if this node suspects it. Blocks for a round of
+  // probes at most.
+  std::optional<Member> FindRelay(EngineContext& engine, const Member& member);
 
   // Probes a member for another node, and returns the HTTP status code of the report. Blocks.
   int ProbeForPeer(Engine& engine, std::string_view node_id);
@@ -52,6 +55,9 @@ class OwnerLocator {
   Result<std::optional<LeaseRecord>> VerifyOwner(EngineContext& engine, const Owner& owner);
   // Returns the last round for `owner` if it is still valid, and else starts one.
   std::shared_ptr<ProbeRound> JoinProbeRound(EngineContext& engine, const Member& owner);
+  // Returns a round for `member` that has recently ended. Returns null if `member` is not
+  // suspected, or if the round is still running at its report deadline.
+  std::shared_ptr<ProbeRound> ProbeIfSuspected(EngineContext& engine, const Member& member);
   ProbeResult ProbeDirectly(const Member& member);
   ProbeResult RequestProbe(const Member& prober, const Member& owner);
 

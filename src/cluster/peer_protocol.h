@@ -23,7 +23,8 @@ inline constexpr std::string_view kTokenSubjectField = "Coldpage-Token-Subject";
 // Present if the sender knows that the request can commit. "Expect: 100-continue" implies it. The
 // receiver lets no other request of a new stream commit.
 inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";
-// In a request to a database's owner: the incarnation, the manifest's version and the node id.
+// In a request to a database's owner: the incarnation, the manifest's version and the node id. A
+// request with a baton names its stream's node to a relay, with two zeros.
 inline constexpr std::string_view kOwnerField = "Coldpage-Owner";
 // The ids of the nodes that have failed to run the request.
 inline constexpr std::string_view kFailedNodesField = "Coldpage-Failed-Nodes";

@@ -232,11 +232,18 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
 Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request) {
   std::optional<Member> peer =
       request.pending_copy ? request.pending_copy->hop.peer : membership_.FindMember(node_id);
-  request.can_suspend &= peer.has_value();
+  const std::optional<Member> relay = peer && !request.pending_copy
+                                          ? locator_.FindRelay(engine_.GetContext(), *peer)
+                                          : std::nullopt;
+  request.can_suspend &= peer && !relay;
   const auto send_copy = [&](const Member& member) {
     return SendCopy({member, {}, kLongInactivityTimeout, kLongInactivityTimeout}, request);
   };
-  PeerReply reply = peer ? send_copy(*peer) : PeerReply{PeerOutcome::kNotRun};
+  PeerReply reply{PeerOutcome::kNotRun};
+  if (relay) {
+    reply = SendCopy({*relay, {peer->node_id}, kProbeReportTimeout, kProbeReportTimeout}, request);
+  }
+  if (peer && reply.outcome == PeerOutcome::kNotRun) reply = send_copy(*peer);
   // The node can have restarted at another URL, or have begun to drain before this one started.
   if (reply.outcome == PeerOutcome::kNotRun) {
     const Member holder{std::string(node_id),

@@ -77,8 +77,9 @@ class Router {
         is_serving_(std::move(is_serving)) {}
 
   Result<HttpResponse> RouteRequest(RoutedRequest& request, const LocalHandler& run_locally);
-  // Returns kNotFound if the node is unknown or unreachable, and the request either has no lasting
-  // effect or is now marked as resent.
+  // Reaches a suspected node through a relay, if there is one. Returns kNotFound if the node is
+  // unknown or unreachable, and the request either has no lasting effect or is now marked as
+  // resent.
   Result<HttpResponse> ForwardToNode(std::string_view node_id, RoutedRequest& request);
   // Asks the possible earlier owners of the database for their reply to another copy of `request`.
   std::optional<HttpResponse> FetchCachedReply(const RoutedRequest& request);

@@ -415,11 +415,19 @@ class RoutedQuery {
     }
     request_.can_commit = query_.context.permissions.allows_writes;
     RETURN_IF_ERROR(CheckCanForwardWrite([is_local] { return !is_local; }));
-    Result<HttpResponse> response = Status(StatusCode::kNotFound, "its node is unreachable");
+    if (!is_local && request_.history.owner.node_id == *node_id) return RouteToOwner();  // A relay.
+    const Status unreachable_error(StatusCode::kNotFound, "its node is unreachable");
+    Result<HttpResponse> response = unreachable_error;
     if (is_local || !is_forwarded_) {
       do {
         response = is_local ? RunLocally() : node_.router.ForwardToNode(*node_id, request_);
       } while (RenewId(response));
+    }
+    // A node of release 0.4.0 relays a baton only in a resent copy.
+    if (response.ok() && IsStreamExpiredResponse(*response) && query_.identity &&
+        response->body == MakeStreamExpiredResponse(unreachable_error.message()).body) {
+      query_.identity->is_resent |= request_.can_commit;
+      response = unreachable_error;
     }
     // Only the owner can tell whether another copy has committed.
     if (response.status().code() == (is_local ? StatusCode::kFenced : StatusCode::kNotFound) &&
