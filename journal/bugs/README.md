@@ -344,6 +344,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [rewrite-backoff-outlasts-fault.md](rewrite-backoff-outlasts-fault.md): Writes stayed refused after the store accepted uploads again
 - [row-feed-waited-for-each-leaf.md](row-feed-waited-for-each-leaf.md): A cold row feed waited for each leaf, long row and commit
 - [sigterm-fails-requests.md](sigterm-fails-requests.md): SIGTERM failed requests that fit in the drain timeout
+- [silent-entry-node-blocks-writes.md](silent-entry-node-blocks-writes.md): The queued transactions of a paused entry node blocked a healthy owner
 - [slow-store-outdates-probes.md](slow-store-outdates-probes.md): On a slow store, no failure of a node was confirmed
 - [stale-write-takes-lock.md](stale-write-takes-lock.md): A refused stale write failed the transaction that had the lease
 - [stalled-followers-delay-others.md](stalled-followers-delay-others.md): Followers that did not read delayed all others

@@ -172,6 +172,15 @@ std::optional<Member> OwnerLocator::FindRelay(EngineContext& engine, const Membe
   return outcome.next_hop;
 }
 
+bool OwnerLocator::IsMemberSilent(EngineContext& engine, const std::string& node_id) {
+  const std::optional<Member> member = membership_.FindMember(node_id);
+  if (!member || member == membership_.GetLocalMember()) return false;
+  const std::shared_ptr<ProbeRound> round = ProbeIfSuspected(engine, *member);
+  if (!round || membership_.HasManySuspects(node_id)) return false;
+  const ProbeResult result = round->GetOutcome().WaitForValue().result;
+  return result == (round->HasProbers() ? ProbeResult::kFailed : ProbeResult::kNoReport);
+}
+
 ProbeResult OwnerLocator::ProbeDirectly(const Member& member) {
   const PeerReply reply = transport_.Send(member, MakeProbeRequest(kLongInactivityTimeout));
   if (reply.is_stalled) return ProbeResult::kStalled;

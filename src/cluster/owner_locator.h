@@ -36,6 +36,9 @@ class OwnerLocator {
   // Returns another member that reaches `member`, if this node suspects it. Blocks for a round of
   // probes at most.
   std::optional<Member> FindRelay(EngineContext& engine, const Member& member);
+  // Returns whether this node suspects the member, and neither it nor other members get a reply
+  // from it. Blocks for a round of probes at most.
+  bool IsMemberSilent(EngineContext& engine, const std::string& node_id);
 
   // Probes a member for another node, and returns the HTTP status code of the report. Blocks.
   int ProbeForPeer(Engine& engine, std::string_view node_id);

@@ -38,6 +38,9 @@ inline constexpr std::string_view kSettledField = "Coldpage-Settled";
 inline constexpr std::string_view kCachedReplyField = "Coldpage-Cached-Reply";
 // Only for a native libSQL client: the Router::GetProcessName of the node that it is connected to.
 inline constexpr std::string_view kEntryProcessField = "Coldpage-Entry-Process";
+// In a request that can leave a lock held: the id of the node that its client is connected to.
+// Release 0.4.0 neither sends nor reads it.
+inline constexpr std::string_view kEntryNodeField = "Coldpage-Entry-Node";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // In the reply to a probe or a forwarded query, and in a handover's requests: see NodeLoad.

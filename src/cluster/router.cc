@@ -134,6 +134,12 @@ bool Router::IsOwnerDraining(const std::string& database_name) {
          probe.WaitForValue() == ProbeResult::kNotServing;
 }
 
+bool Router::HasNodeFailedSince(const std::string& node_id, TimePoint request_time) {
+  // A request counts as a reply to a probe, since a node can send while it accepts no connection.
+  return GetSystemRuntime().GetTime() > request_time + kProbeTimeout &&
+         locator_.IsMemberSilent(engine_.GetContext(), node_id);
+}
+
 Result<HttpResponse> Router::RouteRequest(RoutedRequest& request, const LocalHandler& run_locally) {
   const RoutingHistory& history = request.history;
   const bool is_for_owner = !history.owner.node_id.empty();

@@ -89,6 +89,9 @@ class Router {
   // Returns whether another node owns the database, and replies that it does not serve. Blocks for
   // a manifest read and a probe, but only while a member is suspected.
   bool IsOwnerDraining(const std::string& database_name);
+  // Returns whether the node that sent a request at `request_time` has stopped replying since.
+  // Blocks for a round of probes at most, and only while that node is suspected.
+  bool HasNodeFailedSince(const std::string& node_id, TimePoint request_time);
 
   // Returns whether this node's heartbeats should make their receivers resend.
   bool IsStalled() const;

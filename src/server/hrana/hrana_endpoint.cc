@@ -155,6 +155,9 @@ class RoutedQuery {
     if (is_forwarded_) {
       entry_process_name_ = exchange.GetHead().FindField(kEntryProcessField);
       query_.is_offloaded = !exchange.GetHead().FindField(kOffloadedField).empty();
+      query_.has_entry_node_failed = [this] {
+        return node_.router.HasNodeFailedSince(std::string(GetEntryNodeId()), query_.start_time);
+      };
     } else if (IsNativeLibsqlClient(exchange.GetHead())) {
       entry_process_name_ = node.router.GetProcessName();
     }
@@ -244,6 +247,12 @@ class RoutedQuery {
     if (!HasStaleBaton()) node_.runner.GetStreamManager().DetachStream(query_, body.size());
     if (!query_.pipeline.baton) RETURN_IF_ERROR(ClassifyNewStream());
     return Dispatch();
+  }
+
+  // Empty if the sender has not named it.
+  std::string_view GetEntryNodeId() const {
+    return is_forwarded_ ? exchange_.GetHead().FindField(kEntryNodeField)
+                         : node_.membership.GetLocalMember().node_id;
   }
 
   std::optional<HttpResponse> RefuseUnsafeCall() {
@@ -548,6 +557,9 @@ class RoutedQuery {
     if (query_.pipeline.client.IsNativeCursor())
       copy.fields.Add(kClientVersionField, kNativeClientPrefix);
     if (!entry_process_name_.empty()) copy.fields.Add(kEntryProcessField, entry_process_name_);
+    if (request_.can_commit || request_.may_take_lock) {
+      copy.fields.Add(kEntryNodeField, GetEntryNodeId());
+    }
     if (query_.context.permissions.token_issue_time) {
       copy.fields.Add(kTokenIssueTimeField,
                       std::to_string(*query_.context.permissions.token_issue_time));

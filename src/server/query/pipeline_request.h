@@ -47,6 +47,8 @@ struct PipelineRequest {
   MemoryAccount* account = nullptr;
   std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
   std::function<bool()> is_owner_draining;  // Optional. See Router::IsOwnerDraining.
+  // Optional. See Router::HasNodeFailedSince.
+  std::function<bool()> has_entry_node_failed;
   // Optional. See Router::FetchCachedReply.
   std::function<std::optional<HttpResponse>()> fetch_remote_reply;
   // If set, at most one copy of the query commits. See server/query/request_attempt.h.

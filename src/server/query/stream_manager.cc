@@ -145,11 +145,14 @@ Result<std::string> StreamManager::ReleaseStream(PipelineRequest& query, Stream 
         stored_sql,
         query.has_store_error ? StoredSql{stored_sql.texts, stored_sql.byte_count} : StoredSql());
   }
-  // If nobody receives the baton, a write transaction would only keep the writer lock.
-  const bool is_abandoned =
-      !outcome.is_stream_closed && session.IsInWriteTransaction() &&
-      (copy != nullptr && copy->IsReplyFinal() ? copy->IsCancelled()
-                                               : query.context.is_client_disconnected());
+  // If nobody receives the baton, a transaction would only keep its permit and the writer lock.
+  const bool is_baton_lost =
+      !outcome.is_stream_closed && (session.IsInWriteTransaction() || stream.lease) &&
+      ((copy != nullptr && copy->IsReplyFinal() ? copy->IsCancelled()
+                                                : query.context.is_client_disconnected()) ||
+       (query.has_entry_node_failed && query.has_entry_node_failed()));
+  if (is_baton_lost) stream.lease.reset();
+  const bool is_abandoned = is_baton_lost && session.IsInWriteTransaction();
   const auto release_session = [&](std::string baton) {
     sessions_.ReleaseSession(std::move(stream.session));
     return baton;

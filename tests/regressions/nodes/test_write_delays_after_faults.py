@@ -3,19 +3,21 @@
 import select
 import time
 from contextlib import closing
+from typing import Sequence
 
 import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
 from support.node_limits import count_running_requests, send_statement
-from support.processes import poll_until, repeat_for
+from support.processes import measure_seconds, poll_until, repeat_for
 from support.sockets import encode_request, start_request
 from support.streams import encode_pipeline
 
 pytestmark = pytest.mark.slow
 
 INSERT_SQL = "INSERT INTO items(name) VALUES ('a')"
+QUEUED_REQUEST_COUNT = 12
 
 
 def is_write_saved(node: Node, database_name: str, timeout_seconds: float) -> bool:
@@ -29,19 +31,36 @@ def is_write_saved(node: Node, database_name: str, timeout_seconds: float) -> bo
         return False
 
 
-def test_paused_entry_node_blocks_no_write(deployment: Deployment) -> None:
-    owner, entry_node, _ = deployment.start_nodes(3)
+def pause_entry_node_with_queued_requests(deployment: Deployment, node_count: int, *statements: str,
+                                          options: Sequence[str] = ()) -> tuple[Node, str]:
+    """Returns the owner and the database, whose first transaction has just been rolled back."""
+    owner, entry_node, *_ = deployment.start_nodes(node_count, *options)
     name = owner.find_placed_name()
     owner.create_items_database(name)
-    lock_holder = owner.open_stream(name)
-    lock_holder.send_sql("BEGIN IMMEDIATE")
-    request = encode_request("POST", f"/db/{name}/v3/pipeline", encode_pipeline("BEGIN IMMEDIATE"))
-    for _ in range(10):
+    first_stream = owner.open_stream(name)
+    first_stream.send_sql(*statements)
+    request = encode_request("POST", f"/db/{name}/v3/pipeline", encode_pipeline(*statements))
+    for _ in range(QUEUED_REQUEST_COUNT):
         deployment.exit_stack.enter_context(start_request(entry_node, request))
-    poll_until(lambda: count_running_requests(owner) >= 10, 1)
+    poll_until(lambda: count_running_requests(owner) >= QUEUED_REQUEST_COUNT, 1)
     entry_node.pause()
-    lock_holder.send_sql("ROLLBACK")
-    assert is_write_saved(owner, name, 6)
+    first_stream.send_sql("ROLLBACK")
+    return owner, name
+
+
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_paused_entry_node_blocks_no_write(deployment: Deployment, node_count: int) -> None:
+    """If each transaction kept the writer lock for 2 s, the write would time out behind them."""
+    owner, name = pause_entry_node_with_queued_requests(deployment, node_count, "BEGIN IMMEDIATE")
+    assert is_write_saved(owner, name, 18)
+
+
+def test_paused_entry_node_delays_no_deferred_transaction(deployment: Deployment) -> None:
+    """If each transaction kept its permit for 4 s, the next one would wait for 40 s."""
+    statements = ["BEGIN", "SELECT * FROM items"]
+    owner, name = pause_entry_node_with_queued_requests(
+        deployment, 3, *statements, options=["--transaction-lease-time", "4s"])
+    assert measure_seconds(owner.open_stream(name).run_sql, *statements) < 15
 
 
 def test_failover_on_slow_store(deployment: Deployment) -> None:
