@@ -340,6 +340,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [read-fences-first-transaction.md](read-fences-first-transaction.md): A read on a node fences a command's first transaction (open)
 - [reader-expires-draining-transaction.md](reader-expires-draining-transaction.md): A read rolled back a write transaction on a draining node
 - [renewals-starve-revocation.md](renewals-starve-revocation.md): On a slow store, a lease's renewals made every write of a contender fail
+- [resend-restarts-timeouts.md](resend-restarts-timeouts.md): Each copy of a request had its own timeouts
 - [restart-at-new-address.md](restart-at-new-address.md): Nodes used the previous address of a restarted peer
 - [rewrite-backoff-outlasts-fault.md](rewrite-backoff-outlasts-fault.md): Writes stayed refused after the store accepted uploads again
 - [row-feed-waited-for-each-leaf.md](row-feed-waited-for-each-leaf.md): A cold row feed waited for each leaf, long row and commit

@@ -3,6 +3,7 @@
 // The header fields and timing of requests between nodes. Only a caller with the admin credential
 // may use these fields.
 
+#include <algorithm>
 #include <string_view>
 
 #include "util/runtime.h"
@@ -28,6 +29,9 @@ inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";
 inline constexpr std::string_view kOwnerField = "Coldpage-Owner";
 // The ids of the nodes that have failed to run the request.
 inline constexpr std::string_view kFailedNodesField = "Coldpage-Failed-Nodes";
+// The milliseconds since the request reached its entry node, if there are at least
+// kAcknowledgementDelay. Release 0.4.0 neither sends nor reads it.
+inline constexpr std::string_view kElapsedTimeField = "Coldpage-Elapsed-Time";
 // Present in a heartbeat or the reply to a probe if its sender gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
 // In a reply with status 401: it concerns the sending node's token, and not that of its client.
@@ -129,6 +133,14 @@ inline constexpr Duration kMaxProbeAge = std::chrono::milliseconds(400);
 inline constexpr Duration kIsolationDelay = std::chrono::seconds(1);
 // After this time, a request that is fenced does not run on the same node again.
 inline constexpr Duration kRoutingTimeout = std::chrono::seconds(10);
+// A copy that starts near or after its request's deadline can wait for this long. A node's failure
+// would otherwise fail every request that has run for longer than the timeout.
+inline constexpr Duration kLateCopyWaitTime = std::chrono::seconds(5);
+
+// Returns when a copy that starts now stops waiting. `arrival_time` is that on the entry node.
+inline TimePoint ComputeWaitDeadline(TimePoint arrival_time, Duration timeout) {
+  return std::max(arrival_time + timeout, GetSystemRuntime().GetTime() + kLateCopyWaitTime);
+}
 
 static_assert(kMinAcknowledgementTimeout < kProbeTimeout);
 static_assert(kContinueTimeout < kLongInactivityTimeout);

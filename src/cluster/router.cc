@@ -10,6 +10,7 @@
 #include "util/cancellation.h"
 #include "util/log.h"
 #include "util/runtime.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -73,6 +74,8 @@ RoutingHistory ParseRoutingHistory(const HttpHead& head) {
     std::istringstream stream{std::string(text)};
     history.failed_node_ids.assign(std::istream_iterator<std::string>(stream), {});
   }
+  history.elapsed_time = std::chrono::milliseconds(
+      std::min<uint64_t>(ParseUnsigned(head.FindField(kElapsedTimeField)).value_or(0), UINT32_MAX));
   return history;
 }
 
@@ -189,8 +192,10 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
     }
   };
   probe_failed_nodes();
-  const TimePoint deadline = GetSystemRuntime().GetTime() + kRoutingTimeout;
-  const TimePoint outage_deadline = GetSystemRuntime().GetTime() + FetchOptions().timeout;
+  const TimePoint outage_deadline =
+      ComputeWaitDeadline(request.arrival_time, FetchOptions().timeout);
+  const TimePoint deadline =
+      std::min(GetSystemRuntime().GetTime() + kRoutingTimeout, outage_deadline);
   int lost_connection_count = 0;
   bool has_timed_out = false;
   Status error;
@@ -331,6 +336,10 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
   }
   if (const auto& node_ids = request.history.failed_node_ids; !node_ids.empty()) {
     copy.fields.Add(kFailedNodesField, fmt::to_string(fmt::join(node_ids, " ")));
+  }
+  if (const Duration elapsed_time = GetSystemRuntime().GetTime() - request.arrival_time;
+      elapsed_time >= kAcknowledgementDelay) {
+    copy.fields.Add(kElapsedTimeField, std::to_string(elapsed_time / std::chrono::milliseconds(1)));
   }
   request.prepare_copy(copy);
   return copy;

@@ -8,7 +8,8 @@
 //  2. A request that may have committed is sent again only with an identity that is marked as
 //     resent. After that, each error of the router is kCommitUnknown, and so is a peer's error
 //     without kSettledField.
-//  3. A read never waits for the verification of a failure.
+//  3. A read of a new stream never waits for the verification of a failure.
+//  4. Every deadline of a request counts from `arrival_time`, when it reached its entry node.
 
 #include "cluster/acknowledgement_timer.h"
 #include "cluster/owner_locator.h"
@@ -23,6 +24,7 @@ struct RoutingHistory {
   bool is_forwarded = false;
   KnownOwner owner;  // Has a node id if the request was sent to the database's owner.
   std::vector<std::string> failed_node_ids;
+  Duration elapsed_time{0};  // See kElapsedTimeField.
 };
 
 // Requires that the sender has the admin credential.
@@ -54,6 +56,7 @@ struct RoutedRequest {
   bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
   RequestIdentity* resendable_identity = nullptr;  // Null for an admin request.
   RoutingHistory history;
+  TimePoint arrival_time = GetSystemRuntime().GetTime() - history.elapsed_time;
   // If true, and the request's first step is to send a copy, the router sets `pending_copy` and
   // returns an empty response. The caller repeats its call after that copy's wait.
   bool can_suspend = false;

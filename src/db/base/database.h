@@ -60,6 +60,7 @@ struct WriterContext {
   CommitState* commits = nullptr;     // Optional, unless there is a `request`.
   // Optional, and can be empty. Each commit applies a copy of it to the manifest that saves it.
   const ManifestEdit* edit_manifest = nullptr;
+  Duration max_lock_timeout = Duration::max();  // Lowers each timeout for the writer lock.
 };
 
 class WriteTransaction;

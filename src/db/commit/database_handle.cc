@@ -172,7 +172,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     snapshot->StartHydration(false);
     options.load_pages(snapshot);
   };
-  const AccessRequest request{.lock_timeout = lock_timeout,
+  const AccessRequest request{.lock_timeout = std::min(lock_timeout, session.max_lock_timeout),
                               .is_restartable = options.is_restartable,
                               .live_owner_action = engine_.is_draining && !options.is_restartable
                                                        ? LiveOwnerAction::kRequestRelease

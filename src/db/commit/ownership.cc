@@ -151,6 +151,21 @@ Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background) {
                    ToMilliseconds(timeout));
 }
 
+std::shared_ptr<WriterLock> Ownership::MakeLockShareable(WriterLock lock) {
+  auto holder = std::make_shared<WriterLock>(std::move(lock));
+  const MutexLock state_lock(mutex_);
+  shareable_lock_ = holder;
+  return holder;
+}
+
+std::shared_ptr<WriterLock> Ownership::ShareWriterLock() const {
+  MutexLock lock(mutex_);
+  std::shared_ptr<WriterLock> holder = shareable_lock_.lock();
+  const std::shared_ptr<CommitQueue> queue = queue_;
+  lock.unlock();
+  return holder && queue->IsOpen() && !queue->IsStalled() ? holder : nullptr;
+}
+
 std::shared_ptr<void> Ownership::StartPreemption() {
   ++preemption_count_;
   return {this, [](Ownership* self) { --self->preemption_count_; }};

@@ -85,6 +85,11 @@ class Ownership {
   // Returns kBusy after `timeout`.
   Result<WriterLock> LockWriter(Duration timeout, bool is_background);
   bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
+  // For a transaction, which neither drains nor replaces its queue. Returns the holder of `lock`.
+  std::shared_ptr<WriterLock> MakeLockShareable(WriterLock lock);
+  // Returns that holder while the transaction has it and its queue can publish, and else null. The
+  // caller may queue a change without content, and must not block before it drops the result.
+  std::shared_ptr<WriterLock> ShareWriterLock() const;
   // Writes `owner = none` if this process is the owner, after a bounded wait for the running
   // requests. `is_requested` reserves the database for the process that asked for it. Blocks.
   Status Release(bool is_requested, bool has_waiting_writer = false);
@@ -153,6 +158,7 @@ class Ownership {
   TimePoint running_request_deadline_ GUARDED_BY(mutex_);  // Of the running release.
   size_t running_request_count_ GUARDED_BY(mutex_) = 0;
   RequestRegistrations unadmitted_requests_ GUARDED_BY(mutex_);
+  std::weak_ptr<WriterLock> shareable_lock_ GUARDED_BY(mutex_);
   std::shared_ptr<CommitQueue> queue_ GUARDED_BY(mutex_);
   // Equals `queue_`, except in kAcquiring before the takeover is prepared.
   const CommitQueue* state_queue_ GUARDED_BY(mutex_) = nullptr;

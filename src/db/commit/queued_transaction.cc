@@ -49,7 +49,7 @@ class QueuedTransaction::Pending final : public PendingCommit {
   // Queues `change`.
   Pending(const QueuedTransaction& transaction, ManifestChange change)
       : database_(transaction.database_),
-        queue_(transaction.access_.queue),
+        queue_(transaction.queue_),
         commits_(transaction.session_.commits),
         commit_number_(change.snapshot->GetContent().commit_number()),
         has_uploads_(change.uploads != nullptr),
@@ -60,7 +60,7 @@ class QueuedTransaction::Pending final : public PendingCommit {
   bool IsResolved() const override { return outcome_.IsReady(); }
 
   bool IsPrerequisiteOf(const WriteTransaction& later) const override {
-    return queue_ == static_cast<const QueuedTransaction&>(later).access_.queue;
+    return queue_ == static_cast<const QueuedTransaction&>(later).queue_;
   }
 
   Result<SavedVersion> WaitUntilSaved() override {
@@ -100,7 +100,8 @@ class QueuedTransaction::Pending final : public PendingCommit {
 QueuedTransaction::QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access,
                                      QueueHead base, FetchContext context, WriterContext& session)
     : database_(std::move(database)),
-      access_(std::move(access)),
+      queue_(std::move(access.queue)),
+      writer_lock_(database_->GetOwnership().MakeLockShareable(std::move(access.writer_lock))),
       base_(std::move(base)),
       context_(std::move(context)),
       session_(session) {}
@@ -120,7 +121,7 @@ Status QueuedTransaction::WaitUntilBaseIsPublished() {
               "the request was stopped after it had read an unresolved commit"};
     }
   }
-  const Result<ManifestPointer> saved = access_.queue->WaitForOutcome(*base_.outcome, start_time);
+  const Result<ManifestPointer> saved = queue_->WaitForOutcome(*base_.outcome, start_time);
   if (saved.ok() && base_.version.version < (*saved)->manifest.state_version()) {
     const RetainedVersion published =
         FindCommit((*saved)->manifest, base_.version.snapshot->GetContent().commit_number());
@@ -136,7 +137,7 @@ Status QueuedTransaction::WaitUntilBaseIsPublished() {
 
 bool QueuedTransaction::DependsOnBaseOf(const WriteTransaction& earlier) const {
   // A queue publishes in order, and closes at its first failure.
-  return access_.queue == static_cast<const QueuedTransaction&>(earlier).access_.queue;
+  return queue_ == static_cast<const QueuedTransaction&>(earlier).queue_;
 }
 
 Result<DatabaseVersion> QueuedTransaction::Commit(PageChanges& changes) {
@@ -149,9 +150,9 @@ Result<DatabaseVersion> QueuedTransaction::Commit(PageChanges& changes) {
 
 Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
                                                     const FetchContext& context) {
-  COLDPAGE_CHECK(access_.writer_lock.head != nullptr);
+  COLDPAGE_CHECK(writer_lock_ != nullptr);
   // The marker makes cleanup find the uploads of a large commit after a crash.
-  const std::shared_ptr<UploadBatch> uploads = access_.queue->StartUploads(
+  const std::shared_ptr<UploadBatch> uploads = queue_->StartUploads(
       {Priority::kLarge, context.trace, "commit"},
       [&maintenance = database_->GetMaintenance()] { maintenance.ScheduleCleanup(); });
   Result<std::shared_ptr<Snapshot>> snapshot = BuildSnapshot(changes, *uploads, context);
@@ -183,14 +184,13 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
 Result<std::shared_ptr<Snapshot>> QueuedTransaction::BuildSnapshot(PageChanges& changes,
                                                                    UploadBatch& uploads,
                                                                    const FetchContext& context) {
-  RETURN_IF_ERROR(CheckSettingsAllowCommit(access_.queue->GetBase()->manifest,
-                                           *CreatePageSource(base_.version.snapshot, context),
-                                           changes));
+  RETURN_IF_ERROR(CheckSettingsAllowCommit(
+      queue_->GetBase()->manifest, *CreatePageSource(base_.version.snapshot, context), changes));
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
   const uint64_t page_bytes = changes.ListChangedPages().size() * changes.GetPageSize();
   PackLimits limits = engine.options.pack_limits;
-  const bool may_inline = access_.queue->GetLogMemory().TryReserveCommit(
+  const bool may_inline = queue_->GetLogMemory().TryReserveCommit(
       base_.version.snapshot->GetView(), page_bytes, limits.max_inline_commit_bytes);
   if (!may_inline) limits.max_inline_commit_bytes = 0;
   ASSIGN_OR_RETURN(

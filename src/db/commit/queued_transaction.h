@@ -21,17 +21,17 @@ class QueuedTransaction final : public WriteTransaction {
   const DatabaseVersion& GetBase() const override { return base_.version; }
   Status WaitUntilBaseIsPublished() override;
   bool ArePagesPublished(std::span<const PageNumber> pages) const override {
-    return !base_.outcome || !access_.queue->HasUnsavedChange(pages);
+    return !base_.outcome || !queue_->HasUnsavedChange(pages);
   }
   bool DependsOnBaseOf(const WriteTransaction& earlier) const override;
   Status ReserveDatabase() override {
     is_reserved_ = true;
-    return access_.queue->Publish({.edit = SetReservation}).status();
+    return queue_->Publish({.edit = SetReservation}).status();
   }
   void ReleaseLock() override {
     // Otherwise a loop of statements that change nothing would starve the other writers.
-    if (std::exchange(is_reserved_, false) && !commit_time_) access_.queue->Enqueue({});
-    access_.writer_lock.Release();
+    if (std::exchange(is_reserved_, false) && !commit_time_) queue_->Enqueue({});
+    writer_lock_.reset();
   }
   Result<QueuedCommit> QueueCommit(PageChanges& changes, const FetchContext& context) override;
   bool MayHaveQueuedCommit() const override { return commit_time_.has_value(); }
@@ -44,7 +44,8 @@ class QueuedTransaction final : public WriteTransaction {
                                                   const FetchContext& context);
 
   const std::shared_ptr<DatabaseHandle> database_;
-  WriteAccess access_;
+  const std::shared_ptr<CommitQueue> queue_;
+  std::shared_ptr<WriterLock> writer_lock_;
   QueueHead base_;  // Its number and time are final after WaitUntilBaseIsPublished.
   const FetchContext context_;
   WriterContext& session_;

@@ -52,6 +52,30 @@ TEST_F(RequestRecordsTest, EmptyRecordRefusesADelayedCopy) {
   EXPECT_EQ(CommitCopy(request), LookupKind::kAborted);
 }
 
+TEST_F(RequestRecordsTest, EmptyRecordIsSavedBesideAnOpenTransaction) {
+  TestProcess& node = StartNode("node");
+  const auto transaction = GetValueOrThrow(node.BeginWrite());
+  TrackedRequest request = CreateRequest();
+  TrackedRequest delayed_copy = request;
+  EXPECT_OK(FenceRequest(*node.engine, kTenant, request, false, 0s));
+  EXPECT_OK(CommitIncrement(*transaction));
+  EXPECT_STATUS(Commit(node, delayed_copy), kOverloaded);
+  EXPECT_EQ(delayed_copy.lookup.kind, LookupKind::kAborted);
+  EXPECT_EQ(ReadCold(), 1);
+}
+
+TEST_F(RequestRecordsTest, EmptyRecordRefusesTheCopyThatHoldsTheWriterLock) {
+  const TestProcess& node = StartNode("node");
+  TrackedRequest request = CreateRequest();
+  TrackedRequest running_copy = request;
+  CommitState commits;
+  WriterContext session{&running_copy, &commits};
+  const auto transaction = GetValueOrThrow(node.Open()->BeginWrite({}, session, 5s));
+  EXPECT_OK(FenceRequest(*node.engine, kTenant, request, false, 0s));
+  EXPECT_STATUS(CommitIncrement(*transaction), kOverloaded);
+  EXPECT_EQ(ReadCold(), 0);
+}
+
 TEST_F(RequestRecordsTest, FailureRefusesOnlyTheSameKeyAndBody) {
   TrackedRequest repetition = CreateRequest(IdempotencyKey{7, 8});
   repetition.has_final_reply = true;

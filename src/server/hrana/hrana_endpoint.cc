@@ -162,6 +162,7 @@ class RoutedQuery {
       entry_process_name_ = node.router.GetProcessName();
     }
     query_.is_forwarded = is_forwarded_;
+    query_.elapsed_time = request_.history.elapsed_time;
     query_.can_leave_queue = true;
     query_.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
     query_.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };

@@ -100,7 +100,7 @@ class PipelineRun {
         .check_index_progress =
             [this] { return context_.CheckProgress(ProgressMonitor::Phase::kCheckingIndexes); },
         .writer = {options_.tracked_request, &context_.commits,
-                   push_ ? &push_->GetManifestEdit() : nullptr}};
+                   push_ ? &push_->GetManifestEdit() : nullptr, options_.max_lock_timeout}};
     const bool had_undetected_rollback = session_.HasUndetectedRollback();
     const Status begun = session_.BeginRequest(request, context_);
     if (begun.ok()) RunRequests();

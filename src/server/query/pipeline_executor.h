@@ -31,7 +31,8 @@ struct PipelineOutcome {
 };
 
 struct ExecutionOptions {
-  Duration upgrade_lock_timeout{0};  // See RequestOptions.
+  Duration upgrade_lock_timeout{0};             // See RequestOptions.
+  Duration max_lock_timeout = Duration::max();  // See WriterContext.
   std::shared_ptr<QueryTrace> trace;
   MemoryAccount* result_account = nullptr;
   TrackedRequest* tracked_request = nullptr;               // Optional.

@@ -12,6 +12,10 @@ struct PipelineRequest {
   bool IsWakeDeclined() const { return wake_limit && wake_limit->excessive_backlog; }
   // Returns whether this is the entry node of a wake that its placement node has declined.
   bool IsWakeAccepted() const { return wake_limit && !is_forwarded; }
+  Duration GetRemainingWaitTime() const {
+    return std::max<Duration>(wait_deadline + throttled_duration - GetSystemRuntime().GetTime(),
+                              {});
+  }
   // Replaces a stateless baton by `stream_state`, after which the query is a new stream.
   void ResolveStatelessBaton() {
     if (!pipeline.baton) return;
@@ -38,6 +42,9 @@ struct PipelineRequest {
   bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
   Duration upgrade_lock_timeout{0};  // Set by RunQuery. See RequestOptions.
   TimePoint start_time;
+  Duration elapsed_time{0};  // Since the request reached its entry node, at `start_time`.
+  // Set by RunQuery. It ends the waits for other transactions, in every copy of the request.
+  TimePoint wait_deadline;
   Duration start_cpu_time{0};
   RequestRateLimiter::Decision rate_decision;  // See RequestThrottle.
   Duration throttled_duration{0};              // See StreamManager::WaitForRateLimit.

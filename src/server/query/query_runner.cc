@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/peer_protocol.h"
 #include "fleet/statement_fingerprint.h"
 #include "server/monitoring/structured_log.h"
 #include "server/query/pipeline_encoder.h"
@@ -132,6 +133,9 @@ Result<HttpResponse> QueryRunner::RunQuery(PipelineRequest& query) {
   query.context.BeginAttempt();
   query.trace.reset();
   query.first_error_code.clear();
+  query.wait_deadline = ComputeWaitDeadline(
+      query.start_time - query.elapsed_time,
+      stream_manager_.GetMaxQueueTime() + options_.session.connection.writer_lock_timeout);
   RequestMeter meter(load_profile_, query);
   Result<HttpResponse> response = [&] {
     if (!query.identity) return RunPipeline(query, meter, nullptr);
@@ -180,7 +184,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
   ASSIGN_OR_RETURN(Stream stream, stream_manager_.OpenStream(query));
   // The stream is taken, so it cannot reach its idle timeout meanwhile.
   stream_manager_.WaitForRateLimit(query, stream);
-  scope.ExtendDeadline(query.throttled_duration);
+  scope.ExtendDeadline(query.throttled_duration - query.elapsed_time);
   const bool is_read_with_key = copy != nullptr && query.identity->key &&
                                 ClassifyPipeline(query.pipeline) == PipelineEffect::kReads &&
                                 !MayCommitChanges(query.pipeline, *stream.session);
@@ -252,6 +256,7 @@ Result<PipelineOutcome> QueryRunner::RunStatements(PipelineRequest& query, SqlSe
   RETURN_IF_ERROR(watch.CheckProgress(ProgressMonitor::Phase::kWaiting));
   return ExecutePipeline(query.pipeline, session, query.context,
                          {.upgrade_lock_timeout = query.upgrade_lock_timeout,
+                          .max_lock_timeout = query.GetRemainingWaitTime(),
                           .trace = query.trace,
                           .result_account = query.account,
                           .tracked_request = copy ? &copy->GetTrackedRequest() : nullptr,

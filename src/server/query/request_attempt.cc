@@ -11,6 +11,9 @@ namespace {
 
 // A sender also disconnects when it resends a request. Its next copy normally arrives in this time.
 constexpr Duration kResendGracePeriod = std::chrono::seconds(2);
+// The writer lock can be between two transactions at the deadline, and an unknown outcome is worse
+// than a late reply.
+constexpr Duration kMinFenceLockTimeout = std::chrono::seconds(1);
 
 IdempotencyKey GetKeyOrZero(const RequestIdentity& identity) {
   return identity.key.value_or(IdempotencyKey());
@@ -242,7 +245,9 @@ Status RequestAttempt::FinalizeRecord(StatusCode first_error_code, const SqlSess
   RETURN_IF_ERROR(CheckToken());
   const StreamRegistry::LockWaiter lock_waiter(streams_, query_.database_name);
   const bool holds_writer_lock = session != nullptr && session->HoldsWriterLock();
-  return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
+  return FenceRequest(
+      engine_, query_.database_name, request_, holds_writer_lock,
+      std::min(lock_timeout_, std::max(query_.GetRemainingWaitTime(), kMinFenceLockTimeout)));
 }
 
 Result<HttpResponse> RequestAttempt::MakeLookupResponse() const {

@@ -102,7 +102,8 @@ Status StreamManager::WaitInTransactionQueue(PipelineRequest& query, Stream& str
   bool is_rerouted = false;
   const auto is_cancelled = [&] {
     is_rerouted = reroutes_waiters_ && query.can_leave_queue && !query.pipeline.baton;
-    return is_rerouted || query.context.is_client_disconnected();
+    return is_rerouted || query.context.is_client_disconnected() ||
+           query.GetRemainingWaitTime() == Duration::zero();
   };
   const bool is_expected_write = transactions_.BeginRequest(
       query.database_name, query.pipeline, !stream.session->IsAutocommit(), is_cancelled,
@@ -113,9 +114,10 @@ Status StreamManager::WaitInTransactionQueue(PipelineRequest& query, Stream& str
   }
   if (!is_expected_write || stream.session->HoldsWriterLock()) return {};
   transactions_.RenewWriterPermit(*stream.lease, transactions_.GetMaxWaitTime());
-  const TimePoint deadline = GetSystemRuntime().GetTime() + transactions_.GetMaxWaitTime();
+  const Duration timeout = GetQueueTimeout(query);
+  const TimePoint deadline = GetSystemRuntime().GetTime() + timeout;
   // Without it, the transaction only risks SQLITE_BUSY.
-  std::ignore = WaitForCurrentWriter(query.database_name);
+  std::ignore = WaitForCurrentWriter(query.database_name, timeout);
   // The next waiter has the lock now, and need not commit.
   query.upgrade_lock_timeout = std::max<Duration>(deadline - GetSystemRuntime().GetTime(), {});
   transactions_.RenewWriterPermit(*stream.lease);
@@ -219,6 +221,10 @@ std::vector<RunningRequest> StreamManager::DelayReleases() {
   return requests;
 }
 
+Duration StreamManager::GetQueueTimeout(const PipelineRequest& query) const {
+  return std::min(GetMaxQueueTime(), query.GetRemainingWaitTime());
+}
+
 Status StreamManager::WaitForDrainingOwner(const PipelineRequest& query) {
   if (!query.is_owner_draining || !query.is_owner_draining()) return {};
   ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(query.database_name));
@@ -230,7 +236,7 @@ Status StreamManager::WaitForDrainingOwner(const PipelineRequest& query) {
     result.SetValue(ownership.AcquireWriteAccess(request).status());
   });
   // This is a wait in the queue, so it has the same limit.
-  if (!result.WaitUntil(engine_.GetRuntime().GetTime() + transactions_.GetMaxWaitTime())) {
+  if (!result.WaitUntil(engine_.GetRuntime().GetTime() + GetQueueTimeout(query))) {
     return {StatusCode::kBusy, "the draining owner has not released the database"};
   }
   // The queued writers have spent their lease time on the same wait.
@@ -238,7 +244,7 @@ Status StreamManager::WaitForDrainingOwner(const PipelineRequest& query) {
   return result.WaitForValue();
 }
 
-Status StreamManager::WaitForCurrentWriter(const std::string& database_name) {
+Status StreamManager::WaitForCurrentWriter(const std::string& database_name, Duration timeout) {
   ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(database_name));
   const std::shared_ptr<CommitQueue> queue = database->GetOwnership().GetQueue();
   const bool is_idle =
@@ -246,8 +252,7 @@ Status StreamManager::WaitForCurrentWriter(const std::string& database_name) {
   if (is_idle || !database->CanReadUnderLease()) return {};
   const StreamRegistry::LockWaiter lock_waiter(streams_, database_name);
   WriterContext session;
-  ASSIGN_OR_RETURN(const auto transaction,
-                   database->BeginWrite({}, session, transactions_.GetMaxWaitTime()));
+  ASSIGN_OR_RETURN(const auto transaction, database->BeginWrite({}, session, timeout));
   return transaction->WaitUntilBaseIsPublished();
 }
 

@@ -47,12 +47,14 @@ class StreamManager {
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
   const StreamRegistry& GetStreams() const { return streams_; }
+  Duration GetMaxQueueTime() const { return transactions_.GetMaxWaitTime(); }
 
  private:
+  Duration GetQueueTimeout(const PipelineRequest& query) const;
   // Waits until a draining owner, whose transactions this node cannot queue, has finished them.
   Status WaitForDrainingOwner(const PipelineRequest& query);
   // Waits for a write transaction that has outlasted its lease in the TransactionQueue.
-  Status WaitForCurrentWriter(const std::string& database_name);
+  Status WaitForCurrentWriter(const std::string& database_name, Duration timeout);
   // Once this node's lease was revoked, other nodes report its transactions as rolled back.
   void CloseTransactionsAfterLeaseLoss();
   // Waits until the node knows whether that has happened. Returns false if the store does not tell.

@@ -1,5 +1,6 @@
 """Writes resume within the documented times after a fault of a node or the store."""
 
+import http.client
 import select
 import time
 from contextlib import closing
@@ -9,7 +10,7 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
-from support.node_limits import count_running_requests, send_statement
+from support.node_limits import count_running_requests, make_series, send_statement
 from support.processes import measure_seconds, poll_until, repeat_for
 from support.sockets import encode_request, start_request
 from support.streams import encode_pipeline
@@ -106,3 +107,18 @@ def test_resent_write_keeps_its_deadline(deployment: Deployment) -> None:
         owner.resume()
         keep_lock(35)
         assert select.select([connection.sock], [], [], 0)[0]
+        assert b"COMMIT_OUTCOME_UNKNOWN" not in connection.getresponse().read()
+
+
+def test_query_timeout_includes_earlier_hops(deployment: Deployment) -> None:
+    node = deployment.start_node("--query-timeout", "100s")
+    node.create_items_database("acme")
+    sql = f"{make_series(10**12)} SELECT count(*) FROM series"
+    start_time = time.monotonic()
+    with closing(http.client.HTTPConnection(node.url.removeprefix("http://"),
+                                            timeout=60)) as connection:
+        connection.request("POST", "/db/acme/v3/pipeline", encode_pipeline(sql),
+                           {"Coldpage-Target-Node": node.node_id, "Connection": "close",
+                            "Coldpage-Elapsed-Time": "99000"})
+        assert b"LIMIT_EXCEEDED" in connection.sock.makefile("rb").read()
+    assert time.monotonic() - start_time < 50
