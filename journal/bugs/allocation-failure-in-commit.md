@@ -41,3 +41,12 @@ Two attempts used a preloaded library. In both, each thread allocates as soon as
 
 Neither was kept. They help while a refusal is brief, as in the test. A node that grows to a fixed limit, as in the last two rows, fails
 as often and commits less, because a large allocation waits with its locks held.
+
+## A node refuses to start under a low limit
+
+`RLIMIT_AS` and `RLIMIT_DATA` count mappings, mostly stacks of 4 MiB. Under many slow clients, a node mapped 1.7 GiB with
+a memory limit of 256 MiB, and 7.6 GiB with 2 GiB. So it now refuses to start below twice its memory limit plus a stack for each request and
+for 256 other threads: 2.5 and 13 GiB (`test_low_mapping_limit_refuses_start`). That is an estimate, since only requests have a
+limit on their threads. A limit that is lowered later, and `vm.overcommit_memory=2`, remain.
+
+An exit at each failed `operator new` was not built. It could not block, but it would end every node in the last two rows above, where 1 of 35 ends now.

@@ -19,3 +19,6 @@ The executing node does not know the client's transport.
 delays of 0.3 to 1.1 s and a timeout of 1 s did not show it.
 
 **Tests:** `test_interrupted_migrate_has_unhandled_rejection`, `test_interrupted_pragma_is_acknowledged.py`, and `test_commit_of_migrate_outlasts_query_timeout`, whose case `ws` is an expected failure.
+
+A node has three possible replies for an interrupted step. An error and a closed connection both reject the promise that has no handler, and
+a success is the false one above. So only the client can fix it.

@@ -25,8 +25,10 @@ Records are under `quarantine/databases/`, and the peer endpoint `/internal/data
 ignore both.
 
 **What remains.** Each database can end two nodes, and then one an hour. Not attributed: crashes in threads that
-databases share, memory in other threads, most crashes of admin requests, and a kill below 75% of `--memory-limit` or within about 100 ms of reaching it.
-`test_unattributed_crashes_quarantine_database` is the expected failure for shared threads and admin requests.
+databases share, memory in other threads, and a kill below 75% of `--memory-limit` or within about 100 ms of reaching it.
+`test_unattributed_crashes_quarantine_database` is the expected failure for shared threads. They run no SQL, so a crash there is a defect of
+Coldpage or corrupted memory, and the database that the thread was serving says little about its cause. An admin operation now has a
+`DatabaseScope`, since an import runs the file's SQL. Its crashes refuse the database's queries, but not further admin requests.
 
 **Test.** `test_varied_requests_end_two_nodes` in `tests/cluster/test_crash_containment.py`. It emulates the kernel: an
 injected function fills memory and then sends SIGKILL.

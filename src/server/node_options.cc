@@ -17,6 +17,7 @@ constexpr uint64_t kMemoryBytesPerRequest = kMiB;
 // A node can start together with its network or its store.
 constexpr Duration kFirstReplyTimeout = std::chrono::seconds(10);
 constexpr uint64_t kMaxRequestCount = 8192;
+constexpr uint64_t kBackgroundThreadCount = 256;  // An estimate for a loaded node.
 constexpr uint64_t kMemoryBytesPerWake = 4 * kMiB;
 
 // A cache that filled the disk would leave no space for the write buffers of large commits.
@@ -48,7 +49,8 @@ void DivideProcessLimits(NodeOptions& options) {
 // its allocator keeps the mappings of freed memory.
 Status CheckMappingLimit(const NodeOptions& options) {
   const uint64_t required_bytes =
-      2 * options.memory_limit_bytes + options.max_request_count * kThreadStackBytes;
+      2 * options.memory_limit_bytes +
+      (options.max_request_count + kBackgroundThreadCount) * kThreadStackBytes;
   const uint64_t limit_bytes = GetMappingLimit();
   if (limit_bytes >= required_bytes) return {};
   return MakeError(StatusCode::kInvalidArgument,

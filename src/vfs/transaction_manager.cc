@@ -18,13 +18,19 @@ constexpr size_t kMaxUnconfirmedWriterCount = 64;
 constexpr size_t kMaxUnconfirmedPageCount = 4096;
 constexpr double kMinBundleSpareFraction = 0.5;
 
-// While it exists, the calling thread's StopFlag ends waits for store reads and resources.
+// While it exists, the calling thread's StopFlag ends waits for store reads and resources. Without
+// one, `is_interrupted` does, unless it is null.
 class StoppableWaitScope {
+ public:
+  explicit StoppableWaitScope(const CancellationCheck* is_interrupted)
+      : scope_(flag_ != nullptr            ? &is_stopped_
+               : is_interrupted != nullptr ? is_interrupted
+                                           : CancellationScope::GetCurrentCheck()) {}
+
  private:
   const StopFlag* const flag_ = StopFlag::FindCurrent();
   const CancellationCheck is_stopped_ = [this] { return flag_->IsSet(); };
-  const CancellationScope scope_{flag_ != nullptr ? &is_stopped_
-                                                  : CancellationScope::GetCurrentCheck()};
+  const CancellationScope scope_;
 };
 
 template <typename PageReader>
@@ -74,7 +80,7 @@ Status TransactionManager::BeginRequest(const RequestOptions& options) {
     if (!options_.version_selector.empty() &&
         (options.statements.empty() ||
          !std::ranges::all_of(options.statements, IsPlainCommitOrRollback))) {
-      const StoppableWaitScope wait_scope;
+      const StoppableWaitScope wait_scope(is_interrupted_);
       ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(database_->GetName()));
       RETURN_IF_ERROR(past_version_.CheckVersionExists(*database, context_));
     }
@@ -157,7 +163,7 @@ void TransactionManager::InheritCreation(const TransactionManager& parent) {
 }
 
 Result<DatabaseVersion> TransactionManager::ReadCurrentVersion() {
-  const StoppableWaitScope wait_scope;
+  const StoppableWaitScope wait_scope(is_interrupted_);
   if (!options_.version_selector.empty()) {
     ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(database_->GetName()));
     return past_version_.ReadVersion(*database, options_.version_selector, context_);
@@ -202,7 +208,7 @@ Status TransactionManager::BeginRead() {
 Status TransactionManager::BeginWrite(Duration lock_timeout) {
   if (may_create_database_) return BeginRead();
   RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
-  const StoppableWaitScope wait_scope;
+  const StoppableWaitScope wait_scope(is_interrupted_);
   ReadOptions options = MakeReadOptions();
   options.is_already_validated = request_version_.has_value();
   options.is_restartable = request_ && request_->is_restartable && !running_request_;
@@ -232,7 +238,7 @@ Status TransactionManager::BeginWrite(Duration lock_timeout) {
 Status TransactionManager::UpgradeToWrite(Duration lock_timeout) {
   if (!version_->snapshot) return CreateMissingDatabase(lock_timeout);
   RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
-  const StoppableWaitScope wait_scope;
+  const StoppableWaitScope wait_scope(is_interrupted_);
   Result<std::unique_ptr<WriteTransaction>> writer =
       database_->UpgradeToWrite(*version_, context_, writer_session_, lock_timeout);
   if (!writer.ok()) {
@@ -447,16 +453,16 @@ Result<Bytes> TransactionManager::ReadPage(PageNumber page_number) {
   }
   is_prefetcher_used_ = true;
   if (prefetcher_->HandleRead(snapshot, page_number, context_)) {
-    const StoppableWaitScope wait_scope;
+    const StoppableWaitScope wait_scope(is_interrupted_);
     prefetcher_->DecodeStatementPages(snapshot, GetRemainingStatements(), context_);
   }
   if (Bytes page = snapshot->FindResidentPage(page_number); !page.empty()) return page;
-  const StoppableWaitScope wait_scope;
+  const StoppableWaitScope wait_scope(is_interrupted_);
   prefetcher_->HandleMiss(snapshot, page_number, GetRemainingStatements(), context_);
   snapshot->StartHydration(false);
   FetchContext context = context_;
   context.reason = fmt::format("page {}: on demand", page_number);
-  const CancellationScope cancellation_scope(is_cancelled_ ? &is_cancelled_ : nullptr);
+  const CancellationScope cancellation_scope(is_cancelled_ ? &is_cancelled_ : is_interrupted_);
   return snapshot->ReadPage(page_number, context);
 }
 

@@ -43,6 +43,10 @@ class TransactionManager {
   void SetCancellationCheck(CancellationCheck is_cancelled) {
     is_cancelled_ = std::move(is_cancelled);
   }
+  // As that, for all transactions, and also for their manifest. It must outlive each read.
+  void SetInterruptCheck(const CancellationCheck& is_interrupted) {
+    is_interrupted_ = &is_interrupted;
+  }
 
   // See Connection.
   Status BeginRequest(const RequestOptions& options);
@@ -137,6 +141,7 @@ class TransactionManager {
   SchemaCache schema_cache_;
   FetchContext context_{.scope = std::make_shared<FetchScope>()};
   CancellationCheck is_cancelled_;
+  const CancellationCheck* is_interrupted_ = nullptr;
 
   std::optional<RequestOptions> request_;
   RunningRequest running_request_;  // From the first commit until the request ends.

@@ -17,6 +17,7 @@
 #include "server/http/request_options.h"
 #include "util/cancellation.h"
 #include "util/checksum.h"
+#include "util/database_scope.h"
 #include "util/thread_cpu_time.h"
 #include "vfs/fts5_export.h"
 
@@ -177,6 +178,7 @@ Result<HttpResponse> AdminEndpoint::RunOnOwner(HttpExchange& exchange, const std
 
 Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const std::string& name,
                                                  const std::string& route) {
+  const DatabaseScope database_scope(&name);
   const std::string label = exchange.GetQueryParameter("label");
   ASSIGN_OR_RETURN(const bool is_dry_run, exchange.GetQueryFlag("dry_run"));
   TransferOptions transfer{.version_selector = exchange.GetQueryParameter("version")};

@@ -122,6 +122,7 @@ ApplicationFile::ApplicationFile(Engine& engine, std::shared_ptr<Database> datab
       source_(std::move(source)),
       machine_lock_(source_.store_location + "/" + source_.database_name) {
   ChangeOpenFileCount(GetSession().GetDatabase(), 1);
+  GetSession().SetInterruptCheck(interrupt_watch_.GetCheck());
 }
 
 ApplicationFile::~ApplicationFile() {
@@ -226,6 +227,10 @@ uint64_t ApplicationFile::GetSize() {
 }
 
 int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
+  return interrupt_watch_.RunCall(GetHost().GetHandle(), [&] { return ReadBytes(offset, output); });
+}
+
+int ApplicationFile::ReadBytes(uint64_t offset, std::span<char> output) {
   if (deferred_lock_error_ != SQLITE_OK) return ReadAfterDeferredLockError(offset, output);
   if (Status status = ValidateKeptTransaction(offset); !status.ok()) {
     FailTransaction(std::move(status));
@@ -361,6 +366,10 @@ Status ApplicationFile::CheckPageChange() const {
 }
 
 int ApplicationFile::Lock(int level) {
+  return interrupt_watch_.RunCall(GetHost().GetHandle(), [&] { return AcquireLock(level); });
+}
+
+int ApplicationFile::AcquireLock(int level) {
   if (deferred_lock_error_ != SQLITE_OK) return ReportDeferredLockError();
   if (refuses_attach_ && IsAttached()) {
     return ReportError(SQLITE_CANTOPEN,
@@ -488,6 +497,7 @@ Status ApplicationFile::CalibrateClock() {
   StoreClock& clock = GetSession().GetEngine().GetScheduler().GetClock();
   if (clock.NeedsCalibration()) LoadSharedCalibration(source_.store_location, clock);
   has_waited_for_clock_ = clock.NeedsCalibration();
+  const CancellationScope cancellation_scope(&interrupt_watch_.GetCheck());
   RETURN_IF_ERROR(GetSession().GetDatabase().CalibrateClock());
   SaveSharedCalibration(source_.store_location, clock);
   return {};

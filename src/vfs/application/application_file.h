@@ -2,6 +2,7 @@
 
 #include "sql/tokenizer.h"
 #include "vfs/application/commit_precheck.h"
+#include "vfs/application/interrupt_watch.h"
 #include "vfs/application/machine_lock.h"
 #include "vfs/database_file.h"
 
@@ -54,6 +55,8 @@ class ApplicationFile final : public DatabaseFile {
   bool IsPreparingWithoutSchema() const;
   Status ValidateKeptTransaction(uint64_t read_offset);
   // These return a result code.
+  int ReadBytes(uint64_t offset, std::span<char> output);
+  int AcquireLock(int level);
   int ReadImageForSerialization();
   int PreparePragma(const SqlToken& name);
   int ConfigureEmptyDatabase(const char* pragma_name, const char* value);
@@ -81,6 +84,7 @@ class ApplicationFile final : public DatabaseFile {
 
   const Source source_;
   MachineLock machine_lock_;
+  InterruptWatch interrupt_watch_;
   TimePoint transaction_start_time_;
   uint64_t base_epoch_ = 0;  // When the write transaction began.
   // How long its commit can wait for a flush or compaction. Zero unless one is overdue.

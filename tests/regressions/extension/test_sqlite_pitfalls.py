@@ -5,6 +5,7 @@ import textwrap
 import pytest
 
 from support.deployment import Deployment
+from support.expensive_sql import COUNTER
 
 NOTES_SCHEMA = "CREATE TABLE notes(body UNIQUE); INSERT INTO notes VALUES ('a')"
 PRELUDE = """
@@ -17,6 +18,8 @@ def try_sql(sql):
         return error.sqlite_errorname
 def add_fault(**rule):
     urllib.request.urlopen(FAULT_URL, json.dumps(rule).encode()).close()
+def clear_faults():
+    urllib.request.urlopen(urllib.request.Request(FAULT_URL, method="DELETE")).close()
 """
 
 
@@ -75,15 +78,46 @@ def test_table_list_reports_read_error(deployment: Deployment) -> None:
         print(try_sql("SELECT ncol FROM pragma_table_list WHERE name = 'matches'"))""") != "[(0,)]"
 
 
-@pytest.mark.slow
-def test_interrupt_ends_stalled_read(deployment: Deployment) -> None:
-    assert float(run_program(deployment, NOTES_SCHEMA, """
-        try_sql("SELECT * FROM notes")
-        add_fault(action="delay", delay_ms=2000, method="GET")
+LARGE_NOTES_SCHEMA = f"""{NOTES_SCHEMA}; CREATE TABLE files AS {COUNTER}
+    SELECT randomblob(3000) AS body FROM counter LIMIT 3000"""
+
+
+@pytest.mark.parametrize("first_sql", ["SELECT 1", "DELETE FROM notes; BEGIN"],
+                         ids=["manifest", "page"])
+@pytest.mark.parametrize("sql", ["SELECT max(body) FROM files", "UPDATE files SET body = 1"],
+                         ids=["read", "write"])
+def test_interrupt_ends_stalled_read(deployment: Deployment, first_sql: str, sql: str) -> None:
+    assert run_program(deployment, LARGE_NOTES_SCHEMA, f"""
+        connection.executescript("{first_sql}; SELECT * FROM notes")
+        add_fault(action="blackhole", method="GET")
         start_time = time.monotonic()
-        threading.Timer(0.1, connection.interrupt).start()
+        threading.Timer(0.5, connection.interrupt).start()
+        try:
+            connection.execute("{sql}").fetchall()
+        except sqlite3.Error as error:
+            print(error.sqlite_errorname, time.monotonic() - start_time < 20)
+        clear_faults()
+        try_sql("ROLLBACK")
+        print(try_sql("SELECT length(body) FROM files WHERE rowid = 1"))
+        """) == "SQLITE_INTERRUPT True\n[(3000,)]"
+
+
+def test_interrupt_during_short_read_keeps_transaction(deployment: Deployment) -> None:
+    assert run_program(deployment, LARGE_NOTES_SCHEMA, """
+        connection.executescript("BEGIN; DELETE FROM notes")
+        connection.create_function("interrupt", 0, connection.interrupt)
+        try_sql("SELECT interrupt(), body FROM files WHERE rowid > 2000")
+        print(try_sql("COMMIT"))""") == "[]"
+    assert deployment.run_sql("acme", "SELECT count(*) FROM notes") == "0"
+
+
+def test_earlier_interrupt_ends_no_backup(deployment: Deployment) -> None:
+    assert run_program(deployment, NOTES_SCHEMA, """
         try_sql("SELECT * FROM notes")
-        print(time.monotonic() - start_time)""")) < 1.5
+        add_fault(action="delay", delay_ms=1500, method="GET")
+        connection.interrupt()
+        connection.backup(sqlite3.connect(":memory:"))
+        print("copied")""") == "copied"
 
 
 def test_rollback_in_exclusive_mode_releases_writer_lock(deployment: Deployment) -> None:
