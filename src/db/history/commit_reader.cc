@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "db/commit/replay_memory.h"
 #include "db/history/past_version_reader.h"
 #include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_ancestry.h"
@@ -43,13 +44,15 @@ std::optional<Content> FindNextCommit(const Content& content, uint64_t commit_nu
 class CommitReader {
  public:
   CommitReader(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
-               const std::function<Status(const VersionChange&)>& visit)
+               const std::function<Status(const VersionChange&)>& visit,
+               const std::function<Status(uint64_t)>& reserve_memory)
       : database_(database),
         scheduler_(database.GetEngine().scheduler),
         loader_(database.GetReader().GetLoader()),
         manifest_(manifest),
         since_version_(since_version),
-        visit_(visit) {}
+        visit_(visit),
+        reserve_memory_(reserve_memory) {}
 
   Status VisitAllLogs() {
     using Action = ArchiveReader::Action;
@@ -156,9 +159,7 @@ class CommitReader {
       }
       // Cleanup deletes the objects of one replay chain together, so a snapshot uses only one.
       if (!is_continued || (is_first && (!leaf || IsBase(*leaf)))) {
-        ArchiveReader reader(scheduler_, context_);
-        ASSIGN_OR_RETURN(snapshot_,
-                         LoadFoundVersion(database_, reader, manifest_, {version, leaf}, context_));
+        ASSIGN_OR_RETURN(snapshot_, LoadVersion({version, leaf}));
       }
       if (!is_continued && version.version() > since_version_) {
         RETURN_IF_ERROR(
@@ -171,6 +172,14 @@ class CommitReader {
       next_commit_ = FindNextCommit(content, version.commit_number());
     }
     return {};
+  }
+
+  Result<std::shared_ptr<Snapshot>> LoadVersion(const FoundVersion& found) {
+    ArchiveReader reader(scheduler_, context_);
+    if (!reserve_memory_) return LoadFoundVersion(database_, reader, manifest_, found, context_);
+    ASSIGN_OR_RETURN(const Content content, ReadVersionContent(reader, manifest_, found));
+    RETURN_IF_ERROR(reserve_memory_(kReplayCopyCount * content.ByteSizeLong()));
+    return loader_.LoadSnapshot(content, context_);
   }
 
   Status VisitNextCommit(const RetainedVersion& version) {
@@ -222,6 +231,7 @@ class CommitReader {
   const uint64_t since_version_;
   const FetchContext& context_ = GetHistoryContext();
   const std::function<Status(const VersionChange&)>& visit_;
+  const std::function<Status(uint64_t)>& reserve_memory_;
   std::vector<ArchivedLog> queued_logs_;
   uint64_t queued_log_bytes_ = 0;
   bool has_earlier_version_ = false;    // A retained one ends before `since_version_`.
@@ -264,8 +274,14 @@ Result<std::shared_ptr<Snapshot>> LoadRetainedVersion(DatabaseHandle& database,
   return LoadFoundVersion(database, reader, manifest, found, GetHistoryContext());
 }
 
+bool ReadsArchive(const Manifest& manifest, uint64_t since_version) {
+  return since_version < manifest.state_version() && !manifest.archive().empty() &&
+         since_version <= manifest.archive().rbegin()->last_version();
+}
+
 Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
-                    const std::function<Status(const VersionChange&)>& visit) {
+                    const std::function<Status(const VersionChange&)>& visit,
+                    const std::function<Status(uint64_t)>& reserve_memory) {
   if (since_version > manifest.version()) {
     return MakeError(StatusCode::kSnapshotExpired,
                      "database {:?} has version {}, and has not reached version {}; its store has "
@@ -280,7 +296,7 @@ Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t
                      manifest.database_name(), since_version);
   }
   if (since_version >= manifest.state_version()) return {};
-  return CommitReader(database, manifest, since_version, visit).VisitAllLogs();
+  return CommitReader(database, manifest, since_version, visit, reserve_memory).VisitAllLogs();
 }
 
 }  // namespace coldpage

@@ -34,7 +34,15 @@ Result<std::shared_ptr<Snapshot>> LoadRetainedVersion(DatabaseHandle& database,
 // if `since_version` is zero, or was a version of another database of this name. Returns
 // kSnapshotExpired before any visit if that version is no longer retained, or is of a lost history.
 // Blocks.
+//
+// A replay of archived logs waits for the engine's history memory, which admits few at a time.
+// With `reserve_memory`, it charges their size there instead, once they are read. That caller must
+// first reserve kArchiveReadBytes if ReadsArchive is true.
 Status VisitCommits(DatabaseHandle& database, const Manifest& manifest, uint64_t since_version,
-                    const std::function<Status(const VersionChange&)>& visit);
+                    const std::function<Status(const VersionChange&)>& visit,
+                    const std::function<Status(uint64_t)>& reserve_memory = nullptr);
+bool ReadsArchive(const Manifest& manifest, uint64_t since_version);
+// For the leaves that VisitCommits has read ahead, and the logs that it has queued.
+inline constexpr uint64_t kArchiveReadBytes = 6 * kMiB;
 
 }  // namespace coldpage

@@ -1,5 +1,7 @@
 #include "server/admission/memory_budget.h"
 
+#include "util/exceptions.h"
+
 namespace coldpage {
 namespace {
 
@@ -16,6 +18,7 @@ void MemoryBudget::SetReclaimFunction(ReclaimFunction reclaim) {
 bool MemoryBudget::TryResize(ResourceReservation& reservation, int64_t byte_count) {
   if (reservation.TryResize(byte_count)) return true;
   const MutexLock lock(reclaim_mutex_);
+  if (ReclaimStalledSends(reservation, byte_count)) return true;
   if (!reclaim_) return false;
   const int64_t max_kept_bytes = kReclaimUsageFactor * (GetUsage(reservation.GetTenant()) +
                                                         byte_count - reservation.GetAmount());
@@ -23,6 +26,37 @@ bool MemoryBudget::TryResize(ResourceReservation& reservation, int64_t byte_coun
     do {
       if (reservation.TryResize(byte_count)) return true;
     } while (GetUsage(database_name) > max_kept_bytes && reclaim_(database_name));
+  }
+  return false;
+}
+
+Status MemoryBudget::RunReclaimableSend(MemoryAccount& account, const std::function<Status()>& send,
+                                        const Task& abort_send) {
+  RunningSend running_send{account, abort_send, GetSystemRuntime().GetTime()};
+  MutexLock lock(reclaim_mutex_);
+  const auto position = running_sends_.insert(running_sends_.end(), &running_send);
+  lock.unlock();
+  Status status = CatchExceptions(send);
+  lock.lock();
+  running_sends_.erase(position);
+  if (!running_send.is_reclaimed) return status;
+  return {StatusCode::kOverloaded,
+          "the node is short of request memory, and the client has stopped reading"};
+}
+
+bool MemoryBudget::ReclaimStalledSends(ResourceReservation& reservation, int64_t byte_count) {
+  const TimePoint max_start_time = GetSystemRuntime().GetTime() - kMinReclaimedResponseAge;
+  for (RunningSend* const send : running_sends_) {
+    if (send->start_time > max_start_time) break;
+    MemoryAccount& account = send->account;
+    if (account.GetUsedBytes() < MemoryAccount::kGranuleBytes ||
+        GetUsage(account.GetDatabaseName()) < GetUsage(reservation.GetTenant())) {
+      continue;
+    }
+    send->is_reclaimed = true;
+    account.Subtract(account.GetUsedBytes());
+    send->abort();
+    if (reservation.TryResize(byte_count)) return true;
   }
   return false;
 }

@@ -2,12 +2,19 @@
 
 #include <algorithm>
 #include <functional>
+#include <list>
 
 #include "util/bytes.h"
 #include "util/resource_budget.h"
+#include "util/runtime.h"
 #include "util/status.h"
 
 namespace coldpage {
+
+class MemoryAccount;
+
+// A response keeps its memory until it has waited this long for its client.
+inline constexpr Duration kMinReclaimedResponseAge = std::chrono::seconds(1);
 
 // The bytes of memory that the requests and streams of a node share. Thread-safe.
 class MemoryBudget : public ResourceBudget {
@@ -26,9 +33,25 @@ class MemoryBudget : public ResourceBudget {
   // As ResourceReservation::TryResize. Past the share, it first reclaims memory of the databases
   // that hold much more than this one would, since enough of them leave any other no share.
   bool TryResize(ResourceReservation& reservation, int64_t byte_count);
+  // Calls `send`, which must not use `account`. If that stalls while a database that holds no more
+  // memory lacks some, this empties `account`, calls `abort_send` on another thread, and returns
+  // kOverloaded. It is for a response that its client can resume.
+  Status RunReclaimableSend(MemoryAccount& account, const std::function<Status()>& send,
+                            const Task& abort_send);
 
  private:
+  struct RunningSend {
+    MemoryAccount& account;
+    const Task& abort;
+    TimePoint start_time;
+    bool is_reclaimed = false;
+  };
+
+  bool ReclaimStalledSends(ResourceReservation& reservation, int64_t byte_count)
+      REQUIRES(reclaim_mutex_);
+
   Mutex reclaim_mutex_;
+  std::list<RunningSend*> running_sends_ GUARDED_BY(reclaim_mutex_);  // Oldest first.
   ReclaimFunction reclaim_ GUARDED_BY(reclaim_mutex_);
 };
 
@@ -51,6 +74,7 @@ class MemoryAccount {
   void Subtract(uint64_t byte_count) { TryAdd(-static_cast<int64_t>(byte_count)); }
   // The cause of the last failure: kLimitExceeded for this account, or kOverloaded for the budget.
   Status GetLastError() const;
+  const std::string& GetDatabaseName() const { return reservation_.GetTenant(); }
   int64_t GetLimitBytes() const { return limit_bytes_; }
   int64_t GetUsedBytes() const { return used_bytes_; }
 

@@ -32,5 +32,24 @@ TEST(MemoryBudgetTest, FreedMemoryCanBeUsedAgain) {
   EXPECT_OK(account.Add(8 * kMiB));
 }
 
+TEST(MemoryBudgetTest, StalledSendYieldsOnlyToSmallerDatabase) {
+  MemoryBudget budget(100 * kMiB);
+  MemoryAccount stalled(budget, "stalled");
+  ASSERT_OK(stalled.Add(30 * kMiB));
+  MemoryAccount larger(budget, "larger");
+  ASSERT_OK(larger.Add(40 * kMiB));
+  int abort_count = 0;
+  const auto send = [&] {
+    GetSystemRuntime().SleepFor(kMinReclaimedResponseAge);
+    EXPECT_STATUS(larger.Add(10 * kMiB), kOverloaded);
+    EXPECT_EQ(abort_count, 0);
+    EXPECT_OK(MemoryAccount(budget, "smaller").Add(30 * kMiB));
+    return Status();
+  };
+  EXPECT_STATUS(budget.RunReclaimableSend(stalled, send, [&] { ++abort_count; }), kOverloaded);
+  EXPECT_EQ(abort_count, 1);
+  EXPECT_EQ(budget.GetUsage("stalled"), 0);
+}
+
 }  // namespace
 }  // namespace coldpage

@@ -74,7 +74,8 @@ Status StreamRowFeed(HistoryRequest& request, std::optional<TableNames> table_na
   const auto write_body = [&](const BodyConsumer& write) -> Status {
     const auto write_changes = [&] {
       RETURN_IF_ERROR(
-          request.RunAdmitted([&] { return feed.WriteChanges(request.GetManifest(), write); }));
+          request.RunAdmitted([&] { return feed.WriteChanges(request.GetManifest(), write); },
+                              feed.GetReadAheadBytes(request.GetManifest())));
       exchange.ReleaseMemory(/*kept_bytes=*/feed.ShrinkCaches());
       return Status();
     };

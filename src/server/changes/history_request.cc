@@ -13,6 +13,8 @@ namespace {
 
 // A refusal would cut off a response that has begun, so that waits for memory instead.
 constexpr Duration kFollowerMemoryTimeout = std::chrono::seconds(10);
+// Readers of a few archived commits arrive together, and each finishes within a few rounds.
+constexpr Duration kReadAheadMemoryTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -58,7 +60,8 @@ Status HistoryRequest::StreamResponse(const std::string& content_type,
 }
 
 // A client that does not read must not delay other followers. So during a send, its follower is
-// outside `follower_buffers`, and is charged only for the pages of its current commit.
+// outside `follower_buffers`, is charged only for the pages of its current commit, and can lose
+// those to another request.
 Status HistoryRequest::RunSend(const std::function<Status()>& send) {
   if (follower_buffer_bytes_ == 0) return RequestScope::RunSend(send);
   MemoryAccount& account = exchange_.GetAccount();
@@ -66,14 +69,31 @@ Status HistoryRequest::RunSend(const std::function<Status()>& send) {
   RETURN_IF_ERROR(RequestScope::RunSend([&] {
     account.Subtract(GetBufferBytes() - std::min(GetBufferBytes(), held_page_bytes_));
     buffers_.ForceResize(0);
-    Status status = send();
-    buffers_.ForceResize(follower_buffer_bytes_);
-    return status;
+    return node_.scopes.budget.RunReclaimableSend(
+        account, send, [this] { exchange_.GetConnection().GetSocket().Shutdown(SHUT_RDWR); });
   }));
-  return scope_->ReserveMemory(used_bytes, kFollowerMemoryTimeout);
+  RETURN_IF_ERROR(scope_->ReserveMemory(used_bytes, kFollowerMemoryTimeout));
+  buffers_.ForceResize(follower_buffer_bytes_);
+  return {};
 }
 
-Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history) {
+// A commit wakes all followers. Together, they would leave each other and queries no memory. One
+// that lacks memory holds no turn, since followers of other databases could use it.
+Status HistoryRequest::WaitForFollowerTurn(uint64_t byte_count) {
+  MemoryAccount& account = exchange_.GetAccount();
+  const auto total_bytes = static_cast<int64_t>(byte_count);
+  follower_buffer_bytes_ = std::min(total_bytes, node_.follower_buffers.GetShare());
+  const auto try_take_turn = [&] {
+    if (!buffers_.TryResize(follower_buffer_bytes_)) return false;
+    if (account.TryAdd(std::max<int64_t>(total_bytes - account.GetUsedBytes(), 0))) return true;
+    buffers_.ForceResize(0);
+    return false;
+  };
+  return scope_->WaitUntil(try_take_turn, kFollowerMemoryTimeout);
+}
+
+Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history,
+                                   uint64_t read_ahead_bytes) {
   const std::string& name = database_->GetName();
   const bool can_be_refused = !exchange_.IsResponseStreamed();
   const auto check_cancellation = [this]() -> Status {
@@ -91,19 +111,18 @@ Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history) 
     self->follower_buffer_bytes_ = 0;
     self->buffers_.ForceResize(0);
   });
-  // A commit wakes all followers. Together, they would leave each other and queries no memory.
-  if (!can_be_refused) {
-    follower_buffer_bytes_ =
-        std::min(static_cast<int64_t>(GetBufferBytes()), node_.follower_buffers.GetShare());
-    RETURN_IF_ERROR(scope_->WaitUntil([&] { return buffers_.TryResize(follower_buffer_bytes_); },
-                                      kFollowerMemoryTimeout));
-  }
+  const uint64_t start_bytes = std::max(GetBufferBytes(), read_ahead_bytes);
+  if (!can_be_refused) RETURN_IF_ERROR(WaitForFollowerTurn(start_bytes));
   RETURN_IF_ERROR(scope_->Admit({.tenant_name = name,
                                  .can_be_refused = can_be_refused,
                                  .measure_cost = [start_cpu_time = GetThreadCpuTime()] {
                                    return GetThreadCpuTime() - start_cpu_time;
                                  }}));
   RETURN_IF_ERROR(scope_->StartExecution(ComputeChecksum(exchange_.GetHead().target)));
+  if (read_ahead_bytes > 0) {
+    RETURN_IF_ERROR(scope_->ReserveMemory(
+        start_bytes, can_be_refused ? kReadAheadMemoryTimeout : kFollowerMemoryTimeout));
+  }
   RETURN_IF_ERROR(ReserveMemory(0));
   const Status status = read_history();
   scope_->FinishExecution();

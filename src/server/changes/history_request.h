@@ -44,8 +44,9 @@ class HistoryRequest {
                         const std::function<Status(const BodyConsumer&)>& produce,
                         const HttpFields& fields = {});
   // Calls `read_history` in a RequestScope, which the next two functions need. Its memory stays
-  // reserved until the response is sent, or until HttpExchange::ReleaseMemory.
-  Status RunAdmitted(const std::function<Status()>& read_history);
+  // reserved until the response is sent, or until HttpExchange::ReleaseMemory. It has at least
+  // `read_ahead_bytes`, for which it waits briefly.
+  Status RunAdmitted(const std::function<Status()>& read_history, uint64_t read_ahead_bytes = 0);
   Status CheckProgress() { return scope_->CheckProgress(); }
   // Raises the account to at least `byte_count`, beside the buffers of any request.
   Status ReserveMemory(uint64_t byte_count);
@@ -55,6 +56,7 @@ class HistoryRequest {
   void SetHeldPageBytes(uint64_t byte_count) { held_page_bytes_ = byte_count; }
 
  private:
+  Status WaitForFollowerTurn(uint64_t byte_count);
   Status RunSend(const std::function<Status()>& send);
   std::optional<uint64_t> GetTokenIssueTime() const;
   uint64_t GetBufferBytes() const;

@@ -123,8 +123,9 @@ Status RowFeed::WriteChanges(const Manifest& manifest, const BodyConsumer& write
     has_read_current_pages = !change.base && change.version == manifest.state_version();
     return WriteVersion(change, hints, write);
   });
-  const Status read_status = VisitCommits(*database_, manifest, options_.since_version,
-                                          std::bind_front(&ChangeQueue::AddChange, &queue));
+  const Status read_status =
+      VisitCommits(*database_, manifest, options_.since_version,
+                   std::bind_front(&ChangeQueue::AddChange, &queue), options_.reserve_memory);
   Status status = queue.WriteAll();
   if (status.ok()) status = read_status;
   if (status.code() != StatusCode::kCorrupt || has_read_current_pages) return status;

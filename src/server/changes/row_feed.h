@@ -35,6 +35,10 @@ class RowFeed {
   // Writes the versions of `manifest` that it has not written yet. From a damaged one, it skips to
   // the current one with a reset. An error ends the feed.
   Status WriteChanges(const Manifest& manifest, const BodyConsumer& write);
+  // Returns the bytes that the caller must reserve before that call.
+  uint64_t GetReadAheadBytes(const Manifest& manifest) const {
+    return ReadsArchive(manifest, options_.since_version) ? kArchiveReadBytes : 0;
+  }
   // Call it before a wait. Returns the bytes of memory that the feed keeps.
   uint64_t ShrinkCaches() { return differ_->ShrinkCaches(); }
 

@@ -19,7 +19,6 @@ constexpr size_t kDiscardBufferBytes = 256 * kKiB;
 constexpr Duration kBodyRevocationCheckInterval = std::chrono::seconds(2);
 constexpr Duration kBodyRevocationCheckTimeout = std::chrono::seconds(1);
 constexpr int64_t kUncheckedMemoryDivisor = 32;
-constexpr Duration kMinReclaimedResponseAge = std::chrono::seconds(1);
 constexpr size_t kResponseBatonBytes = kKiB;  // A response starts with its baton.
 constexpr Duration kRefusalReportInterval = std::chrono::milliseconds(500);
 
