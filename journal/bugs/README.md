@@ -232,7 +232,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [forked-child-recreates-database.md](forked-child-recreates-database.md): A forked child created a deleted database again
 - [forked-child-settings.md](forked-child-settings.md): A forked child lost its store settings, or competed for its parent's lease
 - [ignored-commit-result.md](ignored-commit-result.md): A driver ignored a failed commit (partly open)
-- [interrupt-waits-for-store.md](interrupt-waits-for-store.md): sqlite3_interrupt does not end a wait for the store
+- [interrupt-waits-for-store.md](interrupt-waits-for-store.md): sqlite3_interrupt did not end a wait for the store
 - [local-files-refused.md](local-files-refused.md): Two local files cannot commit beside a Coldpage main database (open)
 - [local-read-replaces-writer.md](local-read-replaces-writer.md): A local read with `lease=on` replaced a write transaction
 - [log-overwrites-commit.md](log-overwrites-commit.md): With standard error closed, a log line was committed over a page
@@ -282,12 +282,13 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [request-shares.md](request-shares.md): Shares of running requests refused the wrong requests
 - [size-limit-refuses-delete.md](size-limit-refuses-delete.md): A tenant at its size limit could not delete
 - [slow-function-cpu-share.md](slow-function-cpu-share.md): Slow functions took more than their tenant's share of the CPUs
-- [stalled-followers-exhaust-request-memory.md](stalled-followers-exhaust-request-memory.md): Stalled followers of large commits exhaust the request memory
+- [stalled-followers-exhaust-request-memory.md](stalled-followers-exhaust-request-memory.md): Stalled followers of large commits exhausted the request memory
 - [statement-crashes.md](statement-crashes.md): A tenant's statement crashed the node
 - [store-location-in-errors.md](store-location-in-errors.md): Tenants saw the bucket and keys in errors
 - [tables-token-needs-unused-tables.md](tables-token-needs-unused-tables.md): With foreign keys off, a `tables` token needs tables that it does not use
 - [uncharged-statement-memory.md](uncharged-statement-memory.md): Readers, column names and error messages exceeded the memory limit
 - [uncounted-request-memory.md](uncounted-request-memory.md): Replies, schemas, past versions and job rows were in no memory budget
+- [start-exceeds-thread-limit.md](start-exceeds-thread-limit.md): A node exited at its start under a thread limit
 - [varied-requests-crash-nodes.md](varied-requests-crash-nodes.md): A client that varied its requests could end every node
 
 ## A store or clock differed from what was assumed
@@ -319,7 +320,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script
 - [baton-waits-for-failed-link.md](baton-waits-for-failed-link.md): Each statement of a transaction waited for a failed link
 - [cache-drop-keeps-idle-database.md](cache-drop-keeps-idle-database.md): An idle database stayed warm after a cache drop
-- [cold-feeds-wait-for-history-memory.md](cold-feeds-wait-for-history-memory.md): Cold row feeds start one at a time on a small node
+- [cold-feeds-wait-for-history-memory.md](cold-feeds-wait-for-history-memory.md): Cold row feeds started one at a time on a small node
 - [compaction-stalls-commits.md](compaction-stalls-commits.md): A large compaction stops its database's commits for seconds
 - [create-waits-for-transaction.md](create-waits-for-transaction.md): The creation of an existing database waited for its transaction
 - [drain-behind-haproxy.md](drain-behind-haproxy.md): HAProxy ended the requests that a draining node forwarded
