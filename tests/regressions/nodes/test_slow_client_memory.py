@@ -139,7 +139,7 @@ def test_unread_replies(deployment: Deployment, kind: str, limit_mib: int) -> No
         return read_status(connection)
 
     # Exports are not refused. They wait for their memory pool, one at a time on the smallest node.
-    client_count = 36 if kind == "admin_export" else get_client_count(limit_mib)
+    client_count = limit_mib // 48 if kind == "admin_export" else get_client_count(limit_mib)
     statuses = run_slow_clients(node, limit_mib, run_client, client_count)
     print({status: statuses.count(status) for status in set(statuses)})
     assert 200 in statuses
