@@ -41,7 +41,7 @@ With one child, these send the same `DELETE` and `INSERT` of the parent, and not
 | `REPLACE` | Stays | Deleted | Does not fire |
 | Upsert that assigns an integer key | Stays | Stays | Does not fire |
 
-A temporary trigger on each child table observes the rows of an action. If the push later deletes or inserts that row, or assigns all columns that the action has set, both readings end alike.
+A temporary trigger on each child table observes the rows of an `ON DELETE` or `ON UPDATE` action, whichever change has caused it. If the push later deletes or inserts that row, or assigns all columns that the action has set, both readings end alike, unless a trigger depends on the difference.
 For any other row, the guard applies the push's later updates to the old foreign key. After the last change, a query looks for that parent, with SQLite's own
 affinity and collation. Without one, the other reading leaves an orphan, which the database cannot hold. With one, or with a NULL in that key, the push is refused.
 The guard once suppressed an action whose child the push moved, and took a pushed insert as proof of a cascade. [Both were guesses](bugs/push-remedies-lose-rows.md), and are deleted.
@@ -66,8 +66,8 @@ which knows its tables, can resolve it with `transform`.
 `ListTriggerConflicts` finds the statements of triggers that are not idempotent and write what the push writes: a plain insert, or a column that is computed from itself. That analysis is lexical, and is repeated after each DDL statement.
 `TriggerConflictDetector` learns from `sqlite3_trace_v2` whether SQLite runs one of them, so a trigger whose `WHEN` is false refuses nothing.
 
-`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node fires those of the last, as 0.4.0 did, and refuses the push if that
-`DELETE` has a trigger and writes other rows. The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`, unless only the `DELETE`s for the table's other unique keys lie between.
+`REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node fires those of the last, as 0.4.0 did, and `ReplacementGuard` refuses the push if a trigger
+[writes in one reading and not in another](bugs/push-runs-effects-that-replica-lacks.md). The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`, unless only the `DELETE`s for the table's other unique keys lie between.
 Treating the pair as one update lost the `DELETE` trigger's row whenever a new row reused the rowid.
 
 ## Schema changes

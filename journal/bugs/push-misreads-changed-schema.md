@@ -19,7 +19,7 @@ Found by a model that tested the fifth version of [the push](../turso-push.md) w
 **Cost.** Each pushed `UPDATE` and `DELETE` looks up its key columns in the parsed schema. That time was not measured. The last five refusals also apply where the
 replica did run the action, because it sends the same batch.
 
-**Open.** The first five are cases of `test_acknowledged_push_equals_replica`, and the next two of `test_push_omits_effect_of_ddl`.
+**Open.** [A later fix](push-runs-effects-that-replica-lacks.md) refuses the third to fifth. The first five were cases of `test_acknowledged_push_equals_replica`, and the next two of `test_push_omits_effect_of_ddl`.
 
 | Case | Why it is open |
 |---|---|

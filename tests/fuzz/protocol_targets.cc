@@ -12,6 +12,7 @@
 #include "server/auth/public_key.h"
 #include "server/auth/token_grant.h"
 #include "server/query/pushed_change.h"
+#include "server/query/trigger_definition.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
@@ -366,6 +367,7 @@ Inputs CreatePushedChanges() {
 
 bool FuzzPushedChange(std::string_view input) {
   const BoundStatement statement{std::string(input), {int64_t{1}, int64_t{1}}};
+  COLDPAGE_CHECK(ParseWriteStatement(input).sql.size() <= input.size());
   const std::optional<PushedChange> change = ParsePushedChange(statement);
   if (!change) return false;
   COLDPAGE_CHECK(!change->HasNullKey());

@@ -19,35 +19,22 @@ PushedChangeRunner::PushedChangeRunner(SqlSession& session,
       statements_(statements),
       first_index_(first_index),
       pushed_writes_(ListPushedWrites(statements)),
-      child_guard_(statements) {}
+      child_guard_(statements),
+      replacement_guard_(statements) {}
 
 Status PushedChangeRunner::AnalyzeSchema(sqlite3* connection) {
   connection_ = connection;
-  if (!pushed_writes_.deleted_tables.empty()) {
-    ASSIGN_OR_RETURN(tables_with_delete_triggers_, ListTablesWithDeleteTriggers(connection));
-  }
-  RETURN_IF_ERROR(conflict_detector_.WatchTriggers(connection, pushed_writes_));
-  RETURN_IF_ERROR(child_guard_.CreateTriggers(connection, pushed_writes_));
+  ASSIGN_OR_RETURN(triggers_, ListTriggers(connection));
+  RETURN_IF_ERROR(conflict_detector_.WatchTriggers(connection, triggers_, pushed_writes_));
+  RETURN_IF_ERROR(replacement_guard_.AnalyzeTables(connection, triggers_, pushed_writes_));
+  RETURN_IF_ERROR(child_guard_.CreateTriggers(connection, triggers_, pushed_writes_));
   // Otherwise the new triggers make each ROLLBACK TO parse the schema again.
   return child_guard_.HasTriggers() ? session_.ResetSchemas() : Status();
 }
 
-Status PushedChangeRunner::CheckDeleteTriggers(size_t index, int64_t indirect_row_count) const {
-  if (indirect_row_count <= 0 || tables_with_delete_triggers_.empty()) return {};
-  const std::optional<PushedChange> deletion = ParsePushedChange(statements_[index]);
-  if (!deletion) return {};
-  const auto table = tables_with_delete_triggers_.find(deletion->table_name);
-  if (table == tables_with_delete_triggers_.end() ||
-      !IsReplacement(statements_, index, table->second)) {
-    return {};
-  }
-  return MakeAmbiguousDeleteError(*deletion, "the table's DELETE triggers");
-}
-
-StatementResult PushedChangeRunner::RunChange(const StatementCall& call,
-                                              StatementSummary& summary) {
-  const size_t index = call.index - first_index_;
-  const bool is_ddl = IsPushedDdl(statements_[index]);
+std::optional<ApiError> PushedChangeRunner::PrepareChange(size_t index,
+                                                          const std::optional<PushedChange>& change,
+                                                          bool is_ddl) {
   if (is_ddl || !has_analyzed_schema_) {
     has_analyzed_schema_ = !is_ddl;
     auto error = session_.RunInternalTask([&](sqlite3* connection) {
@@ -55,18 +42,53 @@ StatementResult PushedChangeRunner::RunChange(const StatementCall& call,
       const Status status = CheckDroppedColumn(connection, statements_, index);
       return status.ok() ? child_guard_.DropTriggers(connection) : status;
     });
-    if (error) return {std::move(error)};
+    if (error) return error;
   }
   child_guard_.BeginChange(index);
-  const auto get_change_count = [&] { return is_ddl ? 0 : sqlite3_total_changes64(connection_); };
-  const int64_t previous_change_count = get_change_count();
-  StatementResult result = session_.Execute(call, summary);
-  // A repeated write can also violate a constraint, whose error would not name the cause.
-  Status status = conflict_detector_.CheckFiredTriggers();
-  if (status.ok() && !result.error) {
-    // A pushed DELETE has at most one row of its own.
-    status = CheckDeleteTriggers(index, get_change_count() - previous_change_count - 1);
+  if (!change) return std::nullopt;
+  const bool is_insert = change->kind == PushedChange::Kind::kInsert;
+  if (is_insert ? !conflict_detector_.HasConflicts() : !replacement_guard_.WatchesChange(*change)) {
+    return std::nullopt;
   }
+  return session_.RunInternalTask([&](sqlite3* connection) {
+    return is_insert ? conflict_detector_.CheckInsertedKey(connection, *change)
+                     : replacement_guard_.BeginDelete(connection, *change, index);
+  });
+}
+
+std::optional<ApiError> PushedChangeRunner::CheckChange(size_t index, const PushedChange& change,
+                                                        int64_t direct_row_count,
+                                                        int64_t indirect_row_count) {
+  if (conflict_detector_.HasFiredTrigger()) {
+    return session_.RunInternalTask([&](sqlite3* connection) {
+      return conflict_detector_.AcceptNormalization(connection, change, indirect_row_count);
+    });
+  }
+  Status status;
+  if (direct_row_count == 0 && change.kind != PushedChange::Kind::kInsert) {
+    status = conflict_detector_.CheckMissingRow(change);
+  }
+  if (status.ok() && replacement_guard_.WatchesChange(change)) {
+    status = replacement_guard_.CheckChange(change, index, direct_row_count, indirect_row_count);
+  }
+  return status.ok() ? std::nullopt : std::optional(ToApiError(status));
+}
+
+StatementResult PushedChangeRunner::RunChange(const StatementCall& call,
+                                              const std::optional<PushedChange>& change,
+                                              StatementSummary& summary) {
+  const size_t index = call.index - first_index_;
+  const bool is_ddl = IsPushedDdl(statements_[index]);
+  if (auto error = PrepareChange(index, change, is_ddl)) return {std::move(error)};
+  const int64_t previous_change_count = change ? sqlite3_total_changes64(connection_) : 0;
+  StatementResult result = session_.Execute(call, summary);
+  if (change && !result.error) {
+    const int64_t row_count = sqlite3_total_changes64(connection_) - previous_change_count;
+    result.error = CheckChange(index, *change, summary.affected_row_count,
+                               row_count - summary.affected_row_count);
+  }
+  // A repeated write can also violate a constraint, whose error would not name the cause.
+  const Status status = conflict_detector_.CheckFiredTriggers();
   if (!status.ok() && !session_.IsInterrupted()) result.error = ToApiError(status);
   if (!result.error && index + 1 == statements_.size()) {
     result.error = session_.RunInternalTask(

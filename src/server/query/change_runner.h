@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/query/child_row_guard.h"
+#include "server/query/replacement_guard.h"
 #include "server/query/trigger_conflict_detector.h"
 #include "server/sessions/sql_session.h"
 
@@ -10,8 +11,8 @@ namespace coldpage {
 // a transaction that defers foreign keys. Not thread-safe. See journal/turso-push.md.
 //
 // The client also sends some writes of its own triggers, and marks none. So a change fails if it
-// fires a trigger whose write is not idempotent, and can be in the push too. A DELETE
-// fails if it can be part of a REPLACE, which fires no DELETE trigger, and such a trigger writes.
+// fires a trigger whose write is not idempotent, and can be in the push too. The two guards
+// refuse a push whose result depends on a trigger or action that the replica may not have run.
 //
 // The session must write no row once this object is destroyed.
 class PushedChangeRunner {
@@ -20,20 +21,27 @@ class PushedChangeRunner {
   PushedChangeRunner(SqlSession& session, std::span<const BoundStatement> statements,
                      size_t first_index);
 
-  // The caller must fail the transaction after an error.
-  StatementResult RunChange(const StatementCall& call, StatementSummary& summary);
+  // `change` is the parsed statement of `call`. The caller must fail the transaction after an
+  // error.
+  StatementResult RunChange(const StatementCall& call, const std::optional<PushedChange>& change,
+                            StatementSummary& summary);
 
  private:
   Status AnalyzeSchema(sqlite3* connection);
-  Status CheckDeleteTriggers(size_t index, int64_t indirect_row_count) const;
+  std::optional<ApiError> PrepareChange(size_t index, const std::optional<PushedChange>& change,
+                                        bool is_ddl);
+  // For a change that has succeeded. The row counts are those of ReplacementGuard::CheckChange.
+  std::optional<ApiError> CheckChange(size_t index, const PushedChange& change,
+                                      int64_t direct_row_count, int64_t indirect_row_count);
 
   SqlSession& session_;
   const std::span<const BoundStatement> statements_;
   const size_t first_index_;
   const PushedWrites pushed_writes_;
+  std::vector<TriggerDefinition> triggers_;
   TriggerConflictDetector conflict_detector_;
   ChildRowGuard child_guard_;
-  std::map<std::string, size_t> tables_with_delete_triggers_;  // With their unique key counts.
+  ReplacementGuard replacement_guard_;
   sqlite3* connection_ = nullptr;     // The session's, from the first analysis on.
   bool has_analyzed_schema_ = false;  // A DDL statement resets it.
 };

@@ -41,30 +41,25 @@ std::optional<std::vector<SqlValue>> ReadRowKey(const PushedChange& change,
   return values;
 }
 
-// Bound values get the affinity and collation of their columns, as those of a child row do.
 Result<bool> HasParentRow(sqlite3* connection, const KeyWithAction& key,
                           std::span<const SqlValue> values) {
-  std::string sql = fmt::format("SELECT 1 FROM main.{} AS parent WHERE 1",
-                                QuoteIdentifier(key.parent_table_name));
-  for (const std::string& name : key.parent_columns) {
-    sql += " AND parent." + QuoteIdentifier(name) + " = ?";
+  RowQuery query(key.parent_table_name, "parent");
+  for (size_t index = 0; index < values.size(); ++index) {
+    query.AppendEquality(key.parent_columns[index], values[index]);
   }
-  sqlite3_stmt* statement = nullptr;
-  int result_code = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
-  const StatementHandle handle(statement);
-  for (int index = 0; const SqlValue& value : values) {
-    if (result_code != SQLITE_OK) break;
-    result_code = BindValue(statement, ++index, value, SQLITE_STATIC);
-  }
-  if (result_code == SQLITE_OK) result_code = sqlite3_step(statement);
-  if (result_code == SQLITE_ROW || result_code == SQLITE_DONE) return result_code == SQLITE_ROW;
-  return Status(StatusCode::kIoError, sqlite3_errmsg(connection));
+  return query.HasRow(connection);
+}
+
+bool AssignsForeignKey(const KeyWithAction& key, const PushedChange& change) {
+  return std::ranges::any_of(key.child_columns,
+                             [&](const std::string& name) { return change.values.contains(name); });
 }
 
 // The push can have renamed the columns of one table in between.
 bool IsSameForeignKey(const KeyWithAction& earlier, const KeyWithAction& later) {
   return earlier.parent_table_name == later.parent_table_name &&
          earlier.child_table_name == later.child_table_name &&
+         earlier.parent_columns.size() == later.parent_columns.size() &&
          (earlier.child_columns == later.child_columns ||
           earlier.parent_columns == later.parent_columns);
 }
@@ -93,8 +88,10 @@ std::span<const size_t> ChildRowGuard::FindRowChanges(const std::string& table_n
   return {std::ranges::lower_bound(row->second, running_index_), row->second.end()};
 }
 
-Status ChildRowGuard::CreateTriggers(sqlite3* connection, const PushedWrites& pushed) {
-  ASSIGN_OR_RETURN(auto keys, ListKeysWithActions(connection, pushed));
+Status ChildRowGuard::CreateTriggers(sqlite3* connection,
+                                     std::span<const TriggerDefinition> triggers,
+                                     const PushedWrites& pushed) {
+  ASSIGN_OR_RETURN(auto keys, ListKeysWithActions(connection, triggers, pushed));
   keys_.clear();
   if (keys.empty()) return {};
   if (changes_.empty()) {
@@ -131,10 +128,13 @@ Status ChildRowGuard::CreateTrigger(sqlite3* connection, const KeyWithAction& ke
     is_parent +=
         fmt::format(" AND parent.{} = old.{}", QuoteIdentifier(key.parent_columns[index]), name);
   }
+  for (const std::string& name : key.child_columns) {
+    arguments += (key.deletes_child ? ", old." : ", new.") + QuoteIdentifier(name);
+  }
   for (const std::string& name : primary_keys_[key.child_table_name]) {
     arguments += ", old." + QuoteIdentifier(name);
   }
-  // SQLite fires temporary triggers first, and runs an action after it has deleted the parent.
+  // SQLite fires temporary triggers first, and runs an action after it has changed the parent.
   const std::string sql = fmt::format(
       "CREATE TEMP TRIGGER coldpage_push_{} BEFORE {} ON main.{} WHEN {}NOT EXISTS (SELECT 1 FROM "
       "main.{} AS parent WHERE {}) BEGIN SELECT coldpage_record_action({}); END",
@@ -153,14 +153,43 @@ Status ChildRowGuard::DropTriggers(sqlite3* connection) {
   return {};
 }
 
-bool ChildRowGuard::DependsOnAction(const KeyWithAction& key,
-                                    std::span<const size_t> indexes) const {
-  if (!key.deletes_child) {
-    // The action changes the primary key by which those changes select the row.
-    const std::vector<std::string>& primary_key = primary_keys_.at(key.child_table_name);
-    return !indexes.empty() &&
-           std::ranges::find_first_of(primary_key, key.child_columns) != primary_key.end();
+bool ChildRowGuard::AssignsNewKey(const KeyWithAction& key, const ChildRow& row,
+                                  const PushedChange& change) {
+  for (size_t column = 0; column < key.child_columns.size(); ++column) {
+    const auto value = change.values.find(key.child_columns[column]);
+    const SqlValue& result =
+        value == change.values.end() ? row.old_foreign_key[column] : *value->second;
+    if (HashPushedValue(result, 0) != HashPushedValue(row.new_foreign_key[column], 0)) return false;
   }
+  return AssignsForeignKey(key, change);
+}
+
+bool ChildRowGuard::DependsOnAssignment(const KeyWithAction& key, const ChildRow& row,
+                                        std::span<const size_t> indexes) const {
+  // Without the action, that trigger can have kept the row from becoming an orphan.
+  if (key.has_competing_trigger) return true;
+  // The action changes the primary key by which those changes select the row.
+  const std::vector<std::string>& primary_key = primary_keys_.at(key.child_table_name);
+  if (std::ranges::find_first_of(primary_key, key.child_columns) != primary_key.end()) {
+    return !indexes.empty();
+  }
+  for (const size_t index : indexes) {
+    const PushedChange& change = *changes_[index];
+    // This is the replica's own record of the action, so it fires the same triggers again.
+    if (AssignsNewKey(key, row, change)) return !key.is_trigger_idempotent;
+    for (const TriggerDefinition& trigger : key.reading_triggers) {
+      if (trigger.MatchesChange(change)) return true;
+    }
+    // No change undoes the writes of the action's triggers.
+    if (change.kind == PushedChange::Kind::kDelete || AssignsForeignKey(key, change)) {
+      return key.fires_update_trigger;
+    }
+  }
+  return false;
+}
+
+bool ChildRowGuard::DependsOnCascade(const KeyWithAction& key,
+                                     std::span<const size_t> indexes) const {
   bool is_updated = false;
   for (const size_t index : indexes) {
     const PushedChange& change = *changes_[index];
@@ -180,12 +209,14 @@ bool ChildRowGuard::DependsOnAction(const KeyWithAction& key,
 }
 
 std::optional<std::vector<SqlValue>> ChildRowGuard::ComputeKeyWithoutAction(
-    const KeyWithAction& key, std::span<const SqlValue> values) const {
+    const KeyWithAction& key, const ChildRow& row, std::span<const size_t> indexes) const {
+  if ((key.has_observing_trigger && !indexes.empty()) ||
+      (key.deletes_child ? DependsOnCascade(key, indexes)
+                         : DependsOnAssignment(key, row, indexes))) {
+    return std::vector<SqlValue>();
+  }
   const size_t column_count = key.child_columns.size();
-  const auto indexes = FindRowChanges(key.child_table_name, values.subspan(column_count));
-  if (DependsOnAction(key, indexes)) return std::vector<SqlValue>();
-  const std::span<const SqlValue> old_values = values.first(column_count);
-  std::vector<SqlValue> key_values(old_values.begin(), old_values.end());
+  std::vector<SqlValue> key_values(row.old_foreign_key.begin(), row.old_foreign_key.end());
   std::set<size_t> assigned_columns;
   for (const size_t index : indexes) {
     const PushedChange& next = *changes_[index];
@@ -205,12 +236,19 @@ std::optional<std::vector<SqlValue>> ChildRowGuard::ComputeKeyWithoutAction(
 void ChildRowGuard::HandleAction(size_t key_index, std::span<const SqlValue> values) {
   const KeyWithAction& key = *keys_[key_index];
   const std::optional<PushedChange>& change = changes_[running_index_];
+  const size_t column_count = key.child_columns.size();
   // A statement that the option transform has given another form is the program's own SQL.
-  if (!change || change->kind != PushedChange::Kind::kDelete ||
-      values.size() < key.child_columns.size()) {
-    return;
+  if (!change || values.size() < 2 * column_count) return;
+  const ChildRow row{values.first(column_count), values.subspan(column_count, column_count),
+                     values.subspan(2 * column_count)};
+  auto indexes = FindRowChanges(key.child_table_name, row.primary_key);
+  if (!indexes.empty() && indexes.front() == running_index_ &&
+      change->kind != PushedChange::Kind::kDelete) {
+    // This is the change's own write of a row without a parent, or an action that follows it.
+    if (!key.deletes_child && AssignsNewKey(key, row, *change)) return;
+    indexes = indexes.subspan(1);
   }
-  if (auto parent_values = ComputeKeyWithoutAction(key, values)) {
+  if (auto parent_values = ComputeKeyWithoutAction(key, row, indexes)) {
     const uint64_t hash = HashRow(fmt::format("{} {}", running_index_, key_index), *parent_values);
     unconfirmed_actions_[hash] = {running_index_, keys_[key_index], std::move(*parent_values)};
   }
@@ -232,16 +270,16 @@ Result<bool> ChildRowGuard::IsAmbiguous(sqlite3* connection, const KeyWithAction
 
 Status ChildRowGuard::CheckActions(sqlite3* connection, const PushedWrites& pushed) const {
   if (unconfirmed_actions_.empty()) return {};
-  ASSIGN_OR_RETURN(const auto keys, ListKeysWithActions(connection, pushed));
+  ASSIGN_OR_RETURN(const auto triggers, ListTriggers(connection));
+  ASSIGN_OR_RETURN(const auto keys, ListKeysWithActions(connection, triggers, pushed));
   for (const KeyWithAction& key : keys) {
-    if (!HasTable(connection, {"main", key.parent_table_name})) continue;
     for (const auto& [hash, action] : unconfirmed_actions_) {
       if (!IsSameForeignKey(*action.key, key)) continue;
       ASSIGN_OR_RETURN(const bool is_ambiguous, IsAmbiguous(connection, key, action));
       if (!is_ambiguous) continue;
-      return MakeAmbiguousDeleteError(
+      return MakeAmbiguousChangeError(
           *changes_[action.change_index],
-          fmt::format("the ON DELETE action of table {:?}", key.child_table_name));
+          fmt::format("the foreign key action of table {:?}", key.child_table_name));
     }
   }
   return {};

@@ -7,7 +7,7 @@
 
 namespace coldpage {
 
-// A push does not say whether its DELETE has run foreign key actions on the replica: keys are off
+// A push does not say whether its changes have run foreign key actions on the replica: keys are off
 // there by default, some updates arrive as DELETE and INSERT, and the client omits rows of actions.
 // So the actions run, and a push is refused if its result would be another valid one without them.
 //
@@ -18,7 +18,8 @@ class ChildRowGuard {
   explicit ChildRowGuard(std::span<const BoundStatement> statements) : statements_(statements) {}
 
   // For these functions, kIoError means that `connection` holds the error of a SQLite call.
-  Status CreateTriggers(sqlite3* connection, const PushedWrites& pushed);
+  Status CreateTriggers(sqlite3* connection, std::span<const TriggerDefinition> triggers,
+                        const PushedWrites& pushed);
   Status DropTriggers(sqlite3* connection);
   // Call it after the last change. Returns kUnsupported if the push does not overwrite the effect
   // of an action on a row, and that row would be no orphan without the action.
@@ -37,17 +38,30 @@ class ChildRowGuard {
     std::vector<SqlValue> parent_values;
   };
 
+  struct ChildRow {
+    std::span<const SqlValue> old_foreign_key;
+    std::span<const SqlValue> new_foreign_key;  // The old one, if the row is deleted.
+    std::span<const SqlValue> primary_key;
+  };
+
   void IndexChanges();
   Status CreateTrigger(sqlite3* connection, const KeyWithAction& key, size_t key_index);
   // Returns the indexes of that row's changes, from the running one on.
   std::span<const size_t> FindRowChanges(const std::string& table_name,
                                          std::span<const SqlValue> primary_key) const;
-  // Returns whether a child row's later changes, at `indexes`, have other effects after the action.
-  bool DependsOnAction(const KeyWithAction& key, std::span<const size_t> indexes) const;
-  // `values` are the child row's foreign key, and then its primary key. Returns the value of
-  // UnconfirmedAction::parent_values, or nullopt if the push overwrites the action's effect.
+  // Returns whether `change`, an update or upsert of `row`, assigns the foreign key that it gets.
+  static bool AssignsNewKey(const KeyWithAction& key, const ChildRow& row,
+                            const PushedChange& change);
+  // These return whether a child row's later changes, at `indexes`, or a trigger have other effects
+  // after the action, which has assigned the row's foreign key or deleted the row.
+  bool DependsOnAssignment(const KeyWithAction& key, const ChildRow& row,
+                           std::span<const size_t> indexes) const;
+  bool DependsOnCascade(const KeyWithAction& key, std::span<const size_t> indexes) const;
+  // Returns the value of UnconfirmedAction::parent_values, or nullopt if the changes at `indexes`
+  // overwrite the action's effect.
   std::optional<std::vector<SqlValue>> ComputeKeyWithoutAction(
-      const KeyWithAction& key, std::span<const SqlValue> values) const;
+      const KeyWithAction& key, const ChildRow& row, std::span<const size_t> indexes) const;
+  // `values` are the fields of ChildRow, in order.
   void HandleAction(size_t key_index, std::span<const SqlValue> values);
   Result<bool> IsAmbiguous(sqlite3* connection, const KeyWithAction& key,
                            const UnconfirmedAction& action) const;

@@ -25,12 +25,19 @@ class PushedChangeParser {
     } else if (tokenizer_.SkipToken("UPDATE")) {
       change_.kind = PushedChange::Kind::kUpdate;
       is_valid = ReadTableName() && tokenizer_.SkipToken("SET") &&
-                 ReadEqualities(",", change_.values) && ReadKey();
+                 (tokenizer_.PeekToken().Matches("WHERE") || ReadEqualities(",", change_.values)) &&
+                 ReadKey();
     } else if (tokenizer_.SkipToken("DELETE")) {
       change_.kind = PushedChange::Kind::kDelete;
       is_valid = tokenizer_.SkipToken("FROM") && ReadTableName() && ReadKey();
     }
-    return is_valid ? std::optional(std::move(change_)) : std::nullopt;
+    if (!is_valid) return std::nullopt;
+    if (!arguments_.empty()) {
+      change_.has_unnamed_values = true;
+      change_.values.clear();
+      change_.key.clear();
+    }
+    return std::move(change_);
   }
 
  private:
@@ -51,12 +58,26 @@ class PushedChangeParser {
 
   bool ReadInsertedColumns() {
     if (!tokenizer_.SkipToken("(")) return false;
-    do {
-      if (!ReadColumn(change_.values)) return false;
-    } while (tokenizer_.SkipToken(","));
+    const size_t argument_count = arguments_.size();
+    if (!tokenizer_.PeekToken().Matches(")")) {
+      do {
+        if (!ReadColumn(change_.values)) return false;
+      } while (tokenizer_.SkipToken(","));
+    }
     if (!tokenizer_.SkipToken(")") || !tokenizer_.SkipToken("VALUES")) return false;
     change_.is_upsert = tokenizer_.GetRemainingText().find("ON CONFLICT") != std::string_view::npos;
-    return arguments_.empty();
+    return arguments_.empty() || CountRowParameters() == argument_count;
+  }
+
+  // Reads "(?, ?, ...)". Returns 0 for any other text.
+  size_t CountRowParameters() {
+    if (!tokenizer_.SkipToken("(")) return 0;
+    size_t parameter_count = 0;
+    do {
+      if (!tokenizer_.SkipToken("?")) return 0;
+      ++parameter_count;
+    } while (tokenizer_.SkipToken(","));
+    return tokenizer_.SkipToken(")") ? parameter_count : 0;
   }
 
   bool ReadEqualities(std::string_view separator, PushedChange::ColumnValues& columns) {
@@ -71,6 +92,7 @@ class PushedChangeParser {
   bool ReadKey() {
     if (!tokenizer_.SkipToken("WHERE")) return false;
     change_.uses_rowid = tokenizer_.SkipToken("rowid");
+    if (change_.uses_rowid && !arguments_.empty()) arguments_ = arguments_.subspan(1);
     return (change_.uses_rowid ? SkipComparedParameter() : ReadEqualities("AND", change_.key)) &&
            !tokenizer_.ReadToken();
   }
@@ -99,7 +121,42 @@ bool InsertsDeletedKey(const PushedChange& insert, const PushedChange& deletion)
   });
 }
 
+std::optional<PushedChange> ParseTableChange(std::span<const BoundStatement> statements,
+                                             size_t index, PushedChange::Kind kind,
+                                             const std::string& table_name) {
+  std::optional<PushedChange> change;
+  if (index < statements.size()) change = ParsePushedChange(statements[index]);
+  if (change && (change->kind != kind || change->table_name != table_name)) change.reset();
+  return change;
+}
+
 }  // namespace
+
+RowQuery::RowQuery(const std::string& table_name, std::string alias)
+    : sql(fmt::format("SELECT 1 FROM main.{} AS {} WHERE 1", QuoteIdentifier(table_name), alias)),
+      alias_(std::move(alias)) {}
+
+void RowQuery::AppendEquality(const std::string& column_name, const SqlValue& value) {
+  sql += fmt::format(" AND {}.{} = ?", alias_, QuoteIdentifier(column_name));
+  arguments_.push_back(&value);
+}
+
+void RowQuery::AppendEqualities(const PushedChange::ColumnValues& columns) {
+  for (const auto& [name, value] : columns) AppendEquality(name, *value);
+}
+
+Result<bool> RowQuery::HasRow(sqlite3* connection) const {
+  sqlite3_stmt* statement = nullptr;
+  int result_code = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  for (int index = 0; const SqlValue* const value : arguments_) {
+    if (result_code != SQLITE_OK) break;
+    result_code = BindValue(statement, ++index, *value, SQLITE_STATIC);
+  }
+  if (result_code == SQLITE_OK) result_code = sqlite3_step(statement);
+  if (result_code == SQLITE_ROW || result_code == SQLITE_DONE) return result_code == SQLITE_ROW;
+  return Status(StatusCode::kIoError, sqlite3_errmsg(connection));
+}
 
 bool PushedChange::HasNullKey() const {
   return std::ranges::any_of(
@@ -117,42 +174,52 @@ std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement) {
   return PushedChangeParser(statement).ParseChange();
 }
 
-bool IsReplacement(std::span<const BoundStatement> statements, size_t index,
-                   size_t unique_key_count) {
+std::optional<size_t> FindAdjacentInsert(std::span<const BoundStatement> statements, size_t index,
+                                         size_t max_delete_count) {
   const std::optional<PushedChange> first = ParsePushedChange(statements[index]);
-  if (!first || first->kind != PushedChange::Kind::kDelete) return false;
-  const auto parse_change = [&](size_t change_index, PushedChange::Kind kind) {
-    std::optional<PushedChange> change;
-    if (change_index < statements.size()) change = ParsePushedChange(statements[change_index]);
-    if (change && (change->kind != kind || change->table_name != first->table_name)) change.reset();
-    return change;
-  };
+  if (!first || first->kind != PushedChange::Kind::kDelete) return std::nullopt;
   size_t insert_index = index + 1;
-  while (insert_index < index + unique_key_count &&
-         parse_change(insert_index, PushedChange::Kind::kDelete)) {
+  while (insert_index < index + max_delete_count &&
+         ParseTableChange(statements, insert_index, first->kind, first->table_name)) {
     ++insert_index;
   }
-  const auto insert = parse_change(insert_index, PushedChange::Kind::kInsert);
+  if (!ParseTableChange(statements, insert_index, PushedChange::Kind::kInsert, first->table_name)) {
+    return std::nullopt;
+  }
+  return insert_index;
+}
+
+bool IsReplacement(std::span<const BoundStatement> statements, size_t index,
+                   size_t unique_key_count) {
+  const std::optional<size_t> insert_index =
+      FindAdjacentInsert(statements, index, unique_key_count);
+  if (!insert_index) return false;
+  const std::optional<PushedChange> insert = ParsePushedChange(statements[*insert_index]);
   if (!insert) return false;
-  for (size_t distance = 1; distance <= std::min(unique_key_count, insert_index); ++distance) {
-    const auto deletion = parse_change(insert_index - distance, PushedChange::Kind::kDelete);
+  for (size_t distance = 1; distance <= std::min(unique_key_count, *insert_index); ++distance) {
+    const auto deletion = ParseTableChange(statements, *insert_index - distance,
+                                           PushedChange::Kind::kDelete, insert->table_name);
     if (!deletion) break;
     if (InsertsDeletedKey(*insert, *deletion)) return true;
   }
   return false;
 }
 
-Status MakeAmbiguousDeleteError(const PushedChange& deletion, std::string_view effect) {
+Status MakeAmbiguousChangeError(const PushedChange& change, std::string_view effect) {
+  const bool is_delete = change.kind == PushedChange::Kind::kDelete;
   std::vector<std::string> key;
-  for (const auto& [name, value] : deletion.key) {
+  for (const auto& [name, value] : change.key) {
     key.push_back(fmt::format("{}={}", name, DescribePushedValue(*value)));
   }
   return MakeError(
       StatusCode::kUnsupported,
-      "the push deletes the row {} of table {:?} and reuses a deleted key or a child row, as "
-      "REPLACE does too, and the client does not send whether that has run {}; nothing is saved; "
-      "{}",
-      fmt::join(key, ", "), deletion.table_name, effect, kCopyRowsRemedy);
+      "the push {} {} of table {:?} and {}, and the client does not send whether that has run {}; "
+      "nothing is saved; {}",
+      is_delete ? "deletes" : "writes",
+      key.empty() ? "a row" : fmt::format("the row {}", fmt::join(key, ", ")), change.table_name,
+      is_delete ? "reuses a deleted key or a child row, as REPLACE does too"
+                : "reuses a removed parent key or its child row",
+      effect, kCopyRowsRemedy);
 }
 
 uint64_t HashPushedValue(const SqlValue& value, uint64_t seed) {

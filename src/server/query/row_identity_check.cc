@@ -26,12 +26,20 @@ Result<bool> IsTableReferenced(sqlite3* connection, const std::string& table_nam
 }  // namespace
 
 Status CheckKeyColumns(sqlite3* connection, const PushedChange& change) {
+  if (change.has_unnamed_values) {
+    return MakeError(StatusCode::kUnsupported,
+                     "the push has values for table {:?} without their columns, because the "
+                     "replica has since dropped a column, or dropped or renamed the table; nothing "
+                     "is saved; {}",
+                     change.table_name, kCopyRowsRemedy);
+  }
   if (change.uses_rowid) {
     return MakeError(StatusCode::kUnsupported,
                      "the push cannot identify a row of table {:?}: it has no primary key, or the "
                      "replica has dropped it, and the replica's rowid can be another row's; "
                      "rewrite or skip that change with the client's option transform if the push "
-                     "has no schema change, or {}",
+                     "has no schema change (skip the rows of a foreign key action, which the "
+                     "database runs), or {}",
                      change.table_name, kCopyRowsRemedy);
   }
   for (const auto& [name, value] : change.key) {
@@ -68,13 +76,11 @@ Status CheckDroppedColumn(sqlite3* connection, std::span<const BoundStatement> s
                                [&](const std::string& name) { return columns.contains(name); });
   };
   // The client takes an INTEGER PRIMARY KEY, which has no index, from the rowid.
-  const std::string index_query = FormatSql(
-      "SELECT name FROM pragma_index_list(%Q, 'main') WHERE origin = 'pk'", table_name.c_str());
-  ASSIGN_OR_RETURN(const auto key_indexes, QueryFirstColumn(connection, index_query));
+  ASSIGN_OR_RETURN(const std::string rowid_column, FindRowidColumn(connection, table_name));
   for (const BoundStatement& statement : statements.first(index)) {
     const std::optional<PushedChange> change = ParsePushedChange(statement);
     if (!change || change->table_name != table_name) continue;
-    const bool has_moved_key = !key_indexes.empty() && has_moved_column(change->key);
+    const bool has_moved_key = rowid_column.empty() && has_moved_column(change->key);
     if (!has_moved_key && !has_moved_column(change->values)) continue;
     return MakeError(StatusCode::kUnsupported,
                      "the push changes rows of table {:?} and then drops its column {:?}, so the "

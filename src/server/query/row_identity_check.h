@@ -8,8 +8,9 @@
 
 namespace coldpage {
 
-// Returns kUnsupported with `change.uses_rowid`, or if the table lacks a column of `change.key`.
-// SQLite reads such a quoted name as a string. Disabling that would break triggers that rely on it.
+// Returns kUnsupported with `change.has_unnamed_values` or `change.uses_rowid`, or if the table
+// lacks a column of `change.key`. SQLite reads such a quoted name as a string. Disabling that would
+// break triggers that rely on it.
 Status CheckKeyColumns(sqlite3* connection, const PushedChange& change);
 
 // Returns kUnsupported if `statements[index]` is a DROP COLUMN that moves a column of an earlier

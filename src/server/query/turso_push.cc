@@ -162,20 +162,27 @@ Status TursoPush::CheckRowKey(sqlite3* connection, const PushedChange& change, s
 StatementResult TursoPush::ApplyChange(PushedChangeRunner& runner, const StatementCall& call,
                                        StatementSummary& summary) {
   const std::optional<PushedChange> change = ParsePushedChange(statements_[call.index]);
-  if (!change) return runner.RunChange(call, summary);
-  if (change->kind != PushedChange::Kind::kInsert) {
+  if (!change) return runner.RunChange(call, change, summary);
+  if (change->kind != PushedChange::Kind::kInsert || change->has_unnamed_values) {
     auto error = session_.RunInternalTask([&](sqlite3* connection) {
       return CheckRowKey(connection, *change, call.index - kFirstChangeIndex);
     });
     if (error) return {std::move(error)};
   }
+  if (change->has_unnamed_values) {
+    // CheckRowKey has found the DROP TABLE that discards this change.
+    summary.columns_json = "[]";
+    return {};
+  }
   if (change->HasNullKey()) return {MakeRowKeyError(*change, "its primary key is NULL")};
-  StatementResult result = runner.RunChange(call, summary);
+  StatementResult result = runner.RunChange(call, change, summary);
   if (!result.error && change->AssignsKey() && summary.affected_row_count == 0) {
     result.error = MakeRowKeyError(
         *change,
         "an UPDATE assigns its primary key, and the client does not send the old value (change a "
-        "key with DELETE and INSERT)");
+        "key with DELETE and INSERT; if ON UPDATE CASCADE has made the change, skip it, because "
+        "the "
+        "database runs that action)");
   }
   return result;
 }

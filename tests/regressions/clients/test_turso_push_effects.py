@@ -7,61 +7,10 @@ import pytest
 
 from support.deployment import Deployment
 from support.javascript import needs_npm_packages
-from support.replicas import run_replica_script
+from support.replicas import COMPARISON_SOURCE, run_replica_script
 
 pytestmark = needs_npm_packages
 
-# Runs each list of statements on the replica, pushes it, and compares all tables. If
-# `allows_refusal` is set, a push that is refused as ambiguous must leave the tables unchanged.
-COMPARISON_SOURCE = """
-    let batch = [], replicaCount = 0, savedCount = 0;
-    const recordBatch = (target, options) => {
-      if (isPush(options)) {
-        batch = JSON.parse(Buffer.from(options.body)).requests[0].batch.steps.slice(2, -2).map(
-          ({ stmt }) => `  ${stmt.sql.slice(0, 50)}: ${stmt.args.map(({ value }) => value)}`);
-      }
-      return fetch(target, options);
-    };
-    const transform = parameters.skipped_table && (({ tableName }) =>
-      tableName === parameters.skipped_table ? { operation: "skip" } : null);
-    const openReplica = async () => {
-      const replica = await openTurso({ fetch: recordBatch, transform }, `r${replicaCount++}`);
-      await replica.exec(`PRAGMA foreign_keys = ${parameters.has_foreign_keys ? 1 : 0}`);
-      return replica;
-    };
-    const readRows = async (query) => {
-      const rows = [];
-      for (const [name] of await query(`SELECT name FROM sqlite_schema
-          WHERE type = 'table' AND name NOT LIKE '%turso%' AND name NOT LIKE 'sqlite%'`)) {
-        rows.push(name);
-        for (const row of await query(`SELECT * FROM ${name}`)) {
-          rows.push(name + JSON.stringify(row));
-        }
-      }
-      return rows;
-    };
-    let replica = await openReplica();
-    const readReplicaRows = () => readRows((sql) => queryTurso(replica, sql));
-    for (const statements of parameters.pushes) {
-      const previousRows = await readReplicaRows();
-      for (const sql of statements) await replica.exec(sql);
-      const error = await replica.push().catch((error) => error);
-      const message = [...statements, ...batch].join("\\n");
-      const isRefusal = /as does trigger|reuses a deleted key/.test(error?.message);
-      assert.ok(!error || (parameters.allows_refusal && isRefusal), `${error}\\n${message}`);
-      const expected = error ? previousRows : await readReplicaRows();
-      const extra = (await readRows(queryPrimary)).filter(
-        (row) => !expected.includes(row) || !expected.splice(expected.indexOf(row), 1));
-      assert.ok(extra.length + expected.length === 0,
-                `the database has ${extra} and lacks ${expected}\\n${message}`);
-      if (error) {
-        await replica.close();
-        replica = await openReplica();
-      } else {
-        savedCount++;
-      }
-    }
-    console.log(savedCount)"""
 STOCK_SCHEMA = """
     CREATE TABLE stock(id TEXT PRIMARY KEY, quantity);
     INSERT INTO stock VALUES ('a', 10), ('b', 10);

@@ -54,10 +54,26 @@ def test_push_before_reuse_of_rowid_is_exact(deployment: Deployment, case_name: 
                        pushes_each_statement=True)
 
 
+KEYLESS_CHILD_SCHEMA = CASCADE_SCHEMA + """
+    CREATE TABLE tags(parent REFERENCES parents ON DELETE CASCADE, name);
+    INSERT INTO tags VALUES (2, 'a'), (2, 'b'), (1, 'c')"""
+
+
 def test_push_saves_cascade_in_table_without_key(deployment: Deployment) -> None:
-    run_replica_script(deployment, CASCADE_SCHEMA + """
-        CREATE TABLE tags(parent REFERENCES parents ON DELETE CASCADE, name);
-        INSERT INTO tags VALUES (2, 'a'), (2, 'b')""", SOURCE, statements=[KEYS_ON_SQL, DELETE_SQL])
+    run_replica_script(deployment, KEYLESS_CHILD_SCHEMA, SOURCE,
+                       statements=[KEYS_ON_SQL, DELETE_SQL])
+
+
+def test_transform_skips_cascade_in_table_without_key(deployment: Deployment) -> None:
+    run_replica_script(deployment, KEYLESS_CHILD_SCHEMA, """
+        let replica = await openTurso();
+        await replica.exec(parameters.sql);
+        await assert.rejects(replica.push(), /tags.*transform.*skip the rows of a foreign key/);
+        await replica.close();
+        replica = await openTurso({ transform: ({ tableName, changeType }) =>
+          tableName === "tags" && changeType === "delete" ? { operation: "skip" } : null });
+        await replica.push();
+        await checkPrimary("SELECT * FROM tags", [[1, "c"]])""", sql=f"{KEYS_ON_SQL}; {DELETE_SQL}")
 
 
 def test_push_fires_trigger_of_omitted_set_null(deployment: Deployment) -> None:
@@ -93,24 +109,9 @@ RENAME_SQL = "UPDATE parents SET name = 'b'"
 # The schema, the replica's SQL, and its pushOperationsThreshold.
 MISREAD_CASES = {
     "divided_push": (CASCADE_SCHEMA, f"{DELETE_SQL}; {MOVE_SQL}", 1),
-    "delete_by_update_trigger": (CASCADE_SCHEMA + """
-        CREATE TABLE accounts(id INTEGER PRIMARY KEY, is_closed);
-        INSERT INTO accounts VALUES (2, 0);
-        CREATE TRIGGER remove AFTER UPDATE ON accounts
-          BEGIN DELETE FROM parents WHERE id = old.id; END""", f"""
-        INSERT INTO accounts VALUES (2, 1) ON CONFLICT(id) DO UPDATE SET is_closed = 1;
-        {MOVE_SQL}""", None),
-    "update_action": (NAMES_SCHEMA.format("id"),
-                      f"{RENAME_SQL}; INSERT INTO parents VALUES (2, 'a')", None),
     "update_or_replace": ("""CREATE TABLE children(id TEXT PRIMARY KEY, body);
         INSERT INTO children VALUES ('a', 1), ('b', 2)""",
                           "UPDATE OR REPLACE children SET id = 'b' WHERE id = 'a'", None),
-    "nocase_replacement": ("""CREATE TABLE parents(id TEXT COLLATE NOCASE PRIMARY KEY);
-        CREATE TABLE children(id INTEGER PRIMARY KEY, parent);
-        INSERT INTO parents VALUES ('a'); INSERT INTO children VALUES (1, 'a');
-        CREATE TRIGGER remove AFTER DELETE ON parents
-          BEGIN DELETE FROM children WHERE parent = old.id; END""",
-                           "REPLACE INTO parents VALUES ('A')", None),
 }
 
 
@@ -134,10 +135,13 @@ def test_push_saves_cascade_to_primary_key(deployment: Deployment) -> None:
 
 def test_transform_skips_cascade_to_primary_key(deployment: Deployment) -> None:
     run_replica_script(deployment, NAMES_SCHEMA.format("parent, id"), """
-        const replica = await openTurso({ transform: ({ tableName, changeType, before, after }) =>
+        let replica = await openTurso();
+        await replica.exec(parameters.sql);
+        await assert.rejects(replica.push(), /children.*ON UPDATE CASCADE.*skip it.*transform/);
+        await replica.close();
+        replica = await openTurso({ transform: ({ tableName, changeType, before, after }) =>
           tableName === "children" && changeType === "update" && before.parent !== after.parent
             ? { operation: "skip" } : null });
-        await replica.exec(parameters.sql);
         await replica.push();
         await checkPrimary("SELECT * FROM children", [["b", 1]])""",
                        sql=f"{KEYS_ON_SQL}; {RENAME_SQL}")

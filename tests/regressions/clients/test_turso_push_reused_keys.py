@@ -95,7 +95,7 @@ SOURCE = """
          ...await readRows(queryPrimary)].join("\\n"));
       const error = await replica.push().catch((error) => error);
       if (error) {
-        assert.match(error.message, /deletes the row .* reuses a deleted key.* new replica/,
+        assert.match(error.message, /the push .* reuses a .* new replica/,
                      [error, ...previousRows, ...statements, ...batch].join("\\n"));
         await checkRows(remoteRows);
         for (const sql of statements) if (sql.startsWith("CREATE")) await primary.execute(sql);
@@ -278,7 +278,6 @@ RANDOM_TRIGGERS = [
     "WHERE id = new.id AND new.name LIKE '% %'; END",
     "AFTER DELETE ON parents BEGIN DELETE FROM labels WHERE id = old.id; END",
     "AFTER DELETE ON children BEGIN DELETE FROM files WHERE id = old.id; END",
-    # test_pushed_upsert_fires_insert_trigger has the excluded case.
     "AFTER INSERT ON parents WHEN new.id + 0 < 9 AND new.name NOT LIKE 'upsert%' "
     "BEGIN INSERT INTO children VALUES (new.id, new.id, '') ON CONFLICT DO NOTHING; END"]
 

@@ -15,6 +15,7 @@ ROWID_SCHEMA = """CREATE TABLE notes(body, id INTEGER PRIMARY KEY, title);
 MOVED_KEY_SCHEMA = ROWID_SCHEMA.replace("INTEGER", "INT")
 DROP_BODY_SQL = "ALTER TABLE notes DROP COLUMN body"
 DROP_TITLE_SQL = "ALTER TABLE notes DROP COLUMN title"
+INSERT_SQL = "INSERT INTO notes VALUES ('c', 1, 2);"
 UPDATE_SQL = "UPDATE notes SET body = 'new' WHERE id = 'a';"
 DELETE_SQL = "DELETE FROM notes WHERE id IN ('b', 1);"
 DROP_TABLE_SQL = "DROP TABLE notes;"
@@ -67,6 +68,19 @@ CASES = {
     "delete_before_drop_of_other_table": (
         "CREATE TABLE notes(id, body); INSERT INTO notes VALUES (1, 1); CREATE TABLE other(a, b)",
         DELETE_SQL + "DROP TABLE other", "has no primary key"),
+    "insert_before_drop_table": (NOTES_SCHEMA, INSERT_SQL + UPDATE_SQL + DROP_TABLE_SQL, None),
+    "insert_into_temporary_copy": (NOTES_SCHEMA, f"""CREATE TABLE copy(id, body, title);
+        INSERT INTO copy SELECT * FROM notes; {UPDATE_SQL} DROP TABLE copy""", None),
+    "insert_before_drop_of_table_with_trigger": (
+        NOTES_SCHEMA + """CREATE TRIGGER clear AFTER INSERT ON notes BEGIN SELECT 1; END""",
+        INSERT_SQL + DROP_TABLE_SQL, "without their columns"),
+    "insert_before_drop_column": (NOTES_SCHEMA, INSERT_SQL + DROP_TITLE_SQL,
+                                  "without their columns"),
+    "update_of_dropped_column": (
+        NOTES_SCHEMA, f"UPDATE notes SET body = 1, title = 'b'; {DROP_TITLE_SQL}",
+        "without their columns"),
+    "insert_before_rename": (NOTES_SCHEMA, INSERT_SQL + "ALTER TABLE notes RENAME TO other",
+                             "without their columns"),
     "trigger_with_double_quoted_string": (NOTES_SCHEMA + """
         CREATE TRIGGER validate BEFORE UPDATE ON notes WHEN new.body = "invalid"
           BEGIN SELECT RAISE(ABORT, 'invalid body'); END""", UPDATE_SQL, None),
@@ -80,8 +94,7 @@ def test_push_with_ddl_is_exact_or_refused(deployment: Deployment, case_name: st
 
 
 def test_push_saves_insert_before_drop(deployment: Deployment) -> None:
-    run_replica_script(deployment, NOTES_SCHEMA, PUSH_SOURCE,
-                       sql=f"INSERT INTO notes VALUES ('c', 1, 2); {DROP_TITLE_SQL}")
+    run_replica_script(deployment, NOTES_SCHEMA, PUSH_SOURCE, sql=INSERT_SQL + DROP_TITLE_SQL)
 
 
 @pytest.mark.parametrize("is_local", [False, True], ids=["remote", "local"])
