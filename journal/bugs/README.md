@@ -256,6 +256,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 ## A token, limit or quota was not enforced
 
 - [access-outlasts-token.md](access-outlasts-token.md): Work that had begun outlasted its token
+- [audit-records-missing.md](audit-records-missing.md): The audit log omitted schema changes, dumps and exports
 - [bound-value-cpu-time.md](bound-value-cpu-time.md): A cold statement with a large bound value takes seconds of CPU time
 - [concurrent-commit-memory.md](concurrent-commit-memory.md): Ordinary commits took a node to four times its memory limit
 - [credential-refresh.md](credential-refresh.md): A process crashed if it exited during a credential refresh
@@ -268,9 +269,11 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [large-schema-skips-checks.md](large-schema-skips-checks.md): A schema above 16 MiB disabled every check
 - [limited-token-changes-like.md](limited-token-changes-like.md): A limited token violated constraints through case_sensitive_like
 - [limited-token-commits-orphans.md](limited-token-commits-orphans.md): A limited token committed orphans
+- [malformed-sql-leaks-values.md](malformed-sql-leaks-values.md): Malformed SQL put values into logs, `top` and spans
 - [observed-columns-full.md](observed-columns-full.md): One tenant could fill the fleet's observed columns for good
 - [planner-pins-frames.md](planner-pins-frames.md): The planner kept the frames of a large index in memory
 - [false-overrun-widens-wakes.md](false-overrun-widens-wakes.md): One plan made the fleet request all parts for a week
+- [stored-sql-bypasses-rate-limit.md](stored-sql-bypasses-rate-limit.md): Requests without statements evaded the rate limit
 - [tables-token-exceeds-claim.md](tables-token-exceeds-claim.md): A `tables` token read and wrote tables outside its claim
 - [unpredicted-root-leaf.md](unpredicted-root-leaf.md): A join took a round for each small table that no row reached
 - [round-for-each-miss.md](round-for-each-miss.md): A statement without a prediction took a round for each page

@@ -261,8 +261,8 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access ac
       .handle = [this, access = std::move(access), delay, is_dump,
                  reads_history](HttpExchange& exchange) {
         if (delay > Duration::zero() && !exchange.GetWait()) GetSystemRuntime().SleepFor(delay);
-        std::optional<AuditedRequest> dump;
-        if (is_dump) dump.emplace(exchange, access);
+        std::optional<RequestAudit> dump_audit;
+        if (is_dump) dump_audit.emplace("dump", exchange, access);
         const std::string_view path = exchange.GetPath();
         HttpResponse response =
             reads_history ? history_endpoint_.HandleRequest(
@@ -271,9 +271,9 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(HttpExchange& exchange, Access ac
                           : hrana_endpoint_.HandleRequest(exchange, access);
         if (!access.is_admin && (response.status_code == 401 || response.status_code == 403)) {
           RecordRefusedToken(exchange, access, response);
-        } else if (dump) {
-          RecordExport("dump", *dump, response.status_code);
+          if (dump_audit) dump_audit->DiscardRecord();
         }
+        if (dump_audit) dump_audit->RecordResponse(response);
         return response;
       }};
 }
@@ -307,9 +307,9 @@ HttpResponse Node::RunAdminAction(const Access& access, HttpExchange& exchange) 
   if (!path.starts_with("/admin/") || (head.method == "GET" && !path.ends_with("/file"))) {
     return HandleAdminRequest(exchange);
   }
-  const AuditedRequest request(exchange, access);
+  RequestAudit audit("admin action", exchange, access);
   HttpResponse response = HandleAdminRequest(exchange);
-  RecordAdminAction(request, response);
+  audit.RecordResponse(response);
   return response;
 }
 

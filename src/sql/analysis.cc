@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "util/sqlite_api.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -64,6 +65,72 @@ std::set<std::string_view> ListCertainNames(const std::vector<SqlToken>& tokens)
     }
   }
   return names;
+}
+
+bool IsKeyword(const SqlToken& token) {
+  return token.kind == SqlTokenKind::kWord &&
+         sqlite3_keyword_check(token.text.data(), static_cast<int>(token.text.size())) != 0;
+}
+
+bool IsIdentifier(const SqlToken& token) {
+  return token.kind == SqlTokenKind::kQuotedName ||
+         (token.kind == SqlTokenKind::kWord && !IsKeyword(token));
+}
+
+bool AreAdjacent(const SqlToken& previous, const SqlToken& token) {
+  return previous && previous.text.end() == token.text.begin();
+}
+
+std::string RedactPreparedSql(std::string_view sql, size_t max_length) {
+  std::vector<SqlToken> tokens;
+  SqlTokenizer tokenizer(sql);
+  for (SqlToken token = tokenizer.ReadToken(); token && tokens.size() < max_length;
+       token = tokenizer.ReadToken()) {
+    tokens.push_back(token);
+  }
+  const std::set<std::string_view> names = ListCertainNames(tokens);
+  std::string redacted;
+  SqlToken previous;
+  for (const SqlToken& token : tokens) {
+    if (redacted.size() >= max_length) break;
+    if (previous && !AreAdjacent(previous, token)) redacted += ' ';
+    // DEFAULT takes an identifier as a string, and the rest of 'O'Brien is a valid alias.
+    const bool is_value_position =
+        previous.Matches("DEFAULT") || (previous.IsLiteral() && AreAdjacent(previous, token));
+    const bool can_hold_data = token.IsLiteral() || token.kind == SqlTokenKind::kIllegal ||
+                               (token.text[0] == '"' && !names.contains(token.text)) ||
+                               (is_value_position && IsIdentifier(token));
+    redacted += can_hold_data ? "?" : token.text.substr(0, max_length);
+    previous = token;
+  }
+  return redacted;
+}
+
+// Returns whether `token` and the text after it can be part of a value.
+bool CanStartValue(const SqlToken& previous, const SqlToken& token) {
+  if (!previous) return !IsKeyword(token);
+  if (previous.MatchesAny({"WHERE", "SET", "VALUES", "ON", "IS", "HAVING", "DEFAULT"})) return true;
+  if (token.kind != SqlTokenKind::kWord && token.kind != SqlTokenKind::kQuotedName) {
+    return !token.MatchesAny({",", ".", "*", "(", ")"});
+  }
+  // SQLite takes a typographic quote as the start of an identifier.
+  return static_cast<unsigned char>(token.text[0]) >= 0x80 ||
+         (previous.kind == SqlTokenKind::kQuotedName && AreAdjacent(previous, token));
+}
+
+void AppendUnpreparedSql(std::string& redacted, std::string_view sql, size_t max_length) {
+  SqlTokenizer tokenizer = TokenizeFirstStatement(sql);
+  SqlToken previous;
+  for (SqlToken token = tokenizer.ReadToken(); token && redacted.size() < max_length;
+       previous = std::exchange(token, tokenizer.ReadToken())) {
+    if (!redacted.empty() && !AreAdjacent(previous, token)) redacted += ' ';
+    if (CanStartValue(previous, token)) {
+      if (!token.Matches(";") || tokenizer.PeekToken()) redacted += "...";
+      return;
+    }
+    const bool is_table_name = previous.MatchesAny({"FROM", "INTO", "JOIN", "TABLE", "UPDATE"});
+    redacted += IsIdentifier(token) && !is_table_name ? "?" : token.text.substr(0, max_length);
+  }
 }
 
 // `tokenizer` is after the name pragma_optimize. Bit 0 of the mask selects a dry run, and bit 1
@@ -226,23 +293,10 @@ size_t MeasureSuffixFromLastWrite(std::string_view sql) {
   }
 }
 
-std::string RedactLiterals(std::string_view sql, size_t max_length) {
-  std::vector<SqlToken> tokens;
-  SqlTokenizer tokenizer(sql);
-  for (SqlToken token = tokenizer.ReadToken(); token && tokens.size() < max_length;
-       token = tokenizer.ReadToken()) {
-    tokens.push_back(token);
-  }
-  const std::set<std::string_view> names = ListCertainNames(tokens);
-  std::string redacted;
-  const char* previous_end = nullptr;
-  for (const SqlToken& token : tokens) {
-    if (redacted.size() >= max_length) break;
-    if (previous_end != nullptr && previous_end != token.text.begin()) redacted += ' ';
-    previous_end = token.text.end();
-    const bool can_hold_data = token.IsLiteral() || token.kind == SqlTokenKind::kIllegal ||
-                               (token.text[0] == '"' && !names.contains(token.text));
-    redacted += can_hold_data ? "?" : token.text.substr(0, max_length);
+std::string RedactLiterals(std::string_view sql, size_t max_length, size_t prepared_size) {
+  std::string redacted = RedactPreparedSql(sql.substr(0, prepared_size), max_length);
+  if (prepared_size < sql.size()) {
+    AppendUnpreparedSql(redacted, sql.substr(prepared_size), max_length);
   }
   return redacted;
 }

@@ -67,7 +67,15 @@ SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end = fal
 size_t MeasureSuffixFromLastWrite(std::string_view sql);
 
 // Returns about the first `max_length` bytes of `sql`, without comments, and with `?` in place of
-// every literal, malformed token and double-quoted token that SQLite could take as a string.
-std::string RedactLiterals(std::string_view sql, size_t max_length);
+// every literal, malformed token and name that SQLite could take as a string.
+//
+// Only the first `prepared_size` bytes are known to be valid. Any later word can be part of a value
+// with missing or unbalanced quotes. So of the rest, the result has only the keywords and table
+// names that precede the first value or condition, and then "...".
+std::string RedactLiterals(std::string_view sql, size_t max_length, size_t prepared_size);
+// For a text that SQLite has prepared.
+inline std::string RedactLiterals(std::string_view sql, size_t max_length) {
+  return RedactLiterals(sql, max_length, sql.size());
+}
 
 }  // namespace coldpage

@@ -1,5 +1,6 @@
 #include "sql/analysis.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "util/sqlite_api.h"
@@ -81,6 +82,34 @@ TEST(SqlAnalysisTest, ArgumentsOfVirtualTableCanHoldSemicolons) {
 
 TEST(SqlAnalysisTest, RedactsMalformedLiterals) {
   EXPECT_EQ(RedactLiterals("SELECT .5, 12ab, 'it''s', 'unterminated", 100), "SELECT ?, ?, ?, ?");
+}
+
+TEST(SqlAnalysisTest, RedactsIdentifiersThatActAsValues) {
+  EXPECT_EQ(RedactLiterals("CREATE TABLE t(a DEFAULT secret, b DEFAULT [x], c DEFAULT NULL)", 100),
+            "CREATE TABLE t(a DEFAULT ?, b DEFAULT ?, c DEFAULT NULL)");
+  EXPECT_EQ(RedactLiterals("SELECT 'O'Brien, 'a' b WHERE 'a'IS NULL", 100),
+            "SELECT ??, ? b WHERE ?IS NULL");
+}
+
+TEST(SqlAnalysisTest, RedactsAllWordsOfUnpreparedValues) {
+  for (const char* value :
+       {"'it's secret'", "'O'secret and D'Arcy'", R"('it\'s secret')", "secret", "a@secret.com",
+        "‘letter from secret’", R"("a "letter from secret" b")", "x'secret", "[secret", "`secret`",
+        ":secret", "'dogs' from secret -- '", "'a'; secret'", "1 secret"}) {
+    for (const char* format :
+         {"INSERT INTO t VALUES (1, {})", "SELECT {} FROM t", "{}", "UPDATE t SET a = {}",
+          "SELECT 1 IS DISTINCT FROM {}", "SELECT a FROM t WHERE a IN ({})", "PRAGMA key = {}"}) {
+      const std::string sql = fmt::format(fmt::runtime(format), value);
+      EXPECT_EQ(RedactLiterals(sql, 100, 0).find("secret"), std::string::npos) << sql;
+    }
+  }
+}
+
+TEST(SqlAnalysisTest, KeepsKeywordsAndTablesOfUnpreparedSql) {
+  EXPECT_EQ(RedactLiterals("SELECT a, b FROM t WHERE a = 1", 100, 0),
+            "SELECT ?, ? FROM t WHERE ...");
+  EXPECT_EQ(RedactLiterals("ROLLBACK;", 100, 0), "ROLLBACK");
+  EXPECT_EQ(RedactLiterals("SELECT a; UPDATE t SET a = b", 100, 9), "SELECT a; UPDATE t SET ...");
 }
 
 TEST(SqlAnalysisTest, RecognizesTransactionsThatStayOpen) {

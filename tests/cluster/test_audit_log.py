@@ -51,8 +51,6 @@ def test_records_name_subjects_and_hold_no_secret(cluster: Cluster, nodes: list[
             for record in read_records(log_path, "schema change")] == [
         ("acme", subject, [f"CREATE TABLE IF NOT EXISTS t{index}(a DEFAULT ?)"])
         for index in range(2)]
-    # A dump is streamed, so its record follows the reply.
-    wait_until(lambda: bool(read_records(log_path, "dump")))
     assert [(record["target"], record["subject"], record["status"])
             for record in read_records(log_path, "dump")] == [("/db/acme/dump", subject, 200)]
     assert [(record["status"], record["subject"])

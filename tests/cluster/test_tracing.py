@@ -14,7 +14,7 @@ from support.http_mock import MockRequest, MockResponse
 from support.otlp import Span, decode_spans
 from support.processes import wait_until
 from support.sockets import WebSocketStream
-from support.streams import CLOSE_REQUEST, encode_pipeline
+from support.streams import CLOSE_REQUEST, encode_pipeline, make_sequence_request
 from support.tokens import ADMIN_TOKEN, TOKEN_ENVIRONMENT
 
 TRACE_ID = "0123456789abcdef00000000000000ff"
@@ -117,6 +117,29 @@ def test_spans_have_no_values_or_tokens(deployment: Deployment, collector: Colle
         assert request.headers["authorization"] == "Basic a2V5="
         assert request.headers["x-team"] == "db"
         assert b"secret" not in request.body and ADMIN_TOKEN.encode() not in request.body
+
+
+def test_malformed_values_reach_no_output(deployment: Deployment, collector: Collector) -> None:
+    entry_node, owner = deployment.start_nodes(2, "--otlp-endpoint", collector.url,
+                                               "--slow-query-time", "0ms")
+    name = owner.find_placed_name()
+    deployment.create_database(name, "CREATE TABLE notes(body)")
+    valid_sql = "SELECT body FROM notes WHERE body = ?"
+    entry_node.run_sql(name, valid_sql.replace("?", "'secret'"))
+    assert [span.attributes["db.query.text"] for span in collector.wait_for_queries(2)] == [
+        valid_sql] * 2
+    values = ["'it's secret'", "'O'secret and D'Arcy'", "'it\\'s secret'", "secret", "‘secret’"]
+    for value in values:
+        sql = f"INSERT INTO notes VALUES ({value})"
+        skipped_step = {"stmt": {"sql": sql}, "condition": {"type": "or", "conds": []}}
+        entry_node.send_sql(name, sql)
+        entry_node.send_sql(name, make_sequence_request(f"SELECT 1; {sql}; {sql}"))
+        entry_node.send_sql(name, {"type": "batch", "batch": {"steps": [skipped_step]}})
+    collector.wait_for_queries(2 + 6 * len(values))
+    top = json.dumps(owner.send_request("GET", "/admin/top?limit=100").parse_json())
+    assert "INSERT INTO notes VALUES ..." in top and valid_sql in top
+    assert "secret" not in top + owner.read_log() + entry_node.read_log()
+    assert not any(b"secret" in request.body for request in collector.requests)
 
 
 @pytest.mark.parametrize("rate, root_count", [("0", 0), ("100", 4)])

@@ -3,6 +3,7 @@
 // A Hrana pipeline or cursor request. The statements of all its requests form one array, so that
 // they can be planned together.
 
+#include <atomic>
 #include <map>
 #include <optional>
 
@@ -22,6 +23,19 @@ struct BatchCondition {
   std::vector<BatchCondition> operands;
 };
 
+// How many bytes of a statement or script SQLite has prepared on this node. See RedactLiterals.
+// Other threads read it while the pipeline, which is otherwise constant, runs.
+class PreparedSize {
+ public:
+  size_t GetBytes() const { return std::atomic_ref(bytes_).load(std::memory_order_relaxed); }
+  void SetBytes(size_t bytes) const {
+    std::atomic_ref(bytes_).store(bytes, std::memory_order_relaxed);
+  }
+
+ private:
+  mutable size_t bytes_ = 0;
+};
+
 // What Hrana adds to a BoundStatement.
 struct StatementSettings {
   std::optional<int32_t> sql_id;
@@ -29,6 +43,7 @@ struct StatementSettings {
   bool is_resolved = true;  // False while `sql_id` has no text.
   BatchCondition condition;
   SqlAnalysis analysis;  // Set by ResolveStoredSql.
+  PreparedSize prepared_size;
 };
 
 enum class RequestType {

@@ -4,6 +4,7 @@
 #include "server/auth/signed_token.h"
 #include "server/monitoring/structured_log.h"
 #include "sql/analysis.h"
+#include "util/exceptions.h"
 
 namespace coldpage {
 namespace {
@@ -77,12 +78,25 @@ AuditedRequest::AuditedRequest(HttpExchange& exchange, const Access& access)
       forwarded_for(TruncateField(exchange.GetHead().FindField("X-Forwarded-For"))),
       is_from_peer(access.is_admin && !exchange.GetHead().FindField(kTargetNodeField).empty()) {}
 
-void RecordAdminAction(const AuditedRequest& request, const HttpResponse& response) {
-  nlohmann::ordered_json record = DescribeRequest("admin action", request, response.status_code);
-  if (response.status_code == 200 && request.target.starts_with("/admin/jobs/")) {
+RequestAudit::RequestAudit(std::string_view event_name, HttpExchange& exchange,
+                           const Access& access)
+    : event_name_(event_name), exchange_(exchange), request_(exchange, access) {
+  exchange_.SetStreamStartCallback([this] { RecordResponse({}); });
+}
+
+RequestAudit::~RequestAudit() {
+  exchange_.SetStreamStartCallback(nullptr);
+  LogExceptions([this] { RecordResponse({.status_code = 500}); });
+}
+
+void RequestAudit::RecordResponse(const HttpResponse& response) {
+  if (!is_pending_) return;
+  nlohmann::ordered_json record = DescribeRequest(event_name_, request_, response.status_code);
+  if (response.status_code == 200 && request_.target.starts_with("/admin/jobs/")) {
     record["job_id"] = nlohmann::json::parse(response.body).at("id");
   }
   LogAuditRecord(record);
+  is_pending_ = false;
 }
 
 void RecordExport(std::string_view event_name, const AuditedRequest& request, int status_code) {
@@ -106,21 +120,22 @@ void RecordRefusedToken(HttpExchange& exchange, const Access& access,
   LogAuditRecord(record);
 }
 
-void SchemaChanges::AddStatement(std::string_view sql) {
-  if (++statement_count <= kMaxAuditedStatementCount) {
-    statements.push_back(RedactLiterals(sql, kMaxAuditedFieldBytes));
-  }
+SchemaChangeAudit::~SchemaChangeAudit() {
+  if (statement_count_ == 0) return;
+  LogExceptions([this] {
+    LogAuditRecord({{"message", "schema change"},
+                    {"database", database_name_},
+                    {"credential", is_admin_ ? "primary" : "database"},
+                    {"subject", subject_},
+                    {"statement_count", statement_count_},
+                    {"statements", statements_}});
+  });
 }
 
-void RecordSchemaChanges(const std::string& database_name, const SchemaChanges& changes,
-                         bool is_admin, const std::string& subject) {
-  if (changes.statement_count == 0) return;
-  LogAuditRecord({{"message", "schema change"},
-                  {"database", database_name},
-                  {"credential", is_admin ? "primary" : "database"},
-                  {"subject", subject},
-                  {"statement_count", changes.statement_count},
-                  {"statements", changes.statements}});
+void SchemaChangeAudit::AddStatement(std::string_view sql) {
+  if (++statement_count_ <= kMaxAuditedStatementCount) {
+    statements_.push_back(RedactLiterals(sql, kMaxAuditedFieldBytes));
+  }
 }
 
 }  // namespace coldpage

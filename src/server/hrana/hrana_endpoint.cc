@@ -243,6 +243,10 @@ class RoutedQuery {
     }
     closes_stream_after_error_ = RequiresClosedStreamAfterError(query_.pipeline);
     query_.ResolveStatelessBaton();
+    // Only a node that moves a stream sends such a baton, which the rate limit never refuses.
+    if (query_.stream_state.has_empty_transaction && !is_forwarded_) {
+      return Status(StatusCode::kInvalidArgument, "no node has issued the baton");
+    }
     if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
     CloseStreamOfEndedEntryProcess();
     if (!HasStaleBaton()) node_.runner.GetStreamManager().DetachStream(query_, body.size());

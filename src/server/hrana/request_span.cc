@@ -29,23 +29,39 @@ void AddIntegerAttribute(OtlpSpan& span, std::string_view key, int64_t value) {
   attribute.mutable_value()->set_integer(value);
 }
 
-std::string RedactStatements(const Pipeline& pipeline) {
+// Another node can have run the pipeline. It has then prepared each unconditional statement, unless
+// the reply has an error. No JSON string contains the start of one, which has unescaped quotes.
+std::string RedactStatements(const Pipeline& pipeline, const HttpResponse& response) {
+  bool has_run =
+      response.status_code == 200 && response.body.find(R"({"message":)") == std::string::npos;
   std::string text;
-  for (const BoundStatement& statement : pipeline.statements) {
-    if (text.size() >= kMaxTracedSqlBytes) break;
-    if (!text.empty()) text += "; ";
-    text += RedactLiterals(std::string_view(statement.sql).substr(0, kMaxTokenizedSqlBytes),
-                           kMaxTracedSqlBytes);
+  for (const StreamRequest& request : pipeline.requests) {
+    has_run &= request.type != RequestType::kClose;
+    for (size_t step = 0; step < request.statement_count && text.size() < kMaxTracedSqlBytes;
+         ++step) {
+      const size_t index = request.first_statement_index + step;
+      const std::string_view sql = pipeline.statements[index].sql;
+      const StatementSettings& settings = pipeline.settings[index];
+      const bool is_unconditional = settings.condition.type == BatchCondition::Type::kAnd &&
+                                    settings.condition.operands.empty();
+      if (!text.empty()) text += "; ";
+      text += RedactLiterals(
+          sql.substr(0, kMaxTokenizedSqlBytes), kMaxTracedSqlBytes,
+          has_run && is_unconditional ? sql.size() : settings.prepared_size.GetBytes());
+    }
   }
   return text.substr(0, kMaxTracedSqlBytes);
 }
 
-void AddQueryAttributes(const PipelineRequest& query, int status_code, OtlpSpan& span) {
+void AddQueryAttributes(const PipelineRequest& query, const HttpResponse& response,
+                        OtlpSpan& span) {
+  const int status_code = response.status_code;
   SetTextAttribute(*span.add_attributes(), "db.system.name", "sqlite");
   if (ValidateDatabaseName(query.database_name).ok()) {
     SetTextAttribute(*span.add_attributes(), "db.namespace", query.database_name);
   }
-  SetTextAttribute(*span.add_attributes(), "db.query.text", RedactStatements(query.pipeline));
+  SetTextAttribute(*span.add_attributes(), "db.query.text",
+                   RedactStatements(query.pipeline, response));
   AddIntegerAttribute(span, "http.response.status_code", status_code);
   if (query.trace) {
     const TraceTotals totals = query.trace->GetTotals();
@@ -104,7 +120,7 @@ void RequestSpan::ExportSpans(const PipelineRequest& query, const HttpResponse& 
   OtlpSpan& request_span = add_span(context.span_id, parent_span_id_, query.start_time, now);
   request_span.set_name("query");
   request_span.set_kind(OtlpSpan::SERVER);
-  AddQueryAttributes(query, response.status_code, request_span);
+  AddQueryAttributes(query, response, request_span);
   if (query.trace) {
     for (const FetchEvent& round : SummarizeRounds(*query.trace, now, kMaxTracedRoundCount)) {
       OtlpSpan& span = add_span(GenerateNonzeroId(), context.span_id,

@@ -200,7 +200,9 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
   const auto flush_chunk = [&]() -> Status {
     // A follower whose token has ended between two versions gets a complete response.
     if (!chunk.empty()) RETURN_IF_ERROR(CheckTokenIfDue());
-    if (!std::exchange(is_streamed_, true)) {
+    if (!is_streamed_) {
+      if (stream_start_callback_) stream_start_callback_();
+      is_streamed_ = true;
       HttpResponse response{.content_type = content_type, .fields = fields};
       AddCommonFields(response);
       RETURN_IF_ERROR(connection_->WriteChunkedResponseHead(response));

@@ -78,6 +78,10 @@ class HttpExchange {
   Status StreamResponse(const std::string& content_type,
                         const std::function<Status(const BodyConsumer&)>& produce,
                         const HttpFields& fields = {}, const SendRunner& run_send = nullptr);
+  // StreamResponse calls `callback` before it sends its first byte. It can be empty.
+  void SetStreamStartCallback(std::function<void()> callback) {
+    stream_start_callback_ = std::move(callback);
+  }
   bool IsResponseStreamed() const { return is_streamed_; }
   bool IsStreamComplete() const { return is_stream_complete_; }
   // Leaves the response and the rest of the connection to the caller. That counts as streamed.
@@ -115,6 +119,7 @@ class HttpExchange {
   const HttpHead& head_;
   const std::function<bool()> is_client_disconnected_;  // If there is no connection.
   std::function<bool()> should_pause_;
+  std::function<void()> stream_start_callback_;
   std::function<Status(const HttpHead&)> check_token_;
   TimePoint next_token_check_time_ = kNoDeadline;
   HttpHeaders common_fields_;

@@ -15,7 +15,6 @@ namespace {
 
 constexpr size_t kBufferedSampleCount = 128;
 constexpr size_t kCachedStatementCount = 128;  // For each CPU.
-constexpr size_t kMaxProfiledSqlBytes = 512;
 constexpr size_t kMaxWholeSqlBytes = 4 * kKiB;
 
 // A long statement usually holds many values, such as the rows of a bulk insert. Its text up to the

@@ -19,6 +19,8 @@ struct RequestSample {
   bool is_refused = false;                     // By a rate limit.
 };
 
+inline constexpr size_t kMaxProfiledSqlBytes = 512;
+
 // The load of one or more nodes.
 struct LoadSummary {
   Duration window{0};
@@ -39,7 +41,8 @@ class LoadProfile {
   explicit LoadProfile(TimePoint start_time);
   ~LoadProfile();
 
-  // With an empty `sql`, the sample counts only for the database.
+  // `sql` is a text that SQLite has prepared, or a result of RedactLiterals. If it is empty, the
+  // sample counts only for the database.
   void RecordSample(const std::string& database_name, std::string_view sql,
                     const RequestSample& sample);
   // Starts a slice of the window, and drops the expired ones. Call it every kSliceDuration.

@@ -129,9 +129,10 @@ void EnableStructuredLog(const std::string& node_id, spdlog::level::level_enum l
 void LogSlowQuery(const std::string& database_name, const Pipeline& pipeline,
                   const QueryTrace& trace, Duration duration, Duration cpu_time) {
   std::vector<std::string> statements;
-  for (const BoundStatement& statement : pipeline.statements) {
-    if (statements.size() == kMaxLoggedStatementCount) break;
-    statements.push_back(RedactLiterals(statement.sql, kMaxLoggedSqlBytes));
+  for (size_t index = 0; index < std::min(pipeline.statements.size(), kMaxLoggedStatementCount);
+       ++index) {
+    statements.push_back(RedactLiterals(pipeline.statements[index].sql, kMaxLoggedSqlBytes,
+                                        pipeline.settings[index].prepared_size.GetBytes()));
   }
   nlohmann::ordered_json record = {
       {"message", "slow query"},

@@ -198,6 +198,12 @@ class PipelineRun {
                            pipeline_.client.DetectsCommitRollback(pipeline_.baton.has_value()),
                        .defers_commit = index < last_write_index_};
     call.reserve_bytes = [this](size_t size) { return ReserveResultBytes(result_bytes_ + size); };
+    call.record_prepared_sql = [this, index](std::string_view remaining_sql) {
+      const size_t unprepared_size =
+          TokenizeFirstStatement(remaining_sql).PeekToken() ? remaining_sql.size() : 0;
+      pipeline_.settings[index].prepared_size.SetBytes(pipeline_.statements[index].sql.size() -
+                                                       unprepared_size);
+    };
     const auto record_result = [&, awaited_rollback = AwaitsRollback()](StatementResult result) {
       if (awaited_rollback) AcceptRollback(pipeline_.statements[index].sql, result, outcome);
       RefuseCommitAfterFailure(pipeline_.statements[index].sql, outcome.was_autocommit, result);
@@ -340,8 +346,9 @@ class PipelineRun {
   void RecordResult(StatementResult result, size_t index, size_t number, bool was_autocommit) {
     StatementOutcome& outcome = outcome_.statements[index];
     outcome.commit = std::max(outcome.commit, result.commit);
-    if (!result.schema_change_sql.empty())
-      outcome_.schema_changes.AddStatement(result.schema_change_sql);
+    if (!result.schema_change_sql.empty() && options_.schema_change_audit != nullptr) {
+      options_.schema_change_audit->AddStatement(result.schema_change_sql);
+    }
     // A sequence has continued after its commit.
     if (!commits_.empty() && commits_.back().finished_count > index)
       --commits_.back().finished_count;

@@ -27,7 +27,6 @@ struct PipelineOutcome {
   size_t executed_request_count = 0;         // The other requests follow a close.
   bool is_stream_closed = false;
   bool has_failed_transaction = false;  // The client has not ended it, so the stream is closed.
-  SchemaChanges schema_changes;
 };
 
 struct ExecutionOptions {
@@ -39,6 +38,7 @@ struct ExecutionOptions {
   RowConsumer consume_row;                                 // If set, the outcome has no rows.
   std::atomic<size_t>* running_statement_index = nullptr;  // Optional. An output.
   RequestMeter* meter = nullptr;                           // Optional.
+  SchemaChangeAudit* schema_change_audit = nullptr;        // Optional.
 };
 
 // Runs the requests of a resolved pipeline. A commit that another write follows is deferred, so

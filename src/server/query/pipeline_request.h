@@ -16,6 +16,12 @@ struct PipelineRequest {
     return std::max<Duration>(wait_deadline + throttled_duration - GetSystemRuntime().GetTime(),
                               {});
   }
+  // Returns whether it has no statement, and opens or continues a stream that a node holds.
+  bool HoldsStreamWithoutStatement() const {
+    return pipeline.statements.empty() && !ClosesStream(pipeline) &&
+           (pipeline.baton || is_detached_stream || stream_state.has_empty_transaction ||
+            !stored_sql.texts.empty());
+  }
   // Replaces a stateless baton by `stream_state`, after which the query is a new stream.
   void ResolveStatelessBaton() {
     if (!pipeline.baton) return;

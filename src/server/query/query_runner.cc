@@ -51,11 +51,7 @@ bool MayNeedWriterLock(const PipelineRequest& query) {
 // A statement checks the token against the version that it reads. That is not enough for a past
 // version, an open transaction, or a request that holds its stream without a statement.
 ManifestAge ChooseManifestAge(const PipelineRequest& query) {
-  const bool holds_stream_without_statement =
-      query.pipeline.statements.empty() && !ClosesStream(query.pipeline) &&
-      (query.pipeline.baton || query.is_detached_stream ||
-       query.stream_state.has_empty_transaction || !query.stored_sql.texts.empty());
-  if (holds_stream_without_statement || !query.version_selector.empty()) {
+  if (query.HoldsStreamWithoutStatement() || !query.version_selector.empty()) {
     return ManifestAge::kCurrent;
   }
   const bool reads_in_transaction = query.pipeline.baton && !query.pipeline.statements.empty() &&
@@ -215,9 +211,6 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
     return MakeDatabaseMovedError();
   }
   ASSIGN_OR_RETURN(PipelineOutcome outcome, std::move(result));
-  RecordSchemaChanges(query.database_name, outcome.schema_changes,
-                      /*is_admin=*/!query.context.permissions.token_issue_time,
-                      query.context.permissions.token_subject);
   stream_manager_.UpdateQueuePosition(query, stream);
   if (is_cold) RecordStepCounts(query.pipeline, outcome, engine_.GetFleetState());
   RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
@@ -254,6 +247,9 @@ Result<PipelineOutcome> QueryRunner::RunStatements(PipelineRequest& query, SqlSe
   QueryWatch watch({query, scope, database.GetReader().GetTracker(), entry, meter});
   // The client may have given up while the request waited.
   RETURN_IF_ERROR(watch.CheckProgress(ProgressMonitor::Phase::kWaiting));
+  SchemaChangeAudit schema_change_audit(query.database_name,
+                                        /*is_admin=*/!query.context.permissions.token_issue_time,
+                                        query.context.permissions.token_subject);
   return ExecutePipeline(query.pipeline, session, query.context,
                          {.upgrade_lock_timeout = query.upgrade_lock_timeout,
                           .max_lock_timeout = query.GetRemainingWaitTime(),
@@ -262,7 +258,8 @@ Result<PipelineOutcome> QueryRunner::RunStatements(PipelineRequest& query, SqlSe
                           .tracked_request = copy ? &copy->GetTrackedRequest() : nullptr,
                           .consume_row = query.consume_row,
                           .running_statement_index = &entry.GetStatementIndex(),
-                          .meter = &meter});
+                          .meter = &meter,
+                          .schema_change_audit = &schema_change_audit});
 }
 
 void QueryRunner::RecordUsage(const PipelineRequest& query, const PipelineOutcome& outcome,

@@ -53,9 +53,17 @@ void RequestMeter::RecordSample(TimePoint now, RequestSample sample) {
   const uint64_t store_bytes = query_.trace ? query_.trace->GetFetchedSize().byte_count : 0;
   sample.store_bytes = std::max(store_bytes, store_bytes_) - store_bytes_;
   store_bytes_ += sample.store_bytes;
-  std::string_view sql;
-  if (statement_index_) sql = query_.pipeline.statements[*statement_index_].sql;
-  LogExceptions([&] { profile_.RecordSample(query_.database_name, sql, sample); });
+  LogExceptions([&] {
+    if (!statement_index_) return profile_.RecordSample(query_.database_name, {}, sample);
+    const std::string_view sql = query_.pipeline.statements[*statement_index_].sql;
+    const size_t prepared_size =
+        query_.pipeline.settings[*statement_index_].prepared_size.GetBytes();
+    // The profile caches the redaction of prepared texts.
+    if (prepared_size == sql.size())
+      return profile_.RecordSample(query_.database_name, sql, sample);
+    profile_.RecordSample(query_.database_name,
+                          RedactLiterals(sql, kMaxProfiledSqlBytes, prepared_size), sample);
+  });
 }
 
 }  // namespace coldpage

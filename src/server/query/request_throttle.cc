@@ -13,8 +13,12 @@ uint32_t GetMaxRequestRate(const ManifestTracker& tracker) {
 }
 
 // The sender of an offloaded read has counted it, and the queries of a dump are not the client's.
+// A request without a statement is free only if it closes its stream, or needs neither a held
+// stream nor the current manifest.
 bool IsSubjectToRateLimit(const PipelineRequest& query) {
-  return !query.pipeline.statements.empty() && !query.is_offloaded && !query.consume_row;
+  if (query.is_offloaded || query.consume_row) return false;
+  return !query.pipeline.statements.empty() || query.HoldsStreamWithoutStatement() ||
+         (!query.version_selector.empty() && !ClosesStream(query.pipeline));
 }
 
 HttpResponse MakeRateLimitResponse(uint32_t max_rate) {

@@ -32,17 +32,21 @@ RunningQueries::RunningQueries()
 
 std::vector<QueryDescription> RunningQueries::ListQueries() const {
   std::vector<QueryDescription> queries;
+  std::vector<size_t> prepared_sizes;
   {
     const MutexLock lock(mutex_);
     for (const Entry& entry : entries_) {
       if (entry.pipeline_.statements.empty()) continue;
-      const std::string& sql = entry.pipeline_.statements[entry.statement_index_].sql;
+      const size_t index = entry.statement_index_;
+      const std::string& sql = entry.pipeline_.statements[index].sql;
+      prepared_sizes.push_back(entry.pipeline_.settings[index].prepared_size.GetBytes());
       queries.push_back({entry.number_, entry.database_name_, sql.substr(0, kMaxCopiedSqlBytes),
                          entry.start_time_});
     }
   }
-  for (QueryDescription& query : queries) {
-    query.redacted_sql = RedactLiterals(query.redacted_sql, kMaxListedSqlBytes);
+  for (size_t index = 0; index < queries.size(); ++index) {
+    std::string& sql = queries[index].redacted_sql;
+    sql = RedactLiterals(sql, kMaxListedSqlBytes, prepared_sizes[index]);
   }
   return queries;
 }

@@ -13,6 +13,17 @@ from support.sockets import encode_request, start_request
 from support.streams import CLOSE_REQUEST, Reply, encode_pipeline, make_store_request
 
 
+def test_client_cannot_claim_transaction_in_baton(deployment: Deployment) -> None:
+    """The rate limit refuses no request of a transaction. A baton ends with its XXH3 hash."""
+    node = deployment.start_node()
+    node.create_database("acme")
+    for baton, error_code in (("a:acme:0.0.0.-1.0.ac921602ac2bf985", None),
+                              ("a:acme:0.0.0.-1.1.fc45772983c03cf1", "INVALID_ARGUMENT")):
+        stream = node.open_stream("acme")
+        stream.baton = baton
+        assert stream.send_sql("SELECT 1").error_code == error_code
+
+
 def test_stored_sql_obeys_request_rate(deployment: Deployment) -> None:
     node = deployment.start_node()
     node.create_database("acme")

@@ -12,6 +12,7 @@ from support.deployment import Deployment
 from support.node_limits import make_series, send_statement, start_statement
 from support.processes import poll_until, wait_until
 from support.sockets import encode_request, start_request
+from support.streams import encode_pipeline
 
 ALERTS_PATH = Path(__file__).parents[3] / "packaging" / "alerts.yml"
 ENDLESS_SQL = f"{make_series(10**15)} SELECT max(n) FROM series"
@@ -52,14 +53,34 @@ def test_audit_log_has_schema_change_with_unknown_outcome(deployment: Deployment
     assert not is_dropped or poll_until(lambda: "schema change" in node.read_log(), 2)
 
 
-def test_audit_record_precedes_rows_of_dump(deployment: Deployment) -> None:
+def test_audit_log_has_schema_change_of_stopped_request(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme")
+    node.call_admin("POST", "acme/settings?max_query_time_ms=300")
+    reply = node.open_stream("acme").send_sql("BEGIN", "CREATE TABLE notes(body)", ENDLESS_SQL)
+    assert reply.status != 200
+    assert poll_until(lambda: "schema change" in node.read_log(), 10)
+
+
+def test_schema_change_is_recorded_before_request_ends(deployment: Deployment) -> None:
+    """Otherwise a kill of the node loses the record."""
+    deployment.import_database("acme", "CREATE TABLE invoices(total)")
+    node = deployment.start_node()
+    body = encode_pipeline("DROP TABLE invoices", ENDLESS_SQL)
+    with start_request(node, encode_request("POST", "/db/acme/v3/pipeline", body)):
+        wait_until(lambda: not node.run_sql("acme", "SELECT name FROM sqlite_schema"))
+        assert poll_until(lambda: "schema change" in node.read_log(), 1)
+
+
+@pytest.mark.parametrize("target", ["/db/acme/dump", "/admin/databases/acme/file"])
+def test_audit_record_precedes_rows_of_dump(deployment: Deployment, target: str) -> None:
     deployment.import_database("acme", f"""
         CREATE TABLE files AS {make_series(8000)} SELECT zeroblob(3000) AS content FROM series""")
     node = deployment.start_node()
-    with start_request(node, encode_request("GET", "/db/acme/dump")) as connection:
+    with start_request(node, encode_request("GET", target)) as connection:
         with connection.makefile("rb") as response:
             response.read(20000)
-        assert poll_until(lambda: '"message":"dump"' in node.read_log(), 1)
+        assert poll_until(lambda: f'"target":"{target}"' in node.read_log(), 10)
 
 
 def test_missing_objects_raise_alert(deployment: Deployment) -> None:
