@@ -1,18 +1,20 @@
-# The loss of a ring hides a destruction from the backup
+# The loss of a ring hid a destruction from the backup
 
-Found by a model that ran random sequences of key operations. Release 0.4.0 has it too. It is open.
+Found by a model that ran random sequences of key operations. Release 0.4.0 has it too.
 
 **Symptom.** After `key destroy`, and before the next backup run, the source loses the name's ring and manifest. The name is imported again,
 and a forced run replaces the copy. The backup keeps the destroyed key, so old versions of its objects stay readable.
 
-**Cause.** Only the ring lists the destroyed ids. The deletion log has only the name, as after a delete or purge, which keeps the keys.
+**Cause.** Only the ring listed the destroyed ids. The run saw the same two rings as after a loss without a destruction, where the backup
+has the only copy of the key, and must keep it.
 
-**Why it is not fixed.** The run sees the same two rings as after a loss without a destruction: the backup has a key that the source lacks,
-and the source has destroyed nothing. There, the backup has the only copy of that key, which alone opens the lost database in earlier
-versions of either bucket. To remove it would destroy data that nobody asked to destroy. A second record of each destruction in the
-source would only move the case to a larger loss, and `key destroy` does not know the backups.
+**Fix.** Before a destruction removes a key, it stores an empty record under `destroyed-keys/`, in the store and not the key store. A run
+looks for the record of each unmarked key that only the backup has, and marks that key. After a successful copy, it removes that key and
+the earlier ones that the source lacks. Marking those too was the first attempt, and would have repeated
+[an earlier bug](refused-backup-marked-key.md).
 
-**Workaround.** Run each backup directly after `key destroy`. After such a loss, repeat `key destroy` once the name has a ring again, and
-before it gets new data. The next forced run then [removes the earlier key](backup-kept-key-of-recovered-database.md).
+**Cost.** One PUT and one empty object for each destroyed key. One GET in each run for each key that only the backup has.
 
-**Test.** `test_destruction_reaches_backup_after_loss_of_ring` is expected to fail.
+**Limit.** A destruction by 0.4.0 has no record, and a run of 0.4.0 reads none. A loss of the record too hides the destruction as before.
+
+**Tests.** `test_destruction_reaches_backup_after_loss_of_ring` and `KeyRingTest.MarkOfTheBackupReachesOnlyEarlierKeys`.

@@ -10,8 +10,10 @@ Found by the final check of 0.4.0, and by a model testing encryption.
 
 A mark is [the complement of an id](old-backup-removed-marked-key.md) in the ring's list of destroyed keys, so 0.4.0 keeps and ignores it. That release does not refuse the creation.
 
-**Limit.** The ring cache belongs to the process. A fenced upload that continues after its process has read the new manifest, as on a node that
-also serves the name's next database, still uses the new key.
+The ring cache belongs to the process, so a fenced upload still used the new key after its process had read the new manifest, as on a node
+that also serves the name's next database. Each upload now names the key with which its batch began, and fails if a destruction has
+replaced that one. This costs no request.
 
 **Tests.** `test_name_is_refused_until_its_key_destruction_ends`, `test_destruction_reaches_removed_database`,
-`KeyRotationTest.FencedWriterDoesNotAdoptTheKeyThatSurvivesADestruction`, and `models/keys.pml`.
+`KeyRotationTest.FencedWriterDoesNotAdoptTheKeyThatSurvivesADestruction`,
+`KeyRotationTest.FencedUploadFailsAfterItsProcessHasReadTheNewKey`, and `models/keys.pml`.

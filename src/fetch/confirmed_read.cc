@@ -49,17 +49,23 @@ Result<StoreResponse> ReadConfirmedPage(FetchScheduler& scheduler, const StoreRe
 Result<StoreResponse> ReadConfirmedObject(FetchScheduler& scheduler, const std::string& key,
                                           const FetchOptions& options,
                                           const IntegrityCheck& is_intact) {
+  return ReadConfirmedResponse(scheduler, {.key = key}, options, is_intact);
+}
+
+Result<StoreResponse> ReadConfirmedResponse(FetchScheduler& scheduler, const StoreRequest& request,
+                                            const FetchOptions& options,
+                                            const IntegrityCheck& is_intact) {
   Bytes previous_body;
   int equal_count = 0;
   for (int read_count = 0; read_count < kMaxConfirmationReadCount; ++read_count) {
-    ASSIGN_OR_RETURN(StoreResponse response, scheduler.Execute({.key = key}, options));
+    ASSIGN_OR_RETURN(StoreResponse response, scheduler.Execute(request, options));
     equal_count = response.body.view() == previous_body.view() ? equal_count + 1 : 1;
     if (equal_count == kConfirmingReplyCount || (is_intact && is_intact(response.body.view()))) {
       return response;
     }
     previous_body = response.body;
   }
-  return MakeDifferingRepliesError("GET", key);
+  return MakeDifferingRepliesError("GET", request.key);
 }
 
 Status ListConfirmedPages(FetchScheduler& scheduler, StoreRequest request,

@@ -15,6 +15,10 @@ using IntegrityCheck = std::function<bool(std::string_view)>;
 Result<StoreResponse> ReadConfirmedObject(FetchScheduler& scheduler, const std::string& key,
                                           const FetchOptions& options,
                                           const IntegrityCheck& is_intact);
+// Likewise, for the GET `request`.
+Result<StoreResponse> ReadConfirmedResponse(FetchScheduler& scheduler, const StoreRequest& request,
+                                            const FetchOptions& options,
+                                            const IntegrityCheck& is_intact);
 
 // Repeats the LIST `request` until every key and common prefix of a reply passes `is_intact` or is
 // in another reply. Returns kUnavailable if none qualifies. Blocks.

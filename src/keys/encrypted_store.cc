@@ -357,7 +357,9 @@ void EncryptedStore::HandleRead(const OperationPointer& operation,
   }
   if (!agrees_with_ring && object_key == GetManifestKey(read->ring_name)) {
     if (can_repeat) return StartRead(operation, read);
-    if (!ring.IsEncrypted() || !HasDamagedHeader(ring, object_key, *response)) {
+    const bool is_accepted =
+        read->request.accepts_destroyed_key && key_id && ring.IsMarked(*key_id);
+    if (!is_accepted && (!ring.IsEncrypted() || !HasDamagedHeader(ring, object_key, *response))) {
       return read->callback(MakeManifestKeyError(read->ring_name, ring, key_id));
     }
   }
@@ -420,6 +422,12 @@ void EncryptedStore::StartWrite(const OperationPointer& operation, const std::st
 void EncryptedStore::WriteObject(const OperationPointer& operation, const std::string& ring_name,
                                  const StoreRequest& request, const std::string& replaced_etag,
                                  const KeyRing& ring) {
+  if (const std::optional<KeyId> key_id = request.writer_key_id;
+      key_id && ring.IsMarked(*key_id) && ring.IsEncrypted() && ring.keys.back().id != key_id) {
+    return SpawnTask([this, operation] {
+      FinishOperation(operation, Status(StatusCode::kFenced, "the writer's key is destroyed"));
+    });
+  }
   if (ring.IsEncrypted()) return WriteCiphertext(operation, ring.keys.back(), request);
   const bool is_conditional = !request.if_match.empty() || !request.if_none_match.empty();
   const bool adds_condition = !is_conditional && ParseObjectKey(ring_name, request.key);

@@ -75,14 +75,18 @@ std::vector<KeyId> KeyRing::ListKeysDestroyedInSource(const KeyRing& source) con
     return source.FindKey(key.id) != nullptr && !source.IsMarked(key.id) && !IsMarked(key.id);
   });
   // An earlier key that the source lacks, as after a recovery of the database, has the same data.
-  const bool destroys_earlier_keys =
-      !source.destroyed_key_ids.empty() && first_live_key != keys.end();
+  // If the source has lost its ring since the destruction, only this ring has the marks.
+  const auto destroys_earlier_key = [&](auto key) {
+    return first_live_key != keys.end() && key < first_live_key &&
+           (!source.destroyed_key_ids.empty() ||
+            std::any_of(key, first_live_key, [&](const DataKey& later) {
+              return IsMarked(later.id) && source.FindKey(later.id) == nullptr;
+            }));
+  };
   std::vector<KeyId> key_ids;
   for (auto key = keys.begin(); key != keys.end(); ++key) {
     if (source.FindKey(key->id) != nullptr) continue;
-    if (IsMarked(key->id) || (destroys_earlier_keys && key < first_live_key)) {
-      key_ids.push_back(key->id);
-    }
+    if (IsMarked(key->id) || destroys_earlier_key(key)) key_ids.push_back(key->id);
   }
   return key_ids;
 }

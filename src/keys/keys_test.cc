@@ -100,6 +100,18 @@ TEST(KeyRingTest, DestructionReachesAKeyThatOnlyTheBackupHas) {
   }
 }
 
+TEST(KeyRingTest, MarkOfTheBackupReachesOnlyEarlierKeys) {
+  KeyRing copy = MakeRing();
+  copy.AddRandomKey();
+  copy.AddRandomKey();
+  const KeyRing source = MakeRing();
+  copy.MergeSourceRing(source);
+  EXPECT_TRUE(copy.ListKeysDestroyedInSource(source).empty());
+  copy.MarkKey(copy.keys[1].id);
+  EXPECT_EQ(copy.ListKeysDestroyedInSource(source),
+            (std::vector{copy.keys[0].id, copy.keys[1].id}));
+}
+
 TEST(KeyRingCacheTest, RefusesAReplyThatPrecedesAnErasureOrEviction) {
   for (const bool is_evicted : {false, true}) {
     KeyRingCache rings;

@@ -51,6 +51,7 @@ std::string BuildListQuery(const AzureConfig& config, const StoreRequest& reques
     if (!value.empty()) query += fmt::format("&{}={}", name, EncodeUriComponent(value));
   };
   add_parameter("delimiter", request.delimiter);
+  add_parameter("include", request.lists_old_versions ? "deleted,snapshots,versions" : "");
   add_parameter("marker", request.continuation_token);
   add_parameter("maxresults", std::to_string(std::min(request.max_key_count, kMaxListKeyCount)));
   add_parameter("prefix", EscapePrefix(config.key_prefix + request.key));

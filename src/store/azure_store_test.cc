@@ -192,6 +192,14 @@ TEST(AzureProtocolTest, ParsesListings) {
   EXPECT_STATUS(ParseListing(request, "", request.continuation_token), kUnavailable);
 }
 
+TEST(AzureProtocolTest, ListsEachOldVersion) {
+  const StoreRequest request{.method = StoreMethod::kList, .lists_old_versions = true};
+  EXPECT_THAT(GetValueOrThrow(BuildAzureRequest({}, request)).url,
+              HasSubstr("&include=deleted%2Csnapshots%2Cversions&"));
+  const std::string entries = MakeBlobEntry("p/a") + MakeBlobEntry("p/a");
+  EXPECT_EQ(GetValueOrThrow(ParseListing(request, entries)).objects.size(), 2);
+}
+
 TEST(AzureProtocolTest, RefusesIncompleteAndHierarchicalListings) {
   for (const char* body : {"", "<html/>", "<EnumerationResults><Blobs/></EnumerationResults>",
                            "<EnumerationResults><NextMarker/><Blobs>"}) {

@@ -45,6 +45,13 @@ struct StoreRequest {
   // kGet: a remote store calls it after `on_headers` whenever it has read all of the body that has
   // arrived, and waits for more. Must not block. FetchScheduler sets it.
   std::function<void(uint64_t received_bytes)> on_progress;
+  // kList: Azure also lists the versions, snapshots and soft-deleted blobs of each key.
+  bool lists_old_versions = false;
+  // kGet: a manifest whose data key is destroyed reads as damaged bytes, instead of an error.
+  bool accepts_destroyed_key = false;
+  // kPut: the current data key when the writer started. The result is kFenced if a destruction has
+  // replaced that key.
+  std::optional<uint32_t> writer_key_id;
 };
 
 // Returns kInvalidArgument for a request that the stores would treat differently: an empty range, a

@@ -14,6 +14,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.encryption import MASTER_KEY
+from support.hrana import send_request
 from support.http_mock import HttpMock, MockRequest, MockResponse
 from support.programs import Programs
 from support.tokens import sign_token
@@ -116,3 +117,22 @@ def test_key_store_holds_the_keys_of_another_store(build_directory: Path, store_
     assert programs.run_sql("a", QUERY) == EXPECTED_ROW
     programs.environment["COLDPAGE_KEY_STORE"] += "-empty"
     assert "key" in programs.run_command("sql", "a", QUERY, exit_code=1).stderr
+
+
+def test_destruction_fails_while_the_ring_has_an_old_version(
+        build_directory: Path, store_url: str, tmp_path: Path) -> None:
+    """Azurite has no soft delete, which would store such a snapshot at each write."""
+    programs = Programs(build_directory, {
+        "COLDPAGE_STORE": f"file://{tmp_path}/store", "COLDPAGE_KEY_STORE": store_url,
+        "COLDPAGE_MASTER_KEY": MASTER_KEY})
+    programs.create_database("a", SCRIPT)
+    [database_directory] = (tmp_path / "store").glob("*-a")
+    ring_url = (f"{get_connection_field('BlobEndpoint')}/{store_url.removeprefix('az://')}/keys/"
+                f"{database_directory.name}?{os.environ['COLDPAGE_TEST_SAS_TOKEN']}")
+    ca_file = os.environ.get("REQUESTS_CA_BUNDLE")
+    snapshot = send_request("PUT", f"{ring_url}&comp=snapshot", b"", ca_file=ca_file)
+    assert "old versions" in programs.run_command(
+        "key", "destroy", "a", "--force", exit_code=6).stderr
+    snapshot_url = f"{ring_url}&snapshot={snapshot.headers['x-ms-snapshot']}"
+    assert send_request("DELETE", snapshot_url, ca_file=ca_file).status == 202
+    programs.run_command("key", "destroy", "a", "--force")

@@ -261,6 +261,18 @@ Result<KeyRing> KeyStore::ReadRing(const std::string& ring_name) {
   return DecodeRing(ring_name, stored);
 }
 
+Result<bool> KeyStore::HasOldRingVersions(const std::string& ring_name) {
+  const std::string ring_key = GetKeyRingKey(ring_name);
+  int64_t version_count = 0;
+  const auto count_versions = [&](const StoreResponse& page) {
+    version_count += std::ranges::count(page.objects, ring_key, &ListedObject::key);
+    return Status();
+  };
+  RETURN_IF_ERROR(scheduler_.ListAll({.key = ring_key, .lists_old_versions = true},
+                                     MakeKeyFetchOptions(), count_versions));
+  return version_count > 1;
+}
+
 Result<KeyRing> KeyStore::UpdateRing(const std::string& ring_name, const RingEdit& edit) {
   ASSIGN_OR_RETURN(const BranchKey branch_key, branch_keys_.GetCurrentKey());
   const uint64_t request_sequence = rings_->AllocateSequence();

@@ -29,6 +29,8 @@ class KeyStore {
   const std::shared_ptr<KeyRingCache>& GetRingCache() const { return rings_; }
 
   Result<KeyRing> ReadRing(const std::string& ring_name);
+  // Returns whether the key store lists earlier versions of the ring, which only Azure does.
+  Result<bool> HasOldRingVersions(const std::string& ring_name);
   // Applies `edit`, again after each conflict. Stores the result under the primary master key,
   // unless it has no keys or nothing changes.
   Result<KeyRing> UpdateRing(const std::string& ring_name, const RingEdit& edit);

@@ -1,5 +1,6 @@
 #include "db/commit/upload_batch.h"
 
+#include "db/base/key_store.h"
 #include "db/manifest/manifest_store.h"
 #include "fetch/object_copy.h"
 #include "format/keys.h"
@@ -10,6 +11,14 @@ namespace {
 
 constexpr Duration kBaseUploadTimeout = std::chrono::seconds(60);
 constexpr uint64_t kMinUploadBytesPerSecond = 256 * kKiB;
+
+std::optional<KeyId> FindCurrentKeyId(const EngineContext& engine,
+                                      const std::string& database_name) {
+  if (!engine.options.keys) return std::nullopt;
+  const auto cached = engine.options.keys->GetRingCache()->FindRing(database_name);
+  if (!cached || !cached->ring.IsEncrypted()) return std::nullopt;
+  return cached->ring.keys.back().id;
+}
 
 }  // namespace
 
@@ -30,6 +39,7 @@ UploadBatch::UploadBatch(EngineContext& engine, std::string database_name,
       database_name_(std::move(database_name)),
       sequencer_(std::move(sequencer)),
       context_(std::move(context)),
+      writer_key_id_(FindCurrentKeyId(engine, database_name_)),
       before_upload_(std::move(before_upload)) {}
 
 uint64_t UploadBatch::AllocateSequences(uint64_t sequence_count) {
@@ -119,6 +129,7 @@ Status UploadBatch::SendRequest(StoreRequest request, const ObjectName& name) {
   if (before_upload_) before_upload_();
   RETURN_IF_ERROR(CheckFence());
   request.key = GetObjectKey(database_name_, name);
+  request.writer_key_id = writer_key_id_;
   const Duration timeout =
       kBaseUploadTimeout + std::chrono::seconds(request.body.size() / kMinUploadBytesPerSecond);
   const Future<Status> outcome(engine_.runtime);

@@ -7,6 +7,7 @@
 //  2. The sealed sequence stays below every upload of an open batch. A batch closes when the
 //     manifest that references it is built, or when it is abandoned.
 //  3. Invariants 1 and 2 hold for copies too. One that passes through memory matches its checksum.
+//  4. No upload uses a data key that a destruction has added since the start of its batch.
 
 #include <set>
 
@@ -72,6 +73,7 @@ class UploadBatch final : public ObjectUploader {
   const std::string database_name_;
   const std::shared_ptr<UploadSequencer> sequencer_;
   const FetchContext context_;
+  const std::optional<uint32_t> writer_key_id_;
   Task before_upload_;
   CancellationCheck is_fenced_;
   uint64_t first_sequence_ GUARDED_BY(sequencer_->mutex_) = 0;

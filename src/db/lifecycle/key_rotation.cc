@@ -178,6 +178,33 @@ Result<KeyRing> MergeIntoBackupRing(KeyStore& destination, const std::string& ri
   });
 }
 
+// The key of an empty object in the store itself, which outlasts a loss of the ring.
+std::string GetDestructionRecordKey(const std::string& database_name, KeyId key_id) {
+  return fmt::format("destroyed-keys/{}{:08x}", GetDatabasePrefix(database_name), key_id);
+}
+
+// `copy` is the backup's ring after its merge with `original`. Marks the keys whose destruction
+// only a record shows.
+Result<KeyRing> MarkRecordedDestructions(FetchScheduler& source, KeyStore& destination,
+                                         const std::string& ring_name, const KeyRing& original,
+                                         KeyRing copy) {
+  std::vector<KeyId> key_ids;
+  for (const DataKey& key : copy.keys) {
+    if (original.FindKey(key.id) != nullptr || copy.IsMarked(key.id)) continue;
+    const Result<StoreResponse> record = source.Execute(
+        {.key = GetDestructionRecordKey(ring_name, key.id)}, MakeRotationFetchOptions());
+    if (record.status().code() == StatusCode::kNotFound) continue;
+    RETURN_IF_ERROR(record);
+    key_ids.push_back(key.id);
+  }
+  if (key_ids.empty()) return copy;
+  return destination.UpdateRing(ring_name, [&](KeyRing& ring) {
+    for (const KeyId key_id : key_ids) ring.MarkKey(key_id);
+    ring.MergeSourceRing(original);  // This replaces a marked current key.
+    return Status();
+  });
+}
+
 // One run of DestroyDatabaseKeys. Another run can finish first, and the name can then be reused. So
 // each step that could harm a later database requires that the ring still has `target_key_id_`,
 // whose mark blocks every creation.
@@ -247,6 +274,11 @@ class KeyDestruction {
     ASSIGN_OR_RETURN(const KeyRing ring, MarkKeys(/*adds_key=*/true));
     // This second purge fences every writer that does not have the new key.
     ASSIGN_OR_RETURN(PurgeReport report, PurgeName());
+    for (const DataKey& key : std::span(ring.keys).first(ring.keys.size() - 1)) {
+      RETURN_IF_ERROR(engine_.GetScheduler().Execute(
+          {.method = StoreMethod::kPut, .key = GetDestructionRecordKey(database_name_, key.id)},
+          MakeRotationFetchOptions()));
+    }
     RETURN_IF_ERROR(keys_.UpdateRing(database_name_, [&](KeyRing& current_ring) {
       for (const DataKey& key : ring.keys) {
         if (key != ring.keys.back()) current_ring.DestroyKey(key.id);
@@ -341,14 +373,27 @@ Result<PurgeReport> DestroyDatabaseKeys(Engine& engine, const std::string& datab
                      "until this command succeeds: {}",
                      database_name, status.message());
   }
-  return report;
+  const Result<bool> has_old_versions = keys.HasOldRingVersions(database_name);
+  if (has_old_versions.ok() && !*has_old_versions) return report;
+  return MakeError(
+      StatusCode::kPartiallySaved,
+      "the keys of database {:?} are removed from the object {}, but {}", database_name,
+      GetKeyRingKey(database_name),
+      has_old_versions.ok()
+          ? "the key store keeps them in old versions of it; turn soft delete and "
+            "versioning off, remove those or let them expire, and repeat this command"
+          : "its old versions cannot be listed: " + has_old_versions.status().message());
 }
 
 Status CopyWithKeys(EngineContext& source, KeyStore& destination, const std::string& ring_name,
                     const std::function<Status()>& copy_objects) {
   ASSIGN_OR_RETURN(const KeyRing original, source.options.keys->ReadRing(ring_name));
   if (!original.IsEncrypted()) return copy_objects();
-  ASSIGN_OR_RETURN(const KeyRing copy, MergeIntoBackupRing(destination, ring_name, original));
+  ASSIGN_OR_RETURN(KeyRing copy, MergeIntoBackupRing(destination, ring_name, original));
+  if (ring_name != kFleetRingName) {
+    ASSIGN_OR_RETURN(copy, MarkRecordedDestructions(source.scheduler, destination, ring_name,
+                                                    original, std::move(copy)));
+  }
   RETURN_IF_ERROR(copy_objects());
   if (copy.state != KeyRing::State::kComplete) {
     RETURN_IF_ERROR(Reencryptor(source, destination, ring_name, copy)

@@ -1,5 +1,6 @@
 #include "db/lifecycle/key_rotation.h"
 
+#include "db/commit/upload_batch.h"
 #include "keys/block_codec.h"
 #include "tests/support/engine_fixture.h"
 #include "tests/support/store_requests.h"
@@ -148,6 +149,22 @@ TEST_F(KeyRotationTest, FencedWriterDoesNotAdoptTheKeyThatSurvivesADestruction) 
     ASSERT_OK(writer.engine->GetScheduler().Execute(MakePutRequest(object_key, "old rows"), {}));
     EXPECT_TRUE(old_key_ids.contains(ParseKeyId(store_.GetObject(object_key)->view())));
   }
+}
+
+TEST_F(KeyRotationTest, FencedUploadFailsAfterItsProcessHasReadTheNewKey) {
+  TestProcess& command = StartProcess();
+  ASSERT_OK(RotateDatabaseKey(*command.engine, kTenant));
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Read());
+  UploadBatch uploads(writer.engine->GetContext(), kTenant,
+                      std::make_shared<UploadSequencer>(1, 100), {}, nullptr);
+  ASSERT_OK(RotateDatabaseKey(*command.engine, kTenant));
+  ASSERT_OK(writer.Read());
+  EXPECT_OK(uploads.UploadObject(Bytes(std::string("old rows"))));
+  ASSERT_OK(DestroyDatabaseKeys(*command.engine, kTenant));
+  ASSERT_OK(CreateDatabase(*writer.engine, kTenant));
+  EXPECT_STATUS(uploads.UploadObject(Bytes(std::string("old rows"))), kFenced);
+  EXPECT_OK(writer.Increment(kRotatedPageCount));
 }
 
 TEST_F(KeyRotationTest, OverlappingDestructionsLeaveTheNameUsable) {

@@ -108,8 +108,9 @@ Result<ManifestPointer> ReadReplaceableManifest(FetchScheduler& scheduler,
       database_name,
       nullptr,
       {.context = {.priority = Priority::kLarge, .reason = "manifest"}, .tenant = database_name}};
-  const Result<StoreResponse> response = ReadConfirmedObject(
-      scheduler, GetManifestKey(database_name), fetch.options,
+  const Result<StoreResponse> response = ReadConfirmedResponse(
+      scheduler, {.key = GetManifestKey(database_name), .accepts_destroyed_key = true},
+      fetch.options,
       [&](std::string_view bytes) { return DecodeManifest(bytes, database_name).ok(); });
   Result<ManifestPointer> stored = DecodeResponse(fetch, response);
   if (!response.ok() || (stored.status().code() != StatusCode::kCorrupt &&

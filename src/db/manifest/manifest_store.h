@@ -35,7 +35,7 @@ Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::strin
                                      Priority priority);
 
 // As ReadManifest, for a caller that replaces the manifest. One that is damaged in the store, and
-// not only in replies, reads as ABSENT with its ETag.
+// not only in replies, or whose key is destroyed, reads as ABSENT with its ETag.
 Result<ManifestPointer> ReadReplaceableManifest(FetchScheduler& scheduler,
                                                 const std::string& database_name);
 

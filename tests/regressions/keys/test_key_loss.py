@@ -221,9 +221,34 @@ def test_destruction_reaches_backup_after_loss_of_ring(deployment: Deployment) -
     path = deployment.create_file("new.db", make_notes_script("new"))
     deployment.run_command("import", path, "acme", "--force")
     deployment.run_command("backup", BACKUP_URL, "--force")
+    assert query_backup(deployment) == "new"
     for object_path, body in old_objects.items():
         deployment.rig.send_request("PUT", object_path, body)
     assert deployment.try_command("sql", "acme", QUERY, "--store", BACKUP_URL).stdout == ""
+
+
+@pytest.mark.parametrize("command", ["backup", "import", "destroy"])
+def test_forced_command_replaces_manifest_with_destroyed_key(deployment: Deployment,
+                                                             command: str) -> None:
+    deployment.import_database("acme", make_notes_script("destroyed"))
+    deployment.run_command("backup", BACKUP_URL)
+    store_url = BACKUP_URL if command == "backup" else STORE_URL
+    old_objects = deployment.rig.read_objects("-acme/", store_url)
+    deployment.run_command("key", "destroy", "acme", "--force")
+    deployment.run_command("backup", BACKUP_URL)
+    for object_path, body in old_objects.items():
+        deployment.rig.send_request("PUT", object_path, body)
+    assert "destroyed" in deployment.run_command(
+        "sql", "acme", QUERY, "--store", store_url, exit_code=1).stderr
+    if command == "destroy":
+        deployment.run_command("key", "destroy", "acme", "--force")
+    path = deployment.create_file("new.db", make_notes_script("new"))
+    deployment.run_command("import", path, "acme", "--force")
+    if command == "backup":
+        assert "--force" in deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr
+        deployment.run_command("backup", BACKUP_URL, "--force")
+    assert deployment.run_command("sql", "acme", QUERY, "--store", store_url).stdout == "new\n"
+    deployment.run_command("verify", "acme", "--store", store_url)
 
 
 @pytest.mark.parametrize("method", ["DELETE", "PUT"], ids=["lost", "damaged"])
