@@ -64,9 +64,11 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 - [cleanup-backlog.md](cleanup-backlog.md): Repeated cleanups delayed those of other databases
 - [command-uploads-after-purge.md](command-uploads-after-purge.md): An interrupted command stored purged rows again
+- [deleted-row-stays-stored.md](deleted-row-stays-stored.md): A deleted row's bytes outlasted its version, `compact` and `gc`
 - [delete-of-unfinished-import.md](delete-of-unfinished-import.md): An update undid the delete of its unfinished import
 - [former-owner-compacts-deleted-version.md](former-owner-compacts-deleted-version.md): A former owner compacted a deleted version
 - [gc-window-erases-other-databases.md](gc-window-erases-other-databases.md): The restore window of `gc NAME` expired other databases
+- [idle-database-keeps-expired-version.md](idle-database-keeps-expired-version.md): The last versions of an idle database never expired
 - [irreversible-delete.md](irreversible-delete.md): A plain delete or a repeated purge destroyed recoverable data
 - [killed-fork-keeps-purged-rows.md](killed-fork-keeps-purged-rows.md): A killed fork kept purged rows in the embedded store
 - [late-cleanup-after-command.md](late-cleanup-after-command.md): A delete by a command ignored the nodes' shorter retention
@@ -382,6 +384,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [backup-kept-key-of-recovered-database.md](backup-kept-key-of-recovered-database.md): A backup kept a destroyed database's first key
 - [clients-drop-encryption-keys.md](clients-drop-encryption-keys.md): `@libsql/client` drops its own encryption keys
 - [damaged-encrypted-manifest-header.md](damaged-encrypted-manifest-header.md): A damaged header of an encrypted manifest blocked its recovery
+- [destroyed-key-blocks-replacement.md](destroyed-key-blocks-replacement.md): No forced command replaced a manifest with a destroyed key
 - [encrypted-fork-copy-path.md](encrypted-fork-copy-path.md): A fork with a master key kept damage, timed out, or stored plaintext
 - [key-fixes-missed-store-states.md](key-fixes-missed-store-states.md): Fixes of keys missed moved keys, plain stores and restricted credentials
 - [key-store-as-backup-destination.md](key-store-as-backup-destination.md): A backup wrote keys to the wrong place, or failed to repair them
@@ -389,7 +392,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [keyless-process-in-encrypted-store.md](keyless-process-in-encrypted-store.md): A process without the master key ran jobs, and stored plain databases
 - [late-ring-reply.md](late-ring-reply.md): A late reply made a node encrypt with a destroyed key
 - [loopback-secrets-reached-proxy.md](loopback-secrets-reached-proxy.md): Requests to a loopback address took their secrets to a proxy
-- [lost-ring-hides-destruction.md](lost-ring-hides-destruction.md): The loss of a ring hides a destruction from the backup
+- [lost-ring-hides-destruction.md](lost-ring-hides-destruction.md): The loss of a ring hid a destruction from the backup
 - [node-missed-vault-restore.md](node-missed-vault-restore.md): A node's exit lost the store after a restore of Vault
 - [orphan-check-reveals-keys.md](orphan-check-reveals-keys.md): The check for orphans revealed keys, and discarded the rows of `OR FAIL`
 - [overlapping-key-destructions.md](overlapping-key-destructions.md): Overlapping `key destroy` commands erased or blocked the name's next database
@@ -400,6 +403,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [refused-backup-marked-key.md](refused-backup-marked-key.md): A refused backup run marked the key of the copy that it kept
 - [running-node-missed-vault-rotation.md](running-node-missed-vault-rotation.md): A node had the last copy of a branch key, and exited
 - [secondary-key-refusal-hidden.md](secondary-key-refusal-hidden.md): `key rotate --all` hid that a secondary Vault key had refused to encrypt
+- [soft-delete-keeps-destroyed-keys.md](soft-delete-keeps-destroyed-keys.md): Azure's soft delete kept destroyed keys
 - [stalled-key-store-descriptors.md](stalled-key-store-descriptors.md): A stalled key store exhausted a node's descriptors
 - [trimmed-vault-key-version.md](trimmed-vault-key-version.md): Trimming a Vault key's old version lost every database
 - [unfinished-key-destruction.md](unfinished-key-destruction.md): `key destroy` left data under keys that survived

@@ -1,6 +1,7 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/terminal.h"
+#include "db/commit/expired_versions.h"
 #include "fetch/retry_policy.h"
 #include "server/admin/fleet_feed_routes.h"
 #include "server/changes/row_feed.h"
@@ -47,6 +48,7 @@ Status PrintRowChanges(Engine& engine, const ChangesArguments& arguments) {
   ASSIGN_OR_RETURN(const auto since_version, ParseSinceVersion(arguments.since, "--since"));
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(arguments.database_name));
   ASSIGN_OR_RETURN(ManifestPointer stored, ReadCurrentManifest(*database));
+  ASSIGN_OR_RETURN(stored, OmitExpiredVersions(engine.GetContext(), stored));
   RowFeedOptions options{since_version.value_or(stored->manifest.state_version())};
   for (const std::string& list : arguments.table_lists) {
     if (!options.table_names) options.table_names.emplace();

@@ -70,7 +70,7 @@ void AddMaintenanceCommands(CommandLine& command_line) {
         return RunWithEngine(command_line, arguments->engine, [&](Engine& engine) {
           LoadObservedColumns(engine);
           const TransferMeter meter("compact", engine.GetScheduler());
-          return CompactDatabase(engine, arguments->database_name);
+          return CompactDatabase(engine, arguments->database_name, /*erases_garbage=*/true);
         });
       });
   AddDatabaseArgument(compact, arguments->database_name);

@@ -41,6 +41,8 @@ struct LayoutOptions {
   uint64_t min_kept_part_bytes = kMinKeptPartBytes;
   // The limit on the patch of the kept sections, which stays in the overlay.
   uint64_t max_kept_patch_bytes = 128 * kKiB;
+  // A compaction keeps no object, part or section that has bytes of a replaced page.
+  bool erases_garbage = false;
 };
 
 struct PackContext {

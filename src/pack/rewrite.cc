@@ -101,7 +101,7 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
         BuildJoinIndex(
             context.runtime, source,
             {.previous = input.previous_join_index,
-             .kept_patch = &kept_patch,
+             .kept_patch = context.layout.erases_garbage ? nullptr : &kept_patch,
              .kept_tree_limits = {4 * context.layout.min_kept_part_bytes,
                                   context.layout.max_kept_patch_bytes},
              .observed_columns = context.observed_join_columns,
@@ -158,10 +158,14 @@ Result<BaseLayerInput> KeepGroups(const ContentView& view, const LayoutOptions& 
     ASSIGN_OR_RETURN(const std::optional<FrameLocation> frame, view.FindFrame(page.page_number));
     if (frame) live_frame_bytes[page.object_index] += frame->length;
   }
-  const std::vector<bool> is_kept =
+  std::vector<bool> is_kept =
       ChooseObjectsToKeep(content, live_page_counts, layout, live_frame_bytes);
   for (int index = 0; index < content.objects_size(); ++index) {
-    if (is_kept[index]) *result.add_objects() = content.objects(index);
+    const ObjectRef& object = content.objects(index);
+    const bool has_garbage =
+        live_page_counts[index] < object.page_count() || object.segment_bytes() > 0;
+    if (layout.erases_garbage && has_garbage) is_kept[index] = false;
+    if (is_kept[index]) *result.add_objects() = object;
   }
   BaseLayerInput input{.segment = SegmentBuilder(content.page_size(), 0),
                        .moved_pages = std::move(stored.other_pages),
@@ -186,7 +190,9 @@ Result<Content> CompactContent(const std::shared_ptr<Snapshot>& snapshot,
     ASSIGN_OR_RETURN(hints, context.loader.FindIntactHints(*snapshot, section_context));
   }
   input.previous_join_index = hints.join_index.get();
-  if (hints.has_boot_parts) input.previous_view = &snapshot->GetView();
+  if (hints.has_boot_parts && !context.layout.erases_garbage) {
+    input.previous_view = &snapshot->GetView();
+  }
   const auto source = CreatePageSource(snapshot, CreateFetchContext(context, "compaction"));
   RETURN_IF_ERROR(WriteBaseLayer(*source, std::move(input), context, result));
   return result;

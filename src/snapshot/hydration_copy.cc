@@ -28,14 +28,17 @@ FetchOptions MakeCopyOptions(const std::string& database_name) {
 Result<Bytes> ReadCopiedRange(FetchScheduler& scheduler, const std::string& database_name,
                               const ObjectRef& object, ByteRange range) {
   const std::string key = GetObjectKey(database_name, object.name());
-  const bool is_whole = range.length == GetObjectFrameBytes(object);
-  ASSIGN_OR_RETURN(
-      const StoreResponse response,
-      scheduler.Execute({.key = key, .range = is_whole ? ByteRange{0, object.size()} : range},
-                        MakeCopyOptions(database_name)));
-  if (response.body.size() < range.length ||
-      (is_whole && ComputeChecksum(response.body.view()) != object.checksum())) {
-    return MakeError(StatusCode::kCorrupt, "object {} does not match its size or checksum", key);
+  FetchOptions options = MakeCopyOptions(database_name);
+  if (range.length == GetObjectFrameBytes(object)) {
+    options.expected_bytes = object.size();
+    ASSIGN_OR_RETURN(const Bytes body,
+                     ReadObjectWithChecksum(scheduler, key, options, object.checksum()));
+    return body.Slice(0, range.length);
+  }
+  ASSIGN_OR_RETURN(const StoreResponse response,
+                   scheduler.Execute({.key = key, .range = range}, options));
+  if (response.body.size() < range.length) {
+    return MakeError(StatusCode::kCorrupt, "object {} does not match its size", key);
   }
   return response.body.Slice(0, range.length);
 }

@@ -111,6 +111,11 @@ TEST_F(RequestFailureTest, Compaction) {
   SweepRequests([](Engine& engine) { return CompactDatabase(engine, kName); });
 }
 
+TEST_F(RequestFailureTest, ErasingCompaction) {
+  SweepRequests(
+      [](Engine& engine) { return CompactDatabase(engine, kName, /*erases_garbage=*/true); });
+}
+
 TEST_F(RequestFailureTest, Import) {
   for (const std::string name : {"created", kName}) {
     SweepRequests(

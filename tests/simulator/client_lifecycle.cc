@@ -116,7 +116,8 @@ Status Client::DeleteLabel() {
 }
 
 Status Client::CompactDatabase() {
-  return coldpage::CompactDatabase(GetEngine(), model_.GetName());
+  const bool erases_garbage = environment_.checker.GetManifest(model_.GetName()).version() % 2 == 0;
+  return coldpage::CompactDatabase(GetEngine(), model_.GetName(), erases_garbage);
 }
 
 Status Client::CollectGarbage() {

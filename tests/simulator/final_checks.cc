@@ -2,6 +2,7 @@
 
 #include "db/commit/feed_collector.h"
 #include "db/engine/engine.h"
+#include "db/lifecycle/lifecycle.h"
 #include "tests/simulator/client.h"
 #include "util/checksum.h"
 
@@ -44,6 +45,18 @@ Status CheckCleanup(SimulationState& world, Client& client, const DatabaseModel&
       world.recorder.ReportViolation("progress", "{} cleanups leave {}", run_count, keys.front());
     }
   }
+}
+
+// The restore window of `tool` has ended for every version.
+Status CheckExpiry(SimulationState& world, Process& tool, const DatabaseModel& model) {
+  if (world.checker.GetManifest(model.GetName()).owner().id() == kBackupOwnerId) return {};
+  return ListVersions(tool.GetEngine(), model.GetName(), {}, [&](const VersionInfo& info) {
+    if (!info.is_current && info.label.empty()) {
+      world.recorder.ReportViolation("history", "expired version {} of {} is readable",
+                                     info.version, model.GetName());
+    }
+    return Status();
+  });
 }
 
 bool HasPreloadFile(Process& process, const std::string& database_name) {
@@ -150,14 +163,21 @@ void CheckStoredDatabases(SimulationState& world, Cluster& cluster) {
   // Retention has then ended even for the writers whose wall clocks were ahead.
   world.runtime.StepWallClock(1000h);
   tool.GetRuntime().StepWallClock(1000h);
+  // Its window still includes every version that the manifest has.
+  Process& history_reader =
+      cluster.StartTool({.retention = {.restore_window = 100'000h}, .is_short_lived = true});
   world.checker.SetReaderGracePeriod(std::nullopt);
   for (DatabaseModel& model : world.databases) {
     // An operation that outlasted the progress check can have deleted it.
     if (world.checker.GetManifest(model.GetName()).state() != Manifest::LIVE) continue;
+    const Status history_status = RunInProcess(world, history_reader, [&] {
+      return Client(world, cluster, history_reader, model).CheckHistory();
+    });
     const Status status = RunInProcess(world, tool, [&]() -> Status {
+      RETURN_IF_ERROR(Status(history_status));
       Client client(world, cluster, tool, model);
       RETURN_IF_ERROR(client.ReadCurrentVersion());
-      RETURN_IF_ERROR(client.CheckHistory());
+      RETURN_IF_ERROR(CheckExpiry(world, tool, model));
       if (!is_thorough) return {};
       world.recorder.CountEvent("path: final verification and cleanup");
       RETURN_IF_ERROR(client.VerifyDatabase());
@@ -168,6 +188,7 @@ void CheckStoredDatabases(SimulationState& world, Cluster& cluster) {
                                      model.GetName(), status.ToString());
     }
   }
+  history_reader.Stop();
   tool.Stop();
 }
 

@@ -195,8 +195,9 @@ Status Maintenance::FlushFullLog(const std::shared_ptr<CommitQueue>& queue, cons
   });
 }
 
-Status Maintenance::Compact(const std::shared_ptr<CommitQueue>& queue) {
+Status Maintenance::Compact(const std::shared_ptr<CommitQueue>& queue, bool erases_garbage) {
   ASSIGN_OR_RETURN(Admission admission, WaitForAdmission(*queue, RewriteKind::kCompaction));
+  admission.erases_garbage = erases_garbage;
   return RunForegroundRewrite(*queue, std::move(admission), [](const Content&) { return true; });
 }
 
@@ -370,6 +371,7 @@ Status Maintenance::UploadContentAndArchive(Rewrite& rewrite, const ContentWrite
                                rewrite.admission.memory.concurrency,
                                engine_.fleet_state->GetObservedJoinColumns()};
       pack_context.layout = engine_.GetLayoutOptions();
+      pack_context.layout.erases_garbage = rewrite.admission.erases_garbage;
       pack_context.reserve_term_memory =
           std::bind_front(&EngineContext::ReserveTermMemory, &engine_);
       pack_context.priority = MakeRewriteContext(rewrite.admission.blocks_commit).priority;
@@ -469,6 +471,17 @@ Status Maintenance::ReplaceHydrationCopy(const Manifest& manifest) {
     return status;
   }
   return DeleteHydrationCopy(engine_.scheduler, database_name_);
+}
+
+Status Maintenance::ReplaceHints() {
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  RETURN_IF_ERROR(CheckIsLive(latest->manifest));
+  ASSIGN_OR_RETURN(const auto snapshot,
+                   reader_->LoadSnapshot(latest, {.priority = Priority::kBackground}));
+  RETURN_IF_ERROR(reader_->GetLoader().StoreBootHint(*snapshot));
+  RETURN_IF_ERROR(reader_->GetLoader().UpdateSectionBundle(*snapshot));
+  has_uncopied_rewrite_ = false;
+  return ReplaceHydrationCopy(latest->manifest);
 }
 
 Status Maintenance::RequireCleanupMarker() {

@@ -32,12 +32,16 @@ class Maintenance {
   // These block, and publish their result at once.
   Status RunDueRewrite();
   Status FlushFullLog(const std::shared_ptr<CommitQueue>& queue, const QueueHead& head);
-  Status Compact(const std::shared_ptr<CommitQueue>& queue);
+  // See LayoutOptions::erases_garbage.
+  Status Compact(const std::shared_ptr<CommitQueue>& queue, bool erases_garbage);
 
   // Stores the boot hint and records the size class of the loaded snapshot. Blocks.
   void StoreHints();
   // Replaces the hydration copy after a rewrite, or if the wake found it outdated. Blocks.
   void UpdateHydrationCopy();
+  Status ReplaceHydrationCopy(const Manifest& manifest);
+  // After Compact, stores the hints whose writes are otherwise optional. Blocks.
+  Status ReplaceHints();
   // Writes a cleanup marker. Blocks.
   Status RequireCleanupMarker();
   // Likewise, unless one is pending, for work that must neither fail nor wait long without it.
@@ -55,6 +59,7 @@ class Maintenance {
     RewriteKind kind = RewriteKind::kFlush;
     // The flush of a full log has no permit, and uses the memory pool and priority of a commit.
     bool blocks_commit = false;
+    bool erases_garbage = false;
     FifoSemaphore::Permit permit;
     MemoryPool::Grant memory;
   };
@@ -96,7 +101,6 @@ class Maintenance {
   bool TryWriteMarker(uint64_t due_time);
   Result<WriterLock> LockWriter();
   void UpdateSectionBundle();
-  Status ReplaceHydrationCopy(const Manifest& manifest);
 
   EngineContext& engine_;
   const std::string database_name_;

@@ -1,6 +1,7 @@
 #include "db/commit/time_barrier.h"
 
 #include "db/base/store_id.h"
+#include "db/commit/expired_versions.h"
 #include "db/commit/manifest_writer.h"
 #include "db/lease/old_holders.h"
 #include "db/manifest/history_identity.h"
@@ -71,7 +72,7 @@ Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTrack
                                             const FetchContext& context) {
   ASSIGN_OR_RETURN(ManifestPointer stored, tracker.Refresh(context));
   const int64_t parsed_time = ParseTime(selector).value_or(0);
-  if (parsed_time <= 0) return stored;
+  if (parsed_time <= 0) return OmitExpiredVersions(engine, stored);
   const auto time = static_cast<uint64_t>(parsed_time);
   const TimePoint deadline = engine.runtime.GetTime() + engine.options.limits.commit_timeout;
   for (bool is_calibrated = false;;) {
@@ -80,7 +81,7 @@ Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTrack
     const ClockReadings clocks = ReadClocks(engine.scheduler);
     const uint64_t settled_time =
         clocks.IsImplausible(GetClosedTimestamp(manifest)) ? 0 : GetClosedTimestamp(manifest);
-    if (time <= settled_time) return stored;
+    if (time <= settled_time) return OmitExpiredVersions(engine, stored);
     if (!std::exchange(is_calibrated, true) && engine.scheduler.GetClock().NeedsCalibration()) {
       RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
       // A write during the calibration can have settled the time.

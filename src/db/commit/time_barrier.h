@@ -24,7 +24,8 @@ Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest
                                      bool restarts_replicas = false);
 
 // Reads the manifest. If `selector` is a time, returns one in which it is settled, after waiting
-// for the next write or writing a barrier. Returns kNotFound for a future time. Blocks.
+// for the next write or writing a barrier. Returns kNotFound for a future time. The result is that
+// of OmitExpiredVersions. Blocks.
 Result<ManifestPointer> ReadSettledManifest(EngineContext& engine, ManifestTracker& tracker,
                                             const std::string& selector,
                                             const FetchContext& context = {});

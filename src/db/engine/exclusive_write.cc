@@ -194,11 +194,11 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
 }
 
 Status RunCompaction(DatabaseHandle& database, LiveOwnerAction live_owner_action,
-                     const ManifestCheck& check_manifest) {
+                     const ManifestCheck& check_manifest, bool erases_garbage) {
   const auto compact = [&](WriteAccess& access) -> Status {
     if (!access.queue->IsOwner()) RETURN_IF_ERROR(PublishTakeover(database, *access.queue));
     access.writer_lock.Release();
-    return database.GetMaintenance().Compact(access.queue);
+    return database.GetMaintenance().Compact(access.queue, erases_garbage);
   };
   return RunExclusiveWrite(database, false, check_manifest, compact, live_owner_action);
 }

@@ -47,7 +47,8 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
 
 // Takes the database over if necessary, and compacts it. Commits continue meanwhile.
 Status RunCompaction(DatabaseHandle& database, LiveOwnerAction live_owner_action,
-                     const ManifestCheck& check_manifest = CheckIsLive);
+                     const ManifestCheck& check_manifest = CheckIsLive,
+                     bool erases_garbage = false);
 // A restore or fork of an archived version publishes all logs of its replay chain, which every cold
 // query would have to read. Compacts them, and logs a failure: the operation itself has succeeded.
 void CompactReplayedLog(DatabaseHandle& database);

@@ -1,5 +1,6 @@
 #include "db/history/past_version_reader.h"
 
+#include "db/commit/expired_versions.h"
 #include "db/commit/replay_memory.h"
 #include "db/commit/time_barrier.h"
 #include "fetch/retry_policy.h"
@@ -45,7 +46,7 @@ Result<DatabaseVersion> PastVersionReader::ReadVersion(DatabaseHandle& database,
         stored, identity_ ? tracker.Refresh(context)
                           : ReadSettledManifest(database.GetEngine(), tracker, selector, context));
   }
-  return LoadVersion(database, stored->manifest, selector, context);
+  return LoadVersion(database, stored, selector, context);
 }
 
 Status PastVersionReader::CheckVersionExists(DatabaseHandle& database,
@@ -70,16 +71,22 @@ Status PastVersionReader::CheckVersionExists(DatabaseHandle& database,
     }
   }
   const ManifestPointer latest = tracker.GetLatest();
-  return latest ? LoadVersion(database, latest->manifest, {}, context).status() : Status();
+  return latest ? LoadVersion(database, latest, {}, context).status() : Status();
 }
 
 Result<DatabaseVersion> PastVersionReader::LoadVersion(DatabaseHandle& database,
-                                                       const Manifest& manifest,
+                                                       const ManifestPointer& stored,
                                                        const std::string& selector,
                                                        const FetchContext& context) {
-  if (version_ && manifest.commit_id() == manifest_commit_id_) return *version_;
+  EngineContext& engine = database.GetEngine();
+  if (version_ && stored->manifest.commit_id() == manifest_commit_id_ &&
+      !(replaced_time_ && MayHaveExpired(engine, stored->manifest, *replaced_time_))) {
+    return *version_;
+  }
+  ASSIGN_OR_RETURN(const ManifestPointer unexpired, OmitExpiredVersions(engine, stored));
+  const Manifest& manifest = unexpired->manifest;
   RETURN_IF_ERROR(CheckIsLive(manifest));
-  ArchiveReader archive(database.GetEngine().scheduler, context, /*caches_nodes=*/true);
+  ArchiveReader archive(engine.scheduler, context, /*caches_nodes=*/true);
   ASSIGN_OR_RETURN(
       const FoundVersion found,
       FindVersion(archive, manifest, identity_ ? std::to_string(identity_->first) : selector));
@@ -100,6 +107,8 @@ Result<DatabaseVersion> PastVersionReader::LoadVersion(DatabaseHandle& database,
   }
   identity_ = identity;
   manifest_commit_id_ = manifest.commit_id();
+  const bool can_expire = found.retained.label().empty() && found.retained.last_version() != 0;
+  replaced_time_ = can_expire ? std::optional(found.retained.replaced_time()) : std::nullopt;
   leaf_bytes_ = std::move(leaf_bytes);
   return version_.emplace(std::move(version));
 }

@@ -33,14 +33,15 @@ class PastVersionReader {
     TimePoint deadline;  // Of the waits for it.
   };
 
-  Result<DatabaseVersion> LoadVersion(DatabaseHandle& database, const Manifest& manifest,
+  Result<DatabaseVersion> LoadVersion(DatabaseHandle& database, const ManifestPointer& stored,
                                       const std::string& selector, const FetchContext& context);
 
   std::optional<ManifestRead> manifest_read_;              // Of CheckVersionExists.
   std::optional<std::pair<uint64_t, uint64_t>> identity_;  // The version's number and time.
   std::optional<DatabaseVersion> version_;
-  uint64_t manifest_commit_id_ = 0;  // Of the last manifest that retained it.
-  std::string leaf_bytes_;           // The archive's entry from which it was built, if any.
+  uint64_t manifest_commit_id_ = 0;        // Of the last manifest that retained it.
+  std::optional<uint64_t> replaced_time_;  // Set if it can expire without a manifest write.
+  std::string leaf_bytes_;                 // The archive's entry from which it was built, if any.
 };
 
 }  // namespace coldpage

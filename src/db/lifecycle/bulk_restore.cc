@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "db/commit/expired_versions.h"
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/catalog.h"
 #include "db/manifest/manifest_ancestry.h"
@@ -55,8 +56,11 @@ Result<const RestoreRecord*> LookUpRestoreRecord(const Manifest& manifest, uint6
                    FormatWallTime(GetRunStartTime(run_id)));
 }
 
-Result<std::optional<PlannedRestore>> PlanManifestRestore(Engine& engine, const Manifest& manifest,
+Result<std::optional<PlannedRestore>> PlanManifestRestore(Engine& engine,
+                                                          const ManifestPointer& stored,
                                                           const RestoreTarget& target) {
+  ASSIGN_OR_RETURN(const auto unexpired, OmitExpiredVersions(engine.GetContext(), stored));
+  const Manifest& manifest = unexpired->manifest;
   std::string selector = target.time;
   if (selector.empty()) {
     ASSIGN_OR_RETURN(const uint64_t undone_run_id, ParseRunId(target.undone_run_id));
@@ -137,7 +141,7 @@ Result<RestoreSelection> SelectRestoredDatabases(
     if (undone_run_id.ok() && FindRestoreRecord(manifest, *undone_run_id) != nullptr) {
       has_found_undone_run = true;
     }
-    const auto plan = PlanManifestRestore(engine, manifest, target);
+    const auto plan = PlanManifestRestore(engine, stored, target);
     // The target is not retained, which the restore reports. After any other error, the database
     // can already have the target's pages.
     if (plan.status().code() == StatusCode::kNotFound) return true;
@@ -174,7 +178,7 @@ Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::str
   if (record != nullptr) {
     return PlannedRestore{.source = {.version = record->source_version()}, .is_applied = true};
   }
-  return PlanManifestRestore(engine, manifest, target);
+  return PlanManifestRestore(engine, stored, target);
 }
 
 Result<uint64_t> ApplyRestore(Engine& engine, const std::string& database_name,

@@ -6,6 +6,7 @@
 #include "db/commit/cleanup_markers.h"
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/catalog.h"
+#include "db/lifecycle/stale_hints.h"
 #include "db/manifest/backup_exclusion.h"
 #include "db/manifest/import_record.h"
 #include "db/manifest/manifest_times.h"
@@ -76,6 +77,8 @@ class CleanupRun {
   Status PublishExpiry(const PendingUploads& pending, uint64_t archive_start);
   Status DeleteDeadObjects();
   Result<std::vector<ListedObject>> FindOutdatedHints() const;
+  // Removes the hints that are older than the restore window, and hold bytes of other versions.
+  Status RemoveStaleHints();
   Status DeleteObjects(const std::vector<ListedObject>& objects);
 
   DatabaseHandle& database_;
@@ -141,6 +144,7 @@ Result<CleanupResult> CleanupRun::Run() {
   RETURN_IF_ERROR(DeleteDeadObjects());
   ASSIGN_OR_RETURN(const auto outdated_hints, FindOutdatedHints());
   RETURN_IF_ERROR(DeleteObjects(outdated_hints));
+  RETURN_IF_ERROR(RemoveStaleHints());
   const bool has_emptied_prefix =
       manifest_.state() == Manifest::DELETED && report_.deleted_object_count > 0;
   // The process that wrote the tombstone can have ended before it told the nodes.
@@ -201,9 +205,18 @@ Status CleanupRun::ExpireAndSeal(const PendingUploads& pending) {
   const bool frees_objects =
       archive_start != 0 || expired.grace_periods_size() < manifest_.grace_periods_size() ||
       ListManifestCopies(expired).size() < ListManifestCopies(manifest_).size();
-  if (pending.exists ? !pending.is_abandoned : !frees_objects) return {};
+  // Readers omit expired versions by their own window, so that of `gc` acts only through a write.
+  const RetentionOptions& retention = engine_.options.retention;
+  const bool has_own_window =
+      retention.can_shorten_restore_window && !retention.applies_to_all_databases;
+  if (pending.exists ? !pending.is_abandoned : !frees_objects && !has_own_window) return {};
   ASSIGN_OR_RETURN(const uint64_t previous_count,
                    ReplaceCorruptWithZero(CountPastVersions(archive_, manifest_)));
+  if (!pending.exists && !frees_objects) {
+    ASSIGN_OR_RETURN(const uint64_t remaining_count,
+                     ReplaceCorruptWithZero(CountPastVersions(archive_, expired)));
+    if (remaining_count >= previous_count) return {};
+  }
   if (is_dry_run_) {
     manifest_ = std::move(expired);
     DropArchivePrefix(manifest_, archive_start);
@@ -347,6 +360,23 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
   return hints;
 }
 
+Status CleanupRun::RemoveStaleHints() {
+  // A backup's hints are those of its source.
+  if (is_dry_run_ || is_replaced_by_backup_ || manifest_.state() != Manifest::LIVE ||
+      manifest_.owner().id() == kBackupOwnerId) {
+    return {};
+  }
+  const uint64_t window = GetRestoreWindow(manifest_, engine_.options.retention);
+  const uint64_t now = ReadClocks(engine_.scheduler).GetEarliest();
+  std::vector<ListedObject> stale_hints;
+  for (const ListedObject& object : objects_) {
+    if (GetModificationTime(object) + window > now) continue;
+    ASSIGN_OR_RETURN(const bool is_stale, ReplaceOrRejectStaleHint(database_, manifest_, object));
+    if (is_stale) stale_hints.push_back(object);
+  }
+  return DeleteObjects(stale_hints);
+}
+
 Status CleanupRun::DeleteObjects(const std::vector<ListedObject>& objects) {
   if (!is_dry_run_ && !is_replaced_by_backup_) {
     ASSIGN_OR_RETURN(const bool is_deleted, DeleteDatabaseObjects(engine_.scheduler, manifest_,
@@ -391,11 +421,20 @@ Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
   return RunCleanup(database, is_dry_run, live_owner_action, has_published_expiry);
 }
 
-Status CompactDatabase(Engine& engine, const std::string& database_name) {
+Status CompactDatabase(Engine& engine, const std::string& database_name, bool erases_garbage) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  RETURN_IF_ERROR(RunCompaction(*database, LiveOwnerAction::kRequestRelease));
-  database->GetMaintenance().UpdateHydrationCopy();
-  return {};
+  RETURN_IF_ERROR(
+      RunCompaction(*database, LiveOwnerAction::kRequestRelease, CheckIsLive, erases_garbage));
+  if (!erases_garbage) {
+    database->GetMaintenance().UpdateHydrationCopy();
+    return {};
+  }
+  const Status status = database->GetMaintenance().ReplaceHints();
+  if (status.ok()) return {};
+  return MakeError(StatusCode::kPartiallySaved,
+                   "database {:?} is compacted, but its hints can still hold deleted rows; repeat "
+                   "the compaction: {}",
+                   database_name, status.ToString());
 }
 
 Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,

@@ -1,3 +1,5 @@
+#include "db/history/past_version_reader.h"
+#include "snapshot/hydration_copy.h"
 #include "tests/support/engine_fixture.h"
 
 namespace coldpage {
@@ -49,6 +51,85 @@ TEST_F(CleanupTest, ExpiredVersionsAreDeletedAndDryRunPredictsIt) {
   EXPECT_EQ(Collect().deleted_bytes, predicted.deleted_bytes);
   ExpectNoGarbage();
   EXPECT_EQ(ReadCold(), 3);
+}
+
+TEST_F(CleanupTest, VersionOfIdleDatabaseExpiresWithoutAWrite) {
+  const uint64_t labelled_version = GetValueOrThrow(tool_->Increment()).version;
+  ASSERT_OK(CreateSnapshotLabel(*tool_->engine, kTenant, "kept"));
+  const std::string selector = std::to_string(GetValueOrThrow(tool_->Increment()).version);
+  ASSERT_OK(tool_->Increment());
+  const auto database = GetValueOrThrow(tool_->engine->OpenHandle(kTenant));
+  PastVersionReader connection;
+  const uint64_t manifest_version = GetManifest().version();
+  runtime_.AdvanceWallTime(7 * 24h - 1min);
+  EXPECT_VALUE(StartProcess().ReadAt(selector), 2);
+  EXPECT_OK(connection.ReadVersion(*database, selector, {}));
+
+  runtime_.SleepFor(2min);
+  EXPECT_STATUS(StartProcess().ReadAt(selector), kNotFound);
+  EXPECT_STATUS(connection.ReadVersion(*database, selector, {}), kNotFound);
+  EXPECT_STATUS(RestoreDatabase(*tool_->engine, kTenant, selector), kNotFound);
+  EXPECT_VALUE(StartProcess().ReadAt(std::to_string(labelled_version)), 1);
+  EXPECT_EQ(GetVersions().size(), 2);
+  Collect();
+  EXPECT_EQ(GetManifest().version(), manifest_version);
+
+  // No manifest has recorded this window.
+  TestProcess& earlier_process = StartProcess();
+  ASSERT_OK(earlier_process.Read());
+  options_.retention.restore_window = 30 * 24h;
+  StartNode("node");
+  runtime_.SleepFor(5s);
+  EXPECT_VALUE(earlier_process.ReadAt(selector), 2);
+}
+
+TEST_F(CleanupTest, WindowOfTheCommandExpiresLoggedVersionsForEveryReader) {
+  const std::string selector = std::to_string(GetValueOrThrow(tool_->Increment()).version);
+  ASSERT_OK(tool_->Increment());
+  runtime_.SleepFor(2min);
+  options_.retention = {.restore_window = 1min,
+                        .can_shorten_restore_window = true,
+                        .applies_to_all_databases = false};
+  Engine& command = *StartProcess().engine;
+  EXPECT_EQ(GetValueOrThrow(CollectGarbage(command, kTenant, false)).expired_version_count, 2);
+  EXPECT_STATUS(tool_->ReadAt(selector), kNotFound);
+  const uint64_t manifest_version = GetManifest().version();
+  ASSERT_OK(CollectGarbage(command, kTenant, false));
+  EXPECT_EQ(GetManifest().version(), manifest_version);
+}
+
+TEST_F(CleanupTest, LateHintsDoNotOutlastTheirVersion) {
+  const std::array hint_keys{GetBootHintKey(kTenant), GetHydrationCopyKey(kTenant)};
+  RewriteAllPages(*tool_);
+  const std::array old_hints{*store_.GetObject(hint_keys[0]), *store_.GetObject(hint_keys[1])};
+  RewriteAllPages(*tool_);
+  const Bytes current_copy = *store_.GetObject(hint_keys[1]);
+  PassRetention();
+  Collect();
+  EXPECT_TRUE(store_.GetObject(hint_keys[0]));
+  for (const size_t index : {0, 1}) {
+    store_.PutObject(hint_keys[index], std::string(old_hints[index].view()));
+  }
+  PassRetention();
+  Collect();
+  EXPECT_FALSE(store_.GetObject(hint_keys[0]));
+  EXPECT_EQ(store_.GetObject(hint_keys[1])->view(), current_copy.view());
+}
+
+TEST_F(CleanupTest, LaterCommitsKeepReplacedObjectsForAQuarterOfTheWindow) {
+  RewriteAllPages(*tool_);
+  const std::vector<std::string> old_keys = ListObjects();
+  runtime_.AdvanceWallTime(2 * 24h);
+  ASSERT_OK(tool_->Increment());
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant, /*erases_garbage=*/true));
+  for (auto elapsed_time = 0h; elapsed_time < 7 * 24h * 5 / 4; elapsed_time += 5h) {
+    runtime_.AdvanceWallTime(5h);
+    ASSERT_OK(tool_->Increment());
+    ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  }
+  Collect();
+  for (const std::string& key : old_keys) EXPECT_FALSE(store_.GetObject(key)) << key;
+  ExpectIntact();
 }
 
 TEST_F(CleanupTest, LongListingIsProcessedOnePageAtATime) {

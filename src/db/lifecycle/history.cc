@@ -65,7 +65,9 @@ Result<Content> PrepareRestore(DatabaseHandle& database, ArchiveReader& archive,
 Status ListVersions(Engine& engine, const std::string& database_name, const VersionRange& range,
                     const std::function<Status(const VersionInfo&)>& visit) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
+  ASSIGN_OR_RETURN(
+      const ManifestPointer stored,
+      ReadSettledManifest(database->GetEngine(), database->GetReader().GetTracker(), ""));
   const Manifest& manifest = stored->manifest;
   RETURN_IF_ERROR(CheckIsLive(manifest));
   ArchiveReader archive(engine.GetScheduler(), GetLifecycleHistoryContext());

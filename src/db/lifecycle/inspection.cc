@@ -1,5 +1,6 @@
 // Inspect and verify. Neither writes.
 
+#include "db/commit/expired_versions.h"
 #include "db/commit/replay_memory.h"
 #include "db/engine/exclusive_write.h"
 #include "db/lifecycle/cleanup.h"
@@ -105,7 +106,8 @@ Result<DatabaseInfo> InspectDatabase(Engine& engine, const std::string& database
                     .page_count = manifest.content().page_count(),
                     .manifest_bytes = stored->size};
   ArchiveReader archive(engine.GetScheduler(), {});
-  ASSIGN_OR_RETURN(info.retained_version_count, CountPastVersions(archive, manifest));
+  ASSIGN_OR_RETURN(const auto unexpired, OmitExpiredVersions(engine.GetContext(), stored));
+  ASSIGN_OR_RETURN(info.retained_version_count, CountPastVersions(archive, unexpired->manifest));
   for (const GroupSummary& group : SummarizeGroups(manifest.content())) {
     info.roles.push_back({group.role, group.object_count, group.stored_bytes});
   }

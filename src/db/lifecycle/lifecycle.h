@@ -129,7 +129,10 @@ struct RestoreReport {
 Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& database_name,
                                       const std::string& version_selector, uint64_t run_id = 0);
 
-Status CompactDatabase(Engine& engine, const std::string& database_name);
+// With `erases_garbage`, only past versions have bytes of replaced pages afterwards. Otherwise this
+// is the compaction that writers run, which keeps objects with little garbage.
+Status CompactDatabase(Engine& engine, const std::string& database_name,
+                       bool erases_garbage = false);
 
 struct CleanupReport {
   uint64_t deleted_object_count = 0;

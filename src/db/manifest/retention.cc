@@ -129,6 +129,13 @@ void RetainReplacedContent(const Manifest& source, const ArchiveUploads& uploads
   AddGracePeriod(next, uploads.copy, false);
 }
 
+void ExpireVersionsThrough(Manifest& manifest, uint64_t cutoff) {
+  EraseIf(*manifest.mutable_retained(), [&](const RetainedVersion& retained) {
+    return retained.label().empty() && retained.replaced_time() <= cutoff;
+  });
+  manifest.set_expired_through_time(std::max(manifest.expired_through_time(), cutoff));
+}
+
 void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options, uint64_t now) {
   const uint64_t window = GetRestoreWindow(manifest, options);
   manifest.set_extended_restore_window(GetExtendedRestoreWindow(window, options));
@@ -139,13 +146,13 @@ void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options,
     return period.start_time() <= grace_cutoff &&
            GetSharedExpiryTime(manifest, period, options) <= now;
   });
-  EraseIf(*manifest.mutable_retained(), [&](const RetainedVersion& retained) {
-    return retained.label().empty() && (window == 0 || retained.replaced_time() <= version_cutoff);
-  });
+  ExpireVersionsThrough(manifest, version_cutoff);
+  if (window == 0) {
+    EraseIf(*manifest.mutable_retained(), [](const auto& entry) { return entry.label().empty(); });
+  }
   EraseIf(*manifest.mutable_deleted_databases(), [&](const DeletedDatabase& deleted) {
     return window == 0 || deleted.time() <= version_cutoff;
   });
-  manifest.set_expired_through_time(std::max(manifest.expired_through_time(), version_cutoff));
   EraseIf(*manifest.mutable_delayed_writes(), [&](const DelayedWrite& entry) {
     return entry.save_time() + std::max(window, grace_duration) <= now;
   });

@@ -65,6 +65,8 @@ void RetainRewrittenContent(const Manifest& source, const ArchiveUploads& upload
 void RetainReplacedContent(const Manifest& source, const ArchiveUploads& uploads,
                            const EngineOptions& options, Manifest& next);
 
+// Expires the unlabelled versions that were replaced at or before `cutoff`.
+void ExpireVersionsThrough(Manifest& manifest, uint64_t cutoff);
 // Removes the expired versions, grace periods and deleted databases. Only cleanup removes entries
 // from the archive.
 void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options, uint64_t now);

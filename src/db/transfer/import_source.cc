@@ -28,10 +28,12 @@ Result<bool> MatchesRetainedImport(DatabaseHandle& database, const Manifest& man
     if (retained.commit_number() != 0 || retained.page_count() != file.pages->GetPageCount()) {
       return {};
     }
-    ASSIGN_OR_RETURN(const DatabaseVersion version,
-                     database.BeginReadAt(std::to_string(retained.version()), context));
+    const Result<DatabaseVersion> version =
+        database.BeginReadAt(std::to_string(retained.version()), context);
+    if (version.status().code() == StatusCode::kNotFound) return {};  // It has expired.
+    RETURN_IF_ERROR(version);
     ASSIGN_OR_RETURN(const PageChecksums checksums,
-                     DownloadPageChecksums(database.GetEngine(), version.snapshot));
+                     DownloadPageChecksums(database.GetEngine(), version->snapshot));
     is_match = checksums == file.page_checksums;
     return is_match ? Status(StatusCode::kCancelled, "the search is complete") : Status();
   };

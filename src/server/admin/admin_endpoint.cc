@@ -208,7 +208,9 @@ Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const s
   if (route == "POST NAME/restore") {
     return MakeResponse(RestoreDatabase(engine_, name, transfer.version_selector));
   }
-  if (route == "POST NAME/compact") return MakeResponse(CompactDatabase(engine_, name));
+  if (route == "POST NAME/compact") {
+    return MakeResponse(CompactDatabase(engine_, name, /*erases_garbage=*/true));
+  }
   if (route == "POST NAME/gc") return MakeResponse(CollectGarbage(engine_, name, is_dry_run));
   if (route == "POST NAME/verify") return MakeResponse(VerifyDatabase(engine_, name));
   if (route == "GET NAME/settings" || route == "POST NAME/settings" ||

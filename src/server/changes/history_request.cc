@@ -1,5 +1,6 @@
 #include "server/changes/history_request.h"
 
+#include "db/commit/expired_versions.h"
 #include "db/commit/replay_memory.h"
 #include "db/commit/time_barrier.h"
 #include "db/engine/settings.h"
@@ -18,18 +19,26 @@ constexpr Duration kReadAheadMemoryTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
-Status HistoryRequest::RefreshManifest(uint64_t settled_time) {
+Status HistoryRequest::CheckToken() const {
+  return CheckTokenIssueTime(database_->GetName(), GetTokenRevocationTime(GetManifest()),
+                             GetTokenIssueTime());
+}
+
+Status HistoryRequest::PollManifest() {
   ASSIGN_OR_RETURN(stored_, ReadCurrentManifest(*database_));
-  const auto check_token = [this] {
-    return CheckTokenIssueTime(database_->GetName(), GetTokenRevocationTime(GetManifest()),
-                               GetTokenIssueTime());
-  };
-  RETURN_IF_ERROR(check_token());
-  if (GetClosedTimestamp(GetManifest()) >= settled_time) return {};
+  return CheckToken();
+}
+
+Status HistoryRequest::RefreshManifest(uint64_t settled_time) {
+  RETURN_IF_ERROR(PollManifest());
+  if (GetClosedTimestamp(GetManifest()) >= settled_time) {
+    ASSIGN_OR_RETURN(stored_, OmitExpiredVersions(database_->GetEngine(), stored_));
+    return {};
+  }
   ASSIGN_OR_RETURN(stored_,
                    ReadSettledManifest(database_->GetEngine(), database_->GetReader().GetTracker(),
                                        FormatWallTime(ToWallTime(settled_time))));
-  return check_token();
+  return CheckToken();
 }
 
 Status HistoryRequest::StartFollowing() {
@@ -44,7 +53,8 @@ bool HistoryRequest::WaitForChange(TimePoint deadline) {
     runtime_.SleepFor(std::min(GetManifestPollInterval(*database_), deadline - runtime_.GetTime()));
     // A drain ends only the wait. A request that is reading the history finishes, as a query does.
     if (node_.scopes.engine.GetContext().is_draining) return false;
-    if (exchange_.IsClientDisconnected() || !RefreshManifest().ok() ||
+    // A follower reads only what follows `version`, so it needs no copy without expired versions.
+    if (exchange_.IsClientDisconnected() || !PollManifest().ok() ||
         !exchange_.CheckTokenIfDue().ok()) {
       return false;
     }

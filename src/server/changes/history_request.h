@@ -57,6 +57,9 @@ class HistoryRequest {
 
  private:
   Status WaitForFollowerTurn(uint64_t byte_count);
+  // As RefreshManifest, but the manifest can list expired versions.
+  Status PollManifest();
+  Status CheckToken() const;
   Status RunSend(const std::function<Status()>& send);
   std::optional<uint64_t> GetTokenIssueTime() const;
   uint64_t GetBufferBytes() const;

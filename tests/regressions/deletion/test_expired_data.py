@@ -5,8 +5,11 @@ import time
 
 import pytest
 
+from support.decoded_objects import find_value
 from support.deployment import Deployment
 from support.node_limits import make_series
+from support.processes import wait_until
+from support.rig import BACKUP_URL, STORE_URL
 
 pytestmark = pytest.mark.slow
 
@@ -27,6 +30,64 @@ def test_version_expires_without_later_write(deployment: Deployment) -> None:
     node.run_sql("acme", "DELETE FROM notes")
     delete_expired_objects(deployment)
     assert past_stream.send_sql("SELECT body FROM notes").error
+
+
+def test_expiry_needs_no_write_and_no_command(deployment: Deployment) -> None:
+    node = deployment.start_node("--restore-window", "1s")
+    node.create_database("acme", "CREATE TABLE notes(id INTEGER PRIMARY KEY, body)")
+    node.run_sql("acme", "INSERT INTO notes VALUES (1, 'deleted'), (2, 'kept')")
+    version = node.call_admin("GET", "acme")["version"]
+    node.run_sql("acme", "DELETE FROM notes WHERE id = 1")
+
+    def read_past_version() -> bytes:
+        return node.send_request("POST", f"/db/acme/v1/execute?version={version}",
+                                 b'{"stmt": {"sql": "SELECT body FROM notes"}}').body
+
+    wait_until(lambda: b"retains no version" in read_past_version())
+    feed = node.send_request("GET", "/db/acme/changes?since=0").body
+    assert b"kept" in feed and b"deleted" not in feed
+    assert node.send_request("GET", f"/db/acme/changes?since={version}").status == 410
+
+
+@pytest.mark.parametrize(("row_count", "uses_admin_api"),
+                         [(3, False), (30000, False), (30000, True)])
+def test_documented_commands_erase_row_of_idle_database(deployment: Deployment, row_count: int,
+                                                        uses_admin_api: bool) -> None:
+    """The text is compressible, and is in a table, an index and the join index."""
+    imported, inserted, kept = (f"{name}-{os.urandom(8).hex()}@example.com"
+                                for name in ("imported", "inserted", "kept"))
+    deployment.import_database("acme", f"""
+        CREATE TABLE people(id INTEGER PRIMARY KEY, email TEXT UNIQUE, note);
+        CREATE TABLE orders(id INTEGER PRIMARY KEY, email TEXT REFERENCES people(email), note);
+        CREATE INDEX orders_by_email ON orders(email);
+        {make_series(row_count)} INSERT INTO people
+        SELECT n, CASE n WHEN 1 THEN '{kept}' WHEN 2 THEN '{imported}' ELSE n || '@example.com' END,
+               hex(randomblob(100)) FROM series;
+        INSERT INTO orders SELECT * FROM people""")
+    node = deployment.start_node(*RETENTION_OPTIONS)
+    node.run_sql("acme", f"INSERT INTO people(email) VALUES ('{inserted}')")
+    deployment.run_command("backup", BACKUP_URL)
+
+    def find_rows(store_url: str) -> list[list[str]]:
+        objects = deployment.rig.read_objects(store_url=store_url)
+        return [find_value(objects, email.encode()) for email in (imported, inserted, kept)]
+
+    assert all(find_rows(STORE_URL)) and all(find_rows(BACKUP_URL))
+    for table in ("orders", "people"):
+        node.run_sql("acme", f"DELETE FROM {table} WHERE email IN ('{imported}', '{inserted}')")
+    if uses_admin_api:
+        node.call_admin("POST", "acme/compact")
+    else:
+        deployment.run_command("compact", "acme")
+    deployment.run_command("backup", BACKUP_URL)
+    delete_expired_objects(deployment)
+    new_backup_url = f"{BACKUP_URL}-new"
+    for backup_url in (BACKUP_URL, new_backup_url):
+        deployment.run_command("backup", backup_url)
+    for store_url in (STORE_URL, BACKUP_URL, new_backup_url):
+        *deleted_paths, kept_paths = find_rows(store_url)
+        assert deleted_paths == [[], []] and kept_paths
+        deployment.run_command("verify", "acme", "--store", store_url)
 
 
 def test_compaction_erases_expired_row(deployment: Deployment) -> None:
