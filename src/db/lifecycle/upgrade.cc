@@ -171,6 +171,9 @@ Status FinalizeUpgrade(Engine& engine) {
   }
   if (status.ok()) status = SendMarkerRequest(context.scheduler, StoreMethod::kDelete);
   if (status.ok()) return {};
+  if (IsTransientError(status.code()) || status.code() == StatusCode::kBusy) {
+    status = {StatusCode::kPartiallySaved, status.ToString()};
+  }
   return status.AddContext(
       fmt::format("the store has format {}, but its finalization is unfinished; finalize again",
                   kNewestStoreFormat));

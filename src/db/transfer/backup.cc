@@ -280,7 +280,11 @@ Status Backup::Prepare() {
   const Result<StoreFlags> flags =
       StoreFormatTracker(stores_.source.options, stores_.destination).ReadStoreFlags();
   if (flags.status().code() != StatusCode::kCorrupt) RETURN_IF_ERROR(flags);
-  if (!flags.ok() || (*flags & kHasChangeFeed) != 0) {
+  // A finalization starts the feed before it sets the flag.
+  const Result<StoreResponse> head =
+      stores_.destination.Execute({.key = std::string(kFeedHeadKey)}, MakeBackupFetchOptions());
+  if (head.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(head);
+  if (head.ok() || !flags.ok() || (*flags & kHasChangeFeed) != 0) {
     RETURN_IF_ERROR(StopChangeFeed(stores_.destination));
   }
   return CopyRingObjects(std::string(kFleetRingName), [&] {

@@ -29,13 +29,12 @@ def test_recovered_store_rotates_idle_database(deployment: Deployment) -> None:
 
 def test_unfinished_finalization_reports_saved_change(deployment: Deployment,
                                                       previous_release: Programs) -> None:
-    """The exit code 4 means that nothing was saved."""
+    """The exit code 4 would mean that nothing was saved, but the format has changed."""
     path = deployment.create_file("acme.db", "CREATE TABLE notes(body)")
     previous_release.run_command("import", path, "acme")
     with deployment.rig.inject_fault("error", status=503, method="PUT", key="*-acme/manifest"):
-        exit_code = deployment.try_command("upgrade", "--finalize").returncode
-    assert exit_code != 4 or previous_release.try_command(
-        "sql", "acme", "INSERT INTO notes VALUES (1)").returncode == 0
+        assert deployment.try_command("upgrade", "--finalize").returncode == 6
+    assert deployment.run_command("upgrade", "--finalize").stdout == "store format 4\n"
 
 
 def test_empty_listing_page_keeps_store_new(deployment: Deployment) -> None:
@@ -85,3 +84,14 @@ def test_concurrent_commands_choose_different_leases(deployment: Deployment) -> 
     deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(forward_store_request).url
     run_concurrently(lambda _: deployment.try_command("sql", "acme", "DELETE FROM notes"), 8)
     assert lease_statuses.count(412) < 8
+
+
+def test_backup_stops_feed_of_interrupted_finalization(deployment: Deployment) -> None:
+    """`restore --all` would trust that feed, which has no entry for a copied commit."""
+    deployment.import_database("acme", "CREATE TABLE notes(body)")
+    deployment.run_command("backup", BACKUP_URL)
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*format"):
+        deployment.run_command("upgrade", "--finalize", "--store", BACKUP_URL, exit_code=1)
+    deployment.run_command("backup", BACKUP_URL)
+    listing = deployment.try_command("changes", "--all", "--store", BACKUP_URL)
+    assert "upgrade --finalize" in listing.stderr
