@@ -48,6 +48,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A backup or recovery acted without proof
 
+- [finalization-leaves-feed-in-backup.md](finalization-leaves-feed-in-backup.md): An interrupted finalization left a change feed in a backup
 - [backup-accepts-rolled-back-source.md](backup-accepts-rolled-back-source.md): A backup followed a source that was rolled back
 - [backup-as-a-store.md](backup-as-a-store.md): A backup did not behave as a complete store
 - [backup-deletion-races.md](backup-deletion-races.md): Objects in a backup were deleted while they were needed
@@ -197,6 +198,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## An error was ignored or replaced
 
+- [unfinished-finalization-exit-code.md](unfinished-finalization-exit-code.md): An unfinished finalization reported that nothing was saved
 - [allocation-failure-in-commit.md](allocation-failure-in-commit.md): A failed allocation during a commit
 - [bulk-command-omits-lost-database.md](bulk-command-omits-lost-database.md): Bulk commands hid a database whose manifest was lost
 - [empty-commit-after-refused-writes.md](empty-commit-after-refused-writes.md): COMMIT succeeded after its transaction's writes were refused
