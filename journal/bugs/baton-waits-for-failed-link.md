@@ -19,3 +19,15 @@ copy as resent would have cost that in all fleets.
 **Remaining:** a request that is sent before the suspicion still waits 2 s, so the transactions that are open when a link fails can expire.
 
 **Tests:** `test_transaction_avoids_failed_link` and `test_transaction_passes_relay_of_0_4_0`.
+
+## A deferred transaction began on the wrong node
+
+The model that fixed this found the same mistake in a deferred transaction. If the entry node was next in rank, it ran the first read itself, and the
+first write got `SQLITE_BUSY`. Before that read it already probed the owner for 240 ms, to see whether it drains, but only directly, and it ignored a
+success. It now uses the round of probes and records its route, so the transaction begins on the owner. That covers a stall of the owner within
+those 240 ms too.
+
+A longer stall stays open (`test_read_beside_suspected_owner_refuses_write`). The read must succeed within 1 s of a pause, and nothing tells whether
+its transaction will write. Waiting for the owner's revocation takes 1.3 s, or 3.5 s with two nodes.
+
+**Cost:** a round of probes instead of one probe. **Test:** `test_deferred_transaction_begins_on_owner_behind_failed_link`.

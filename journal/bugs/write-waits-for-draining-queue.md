@@ -76,3 +76,6 @@ Two fixes were built, and run three times each. Both fail requests that fit in t
 | A stream expires at its next transaction, if a writer waits for the release | 4.1 to 4.7 s | Streams that would have finished in time got `STREAM_EXPIRED` in each run. The first test still failed |
 
 Routing new writes to the draining owner was not built. It changes the routing protocol, and `--drain-timeout` would then stop those writes too.
+
+Nor was a release between two such transactions, after which the next one takes the database back. The transaction queues of the two nodes do not
+order each other, so each return would make a deferred transaction on the successor stale. The first attempt's `SQLITE_BUSY` would only move there.

@@ -63,11 +63,7 @@ Result<std::optional<LeaseRecord>> OwnerLocator::VerifyOwner(EngineContext& engi
   }
   const ProbeRound::Outcome& outcome = round->GetOutcome().WaitForValue();
   if (outcome.result == ProbeResult::kServing) {
-    const MutexLock lock(mutex_);
-    const bool is_direct = outcome.next_hop.node_id == owner.node_id();
-    routes_[owner.node_id()] = {
-        owner.id(), outcome.next_hop,
-        is_direct ? engine.runtime.GetTime() + kDirectRouteLifetime : kNoDeadline};
+    RecordRoute(owner.node_id(), owner.id(), outcome);
     return MakeRoutableError(owner);
   }
   if (outcome.result == ProbeResult::kNotServing) return holder;
@@ -87,6 +83,25 @@ Result<std::optional<LeaseRecord>> OwnerLocator::VerifyOwner(EngineContext& engi
   // The caller repeats the probes meanwhile, since the owner or the probers can return earlier.
   engine.revoker.StartRequest(owner, "");
   return Status(StatusCode::kBusy, "it is unreachable, and too few members confirm that");
+}
+
+void OwnerLocator::RecordRoute(const std::string& node_id, uint64_t incarnation,
+                               const ProbeRound::Outcome& outcome) {
+  const bool is_direct = outcome.next_hop.node_id == node_id;
+  const MutexLock lock(mutex_);
+  routes_[node_id] = {
+      incarnation, outcome.next_hop,
+      is_direct ? GetSystemRuntime().GetTime() + kDirectRouteLifetime : kNoDeadline};
+}
+
+ProbeResult OwnerLocator::ProbeOwner(EngineContext& engine, const Member& owner,
+                                     uint64_t incarnation) {
+  const Future<ProbeRound::Outcome> future = JoinProbeRound(engine, owner)->GetOutcome();
+  if (!future.WaitUntil(engine.runtime.GetTime() + kInactivityTimeout))
+    return ProbeResult::kNoReport;
+  const ProbeRound::Outcome& outcome = future.WaitForValue();
+  if (outcome.result == ProbeResult::kServing) RecordRoute(owner.node_id, incarnation, outcome);
+  return outcome.result;
 }
 
 void OwnerLocator::StartProbes(EngineContext& engine, const std::string& node_id) {

@@ -24,6 +24,9 @@ class OwnerLocator {
   // Implements LeaseOptions::locate_owner.
   OwnerLocation LocateOwner(EngineContext& engine, const Owner& owner);
 
+  // For a read, so it blocks for kInactivityTimeout at most, and revokes nothing. After kServing,
+  // FindNextHop has a route.
+  ProbeResult ProbeOwner(EngineContext& engine, const Member& owner, uint64_t incarnation);
   // Starts the probes that LocateOwner would send, so that they overlap the read of the manifest.
   void StartProbes(EngineContext& engine, const std::string& node_id);
   // Returns the probe of `member` that is in flight, or starts one. It waits for longer than
@@ -56,6 +59,8 @@ class OwnerLocator {
   };
 
   Result<std::optional<LeaseRecord>> VerifyOwner(EngineContext& engine, const Owner& owner);
+  void RecordRoute(const std::string& node_id, uint64_t incarnation,
+                   const ProbeRound::Outcome& outcome);
   // Returns the last round for `owner` if it is still valid, and else starts one.
   std::shared_ptr<ProbeRound> JoinProbeRound(EngineContext& engine, const Member& owner);
   // Returns a round for `member` that has recently ended. Returns null if `member` is not

@@ -129,12 +129,11 @@ bool Router::IsOwnerDraining(const std::string& database_name) {
       !(*database)->GetReader().GetTracker().Refresh().ok()) {
     return false;
   }
-  const std::optional<Member> owner =
-      membership_.FindMember(FindKnownOwner(engine_, database_name).node_id);
+  const KnownOwner known_owner = FindKnownOwner(engine_, database_name);
+  const std::optional<Member> owner = membership_.FindMember(known_owner.node_id);
   if (!owner || owner == membership_.GetLocalMember()) return false;
-  const Future<ProbeResult> probe = locator_.JoinDirectProbe(engine_.GetContext(), *owner);
-  return probe.WaitUntil(GetSystemRuntime().GetTime() + kInactivityTimeout) &&
-         probe.WaitForValue() == ProbeResult::kNotServing;
+  return locator_.ProbeOwner(engine_.GetContext(), *owner, known_owner.incarnation) ==
+         ProbeResult::kNotServing;
 }
 
 bool Router::HasNodeFailedSince(const std::string& node_id, TimePoint request_time) {

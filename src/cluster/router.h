@@ -90,7 +90,8 @@ class Router {
   // False while this node does not serve.
   bool IsOwnedRemotely(const RoutedRequest& request) const;
   // Returns whether another node owns the database, and replies that it does not serve. Blocks for
-  // a manifest read and a probe, but only while a member is suspected.
+  // a manifest read and a round of probes, but only while a member is suspected. If the
+  // owner serves, IsOwnedRemotely is true afterwards.
   bool IsOwnerDraining(const std::string& database_name);
   // Returns whether the node that sent a request at `request_time` has stopped replying since.
   // Blocks for a round of probes at most, and only while that node is suspected.
