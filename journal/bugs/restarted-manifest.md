@@ -52,6 +52,11 @@ with a running preload polls no more than before. A node's first read of the log
 A periodic manifest read would also notice a rollback by another tool, and cover an extension with `lease=on`, which does not follow the log. It was rejected by argument,
 because it costs a request for each active database and period.
 
+A model then found that this validation was tried only once: after 35 s of errors for that manifest, the owner served the lost rows without a limit. A failed
+validation is now repeated every 2 s (`IndexPreloaderTest.RepeatsAFailedOwnerValidationUntilItSucceeds`). Suspending the lease reads meanwhile was rejected:
+every compaction is a logged change, so an ordinary store fault would then fail warm reads. If the store refuses the creating command's write to the change
+log, the owner still learns nothing. That command cannot tell a lost name from an unused one, and must not fail for every unused one.
+
 A manifest that an earlier release creates again has origin 0, like one that it created first. For these, a backup compares the
 `commit_id` that ended an epoch in both histories, or after more than 32 epochs the time of the copied version. That can cost
 a read of the archive. That left no evidence if, by then, the new database was also deleted or that version had expired. The first

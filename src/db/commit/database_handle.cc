@@ -258,9 +258,13 @@ void DatabaseHandle::StartReleaseIfDue(const std::function<bool(const std::strin
 void DatabaseHandle::StartOwnerValidation() {
   ManifestTracker& tracker = reader_->GetTracker();
   const ManifestPointer latest = tracker.GetLatest();
-  if (!latest || !ownership_.IsOwner(latest->manifest)) return;
-  tracker.StartRead({.context = {.priority = Priority::kLarge}},
-                    [](const Result<ManifestPointer>&) {});
+  // The loss of the latest manifest has ended the reads under the lease.
+  if (!latest || !ownership_.IsOwner(latest->manifest) || tracker.IsLatestLost()) return;
+  tracker.StartRead(
+      {.context = {.priority = Priority::kLarge}},
+      [has_failed = has_failed_owner_validation_](const Result<ManifestPointer>& stored) {
+        if (!stored.ok()) *has_failed = true;
+      });
 }
 
 void DatabaseHandle::RecordWrite() {

@@ -62,6 +62,10 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Status TakeOverReleased(uint64_t released_epoch);
   // Reads the manifest in the background if this process is its owner, which otherwise never does.
   void StartOwnerValidation();
+  // Starts it again if its read has failed. Call it periodically.
+  void RepeatFailedOwnerValidation() {
+    if (has_failed_owner_validation_->exchange(false)) StartOwnerValidation();
+  }
   // Runs `task` in the background, and keeps this handle open until it ends.
   void SpawnTask(Task task);
   // Also waits for the rewrites that have no permit yet.
@@ -100,6 +104,9 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   const std::shared_ptr<TaskGroup> tasks_;
   std::atomic<TimePoint> last_use_time_;
   std::atomic<bool> has_been_read_ = false;
+  // Shared with a store callback, which must not become the last owner of this handle.
+  const std::shared_ptr<std::atomic<bool>> has_failed_owner_validation_ =
+      std::make_shared<std::atomic<bool>>(false);
   std::atomic<bool> has_idle_work_ = false;
   std::atomic<int> waiting_rewrite_count_ = 0;
   std::atomic<TimePoint> last_write_time_ = TimePoint::min();

@@ -177,6 +177,26 @@ TEST_F(IndexPreloaderTest, DisabledNodeValidatesOnlyChangedDatabases) {
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)), 1);
 }
 
+TEST_F(IndexPreloaderTest, RepeatsAFailedOwnerValidationUntilItSucceeds) {
+  options_.preloads_indexes = false;
+  TestProcess& node = StartPreloadingNode("a");
+  runtime_.SleepFor(5s);
+  ASSERT_OK(node.Increment());
+  node.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key == GetManifestKey(kTenant) ? StoreFault::Fail() : StoreFault();
+  });
+  tool_->engine->GetContext().change_log.RecordChange(kTenant);
+  ASSERT_OK(tool_->engine->StoreFleetChanges());
+  runtime_.SleepFor(3min);
+  ManifestTracker& tracker = (*node.engine->OpenHandle(kTenant))->GetReader().GetTracker();
+  const TimePoint recovery_time = runtime_.GetTime();
+  node.store->SetFaultHook(nullptr);
+  node.store->ResetCounters();
+  runtime_.SleepFor(1min);
+  EXPECT_GT(tracker.GetValidationTime(), recovery_time - 1min);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)), 1);
+}
+
 TEST_F(IndexPreloaderTest, RestartFetchesOnlyWhatChangedMeanwhile) {
   CreateForks(3);
   const TestProcess& node = StartPreloadingNode("a");

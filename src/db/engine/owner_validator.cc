@@ -27,6 +27,7 @@ Status OwnerValidator::ReadChanges(NameList& changes) {
 }
 
 void OwnerValidator::ReadChangesIfOverdue() {
+  for (const auto& database : registry_.ListDatabases()) database->RepeatFailedOwnerValidation();
   if (engine_.runtime.GetTime() < read_deadline_.load()) return;
   const size_t member_count = engine_.options.lease->list_member_ids().size();
   // On average one node of the fleet appends them in each interval. After an error they stay

@@ -16,8 +16,9 @@ class OwnerValidator {
 
   // Refreshes `changes` from the change log, and starts the validations.
   Status ReadChanges(NameList& changes);
-  // Reads the change log unless ReadChanges has recently succeeded, as it does for a running
-  // preload. Call it periodically, from one task. Requires `list_member_ids`.
+  // Repeats the failed validations, and reads the change log unless ReadChanges has recently
+  // succeeded, as it does for a running preload. Call it periodically, from one task. Requires
+  // `list_member_ids`.
   void ReadChangesIfOverdue();
 
  private:
