@@ -9,6 +9,8 @@
 namespace coldpage {
 namespace {
 
+constexpr uint64_t kMaxBatchFrameBytes = 2 * kPageBatchBytes;
+
 class SnapshotPageSource final : public PageSource {
  public:
   SnapshotPageSource(std::shared_ptr<Snapshot> snapshot, FetchContext context)
@@ -28,7 +30,13 @@ class SnapshotPageSource final : public PageSource {
     auto* const cached_snapshot = dynamic_cast<CachedSnapshot*>(snapshot_.get());
     if (cached_snapshot == nullptr) return PageSource::ReadPages(page_numbers, consume_page);
     const auto get_next_batch = [&] {
-      return page_numbers.first(std::min(page_numbers.size(), kPageBatchBytes / GetPageSize()));
+      auto batch =
+          page_numbers.first(std::min(page_numbers.size(), kPageBatchBytes / GetPageSize()));
+      // Each of a set of scattered pages needs its whole frame.
+      while (batch.size() > 1 && cached_snapshot->SumFrameBytes(batch) > kMaxBatchFrameBytes) {
+        batch = batch.first(batch.size() / 2);
+      }
+      return batch;
     };
     while (!page_numbers.empty()) {
       const std::span<const PageNumber> batch = get_next_batch();
@@ -211,6 +219,15 @@ Future<Status> CachedSnapshot::FetchPages(std::span<const PageNumber> page_numbe
     stores_.boot_parts->PrefetchParts(*view_, context);
   }
   return stores_.frames->FetchFrames(GetContent(), frames, context, is_last_round);
+}
+
+uint64_t CachedSnapshot::SumFrameBytes(std::span<const PageNumber> page_numbers) {
+  bool needs_part_request = false;
+  uint64_t byte_count = 0;
+  for (const OrderedFrame& frame : ListFrames(page_numbers, &needs_part_request)) {
+    byte_count += frame.location.length;
+  }
+  return byte_count;
 }
 
 uint64_t CachedSnapshot::EstimateFetchBytes(std::span<const PageNumber> page_numbers) {

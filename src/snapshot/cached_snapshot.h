@@ -38,6 +38,8 @@ class CachedSnapshot final : public Snapshot {
   // Reads the pages in one round, and holds their stored frames until it returns.
   Status ReadPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
                    const PageConsumer& consume_page);
+  // Returns the stored size of the frames that ReadPages would hold, as far as they are known.
+  uint64_t SumFrameBytes(std::span<const PageNumber> page_numbers);
   Future<Status> FetchPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
                             bool is_last_round) override;
   void FetchBlocks(std::span<const ObjectRange> blocks, const FetchContext& context) override {

@@ -9,7 +9,7 @@ import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from typing import Callable
 
@@ -19,7 +19,7 @@ from support.cluster import Node
 from support.deployment import Deployment
 from support.hrana import make_execute_request
 from support.node_limits import (MIB, check_other_tenant, make_series, read_process_status,
-                                 run_concurrently)
+                                 run_concurrently, send_statement)
 from support.sockets import WebSocketStream, encode_request, open_socket, start_request
 from support.streams import CLOSE_REQUEST, encode_pipeline
 
@@ -64,10 +64,10 @@ def start_cold_node(deployment: Deployment, limit_mib: int,
     return deployment.start_node("--memory-limit", f"{limit_mib}MiB"), tenants
 
 
-def check_peak_memory(node: Node, limit_mib: int) -> None:
+def check_peak_memory(node: Node, limit_mib: int, max_ratio: float = 1.25) -> None:
     peak_mib = read_process_status(node, "VmHWM") // 1024
     print(f"peak: {peak_mib} MiB")
-    assert peak_mib <= 1.25 * limit_mib
+    assert peak_mib <= max_ratio * limit_mib
 
 
 def encode_post(tenant: Tenant, path: str, body: bytes) -> bytes:
@@ -247,3 +247,36 @@ def test_cold_feeds_of_small_databases(deployment: Deployment, row_count: int,
     wait_seconds = run_concurrently(read_feed, get_client_count(limit_mib))
     check_peak_memory(node, limit_mib)
     assert max(wait_seconds) < 20  # One replay at a time took 26 to 43 s.
+
+
+def test_concurrent_small_commits(deployment: Deployment) -> None:
+    """A quarter of the clients share one tenant."""
+    limit_mib, client_count = 256, 192
+    node = deployment.start_node("--memory-limit", f"{limit_mib}MiB")
+    names = [f"tenant{max(index, client_count // 4)}" for index in range(client_count)]
+    for name in set(names):
+        node.create_database(name, "CREATE TABLE notes(id INTEGER PRIMARY KEY, body)")
+    deployment.rig.set_profile("reference")
+
+    def write_notes(index: int) -> set[str | None]:
+        sql = f"REPLACE INTO notes VALUES ({index}, randomblob(100000))"
+        return {node.send_sql(names[index], sql).error_code for _ in range(15)}
+
+    error_codes = set().union(*run_concurrently(write_notes, client_count))
+    assert None in error_codes and error_codes <= {None, "OVERLOADED", "SQLITE_BUSY"}
+    check_peak_memory(node, limit_mib)
+
+
+def test_compaction_after_large_delete(deployment: Deployment) -> None:
+    """The compaction reads interior pages that are scattered over many frames, beside a scan."""
+    limit_mib = 256
+    deployment.import_database("acme", f"""
+        CREATE TABLE items(name TEXT PRIMARY KEY, number, body) WITHOUT ROWID;
+        {make_series(1_500_000)} INSERT INTO items
+        SELECT printf('%020d', n), n, randomblob(300) FROM series""")
+    deployment.rig.set_profile("reference")
+    node = deployment.start_node("--memory-limit", f"{limit_mib}MiB")
+    node.run_sql("acme", "DELETE FROM items WHERE number % 100 = 0")
+    with closing(send_statement(node, "acme", "SELECT count(*) FROM items")):
+        time.sleep(12)
+    check_peak_memory(node, limit_mib, max_ratio=1.1)
