@@ -46,12 +46,13 @@ database, so passing would have meant refusing whichever tenant was running. It 
 ## Failures of the tests on a loaded machine
 
 `test_kills_quarantine_nothing` ended three nodes in 2 of 8 runs beside 40 busy loops on 4 CPUs. The entry node had logged a timeout for
-the second node: its sockets were still open when the entry node gave up. Only a closed connection counts as a kill, since counting
-timeouts would fail reads that meet two paused nodes. The injector now closes its sockets first. If the count still differs after a
+the second node: its sockets were still open when the entry node gave up. Only a closed connection counted as a kill, since counting
+all timeouts would fail reads that meet two paused nodes. The injector now closes its sockets first. If the count still differs after a
 logged timeout, the test reports an expected failure.
 
-A real kill of a large process can be as slow, and its request then reaches further nodes. Probing a node that has timed out before
-the next resend could count it, and was not built. `test_slow_kill_ends_over_two_nodes` is expected to fail.
+A real kill of a large process can be as slow, and its request then reached further nodes. Timeouts now count too, except after a reported stall of
+the store. A node that was already paused does not acknowledge a later copy, so a request still passes two of those. One gets an error if a second node
+fails while it runs there. The case `write` of `test_slow_kill_ends_over_two_nodes` failed before. Its read already passed.
 
 `test_varied_requests_end_two_nodes[memory]` timed out once, and not in 24 such runs. It sent a fixed number of requests and ignored their
 errors, so any temporary refusal left it waiting for a second kill. It now sends until two nodes have ended, and then once more through each node.

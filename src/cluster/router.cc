@@ -230,9 +230,9 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
     error = MakeError(StatusCode::kUnavailable, "node {} did not finish the request: {}",
                       hop->peer.node_id, reply.error.message());
     has_timed_out = reply.error.code() == StatusCode::kUnavailable;
-    // A node acknowledges a copy that follows a failure before it runs it.
-    const bool may_have_killed_node = reply.outcome == PeerOutcome::kNoReply &&
-                                      reply.error.code() == StatusCode::kIoError &&
+    // A node acknowledges a copy that follows a failure before it runs it. A timeout counts too,
+    // since a killed process keeps its sockets open while its memory is freed.
+    const bool may_have_killed_node = reply.outcome == PeerOutcome::kNoReply && !reply.is_stalled &&
                                       (lost_connection_count == 0 || reply.acknowledgement_delay);
     if (may_have_killed_node && ++lost_connection_count == kMaxLostConnectionCount) break;
   }

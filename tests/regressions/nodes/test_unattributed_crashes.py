@@ -9,7 +9,7 @@ import pytest
 from support.deployment import Deployment
 from support.processes import poll_until
 from support.sockets import encode_request, start_request
-from support.streams import encode_pipeline
+from support.streams import CLOSE_REQUEST, encode_pipeline
 
 # Aborts the thread that sends a store request for the manifest of `acme`.
 TRANSFER_CRASH_SOURCE = """
@@ -56,9 +56,11 @@ def test_unattributed_crashes_quarantine_database(deployment: Deployment,
 
 
 @pytest.mark.slow
-def test_slow_kill_ends_over_two_nodes(deployment: Deployment) -> None:
+@pytest.mark.parametrize("sql", ["SELECT acosh(2)", "INSERT INTO t VALUES (acosh(2))"],
+                         ids=["read", "write"])
+def test_slow_kill_ends_over_two_nodes(deployment: Deployment, sql: str) -> None:
     """A stopped process keeps its sockets open, like a killed one whose memory is being freed."""
-    deployment.create_database("acme")
+    deployment.create_database("acme", "CREATE TABLE t(x)")
     command_prefix = make_preload_prefix(deployment, FUNCTION_SIGNAL_SOURCE % "SIGSTOP")
     nodes = [deployment.start_node(command_prefix=command_prefix) for _ in range(4)]
     placement_node = deployment.find_placement_node("acme", nodes[0])
@@ -68,7 +70,7 @@ def test_slow_kill_ends_over_two_nodes(deployment: Deployment) -> None:
         options = os.WSTOPPED | os.WNOHANG | os.WNOWAIT
         return sum(os.waitid(os.P_PID, node.process.pid, options) is not None for node in nodes)
 
-    request = encode_request("POST", "/db/acme/v3/pipeline", encode_pipeline("SELECT acosh(2)"))
+    request = encode_request("POST", "/db/acme/v3/pipeline", encode_pipeline(sql, CLOSE_REQUEST))
     with start_request(entry_node, request):
         poll_until(lambda: count_stopped_nodes() > 2, 20)
     assert count_stopped_nodes() <= 2
