@@ -129,6 +129,7 @@ describes the present.
 - [crash-containment.md](crash-containment.md): Containing a request that crashes nodes
 - [cost-of-isolation.md](cost-of-isolation.md): What truthful replies, exact history and isolation cost
 - [request-scope.md](request-scope.md): One scope for queries, history requests and jobs
+- [slow-clients.md](slow-clients.md): Memory under many slow clients
 
 ## SQLite, clients and commands
 

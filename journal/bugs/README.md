@@ -295,6 +295,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [tables-token-needs-unused-tables.md](tables-token-needs-unused-tables.md): With foreign keys off, a `tables` token needs tables that it does not use
 - [uncharged-statement-memory.md](uncharged-statement-memory.md): Readers, column names and error messages exceeded the memory limit
 - [uncounted-request-memory.md](uncounted-request-memory.md): Replies, schemas, past versions and job rows were in no memory budget
+- [scattered-batch-memory.md](scattered-batch-memory.md): A compaction took a small node to 1.4 times its memory limit
 - [start-exceeds-thread-limit.md](start-exceeds-thread-limit.md): A node exited at its start under a thread limit
 - [varied-requests-crash-nodes.md](varied-requests-crash-nodes.md): A client that varied its requests could end every node
 
