@@ -282,6 +282,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [unpredicted-root-leaf.md](unpredicted-root-leaf.md): A join took a round for each small table that no row reached
 - [round-for-each-miss.md](round-for-each-miss.md): A statement without a prediction took a round for each page
 - [concurrent-misses-exceed-disk-cache.md](concurrent-misses-exceed-disk-cache.md): Concurrent unpredicted reads that exceed the disk cache became slower
+- [miss-bound-restarts.md](miss-bound-restarts.md): A commit or a full disk ended the bound on misses
 - [planner-replaces-module.md](planner-replaces-module.md): The planner freed SQLite's FTS5 module
 - [planner-unbounded-search.md](planner-unbounded-search.md): The planner's full-text work had no bound
 - [query-time-limit-misreports-outcome.md](query-time-limit-misreports-outcome.md): The query time limit reported the wrong error

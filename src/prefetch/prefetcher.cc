@@ -177,7 +177,7 @@ class PlanningPrefetcher final : public Prefetcher {
   PlannerConnection connection_;
   ReadAhead read_ahead_;  // Its stream refers to `connection_`.
   Request request_;
-  MissHistory miss_history_;                  // Of all statements on `snapshot_` until Reset.
+  MissHistory miss_history_;                  // Of all statements until Reset.
   std::optional<uint64_t> due_decode_count_;  // From the first read until Reset.
 };
 
@@ -187,7 +187,7 @@ bool PlanningPrefetcher::SelectSnapshot(const std::shared_ptr<Snapshot>& snapsho
   if (snapshot != snapshot_) {
     read_ahead_.Stop();
     request_.suspended_pass.reset();
-    miss_history_ = {};
+    miss_history_.ChangeSnapshot(snapshot->GetContent());
   }
   snapshot_ = snapshot;
   return connection_.Attach(snapshot, context);

@@ -313,7 +313,12 @@ void FrameStore::CacheBlocks(const FrameRange& range, const Bytes& body) {
     blocks.emplace_back(MakeBlockKey(*access_, object_identity, byte_range.offset + offset),
                         body.Slice(offset, kHydrationBlockBytes));
   }
-  if (range.round->writes_to_disk) return access_->cache->WriteOnDisk(std::move(blocks));
+  if (range.round->writes_to_disk) {
+    access_->cache->WriteOnDisk(blocks);
+    // The write fails on a full disk.
+    std::erase_if(blocks,
+                  [&](const auto& block) { return access_->cache->ContainsOnDisk(block.first); });
+  }
   for (const auto& [key, block] : blocks) {
     // A slice would keep the whole reply in memory without being charged for it.
     access_->cache->GetMemory().Insert(key,

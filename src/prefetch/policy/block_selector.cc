@@ -19,9 +19,10 @@ size_t GetNearbyIndex(size_t center_index, size_t step) {
 
 }  // namespace
 
-BlockSelector::BlockSelector(const Content& content) : content_(content), first_block_indexes_{0} {
+BlockSelector::BlockSelector(const Content& content) : first_block_indexes_{0} {
   for (const ObjectRef& object : content.objects()) {
     const uint64_t frame_bytes = std::min(GetObjectFrameBytes(object), kMaxSelectableBytes);
+    objects_.push_back({object.identity(), {0, frame_bytes}});
     first_block_indexes_.push_back(
         std::min(first_block_indexes_.back() +
                      (frame_bytes + kHydrationBlockBytes - 1) / kHydrationBlockBytes,
@@ -30,21 +31,24 @@ BlockSelector::BlockSelector(const Content& content) : content_(content), first_
   is_selected_.resize(first_block_indexes_.back());
 }
 
+bool BlockSelector::MatchesObjects(const Content& content) const {
+  return std::ranges::equal(objects_, content.objects(), {}, &ObjectRange::object_id,
+                            &ObjectRef::identity);
+}
+
 size_t BlockSelector::FindBlockIndex(uint64_t object_identity, uint64_t offset) const {
-  const auto object = std::ranges::find(content_.objects(), object_identity, &ObjectRef::identity);
-  if (object == content_.objects().end()) return is_selected_.size();
-  const size_t object_index = object - content_.objects().begin();
+  const auto object = std::ranges::find(objects_, object_identity, &ObjectRange::object_id);
+  if (object == objects_.end()) return is_selected_.size();
+  const size_t object_index = object - objects_.begin();
   const size_t block_index = first_block_indexes_[object_index] + offset / kHydrationBlockBytes;
   return block_index < first_block_indexes_[object_index + 1] ? block_index : is_selected_.size();
 }
 
 ObjectRange BlockSelector::GetBlock(size_t block_index) const {
   const auto first_index = std::prev(std::ranges::upper_bound(first_block_indexes_, block_index));
-  const ObjectRef& object =
-      content_.objects(static_cast<int>(first_index - first_block_indexes_.begin()));
+  const ObjectRange& object = objects_[first_index - first_block_indexes_.begin()];
   const uint64_t offset = (block_index - *first_index) * kHydrationBlockBytes;
-  return {object.identity(),
-          {offset, std::min(kHydrationBlockBytes, GetObjectFrameBytes(object) - offset)}};
+  return {object.object_id, {offset, std::min(kHydrationBlockBytes, object.range.length - offset)}};
 }
 
 bool BlockSelector::IsSelected(const FrameLocation& frame) const {

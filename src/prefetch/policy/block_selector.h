@@ -11,9 +11,10 @@ namespace coldpage {
 // and so are the pages of one commit or flush, so that needs no knowledge of the frame's contents.
 class BlockSelector {
  public:
-  // `content` outlives the selector.
   explicit BlockSelector(const Content& content);
 
+  // Returns whether `content` has the same objects as the constructor's.
+  bool MatchesObjects(const Content& content) const;
   // Returns whether all bytes of `frame` were selected.
   bool IsSelected(const FrameLocation& frame) const;
   // Returns the unselected blocks nearest to `frame`, in storage order, up to `max_bytes`.
@@ -26,7 +27,7 @@ class BlockSelector {
   size_t FindBlockIndex(uint64_t object_identity, uint64_t offset) const;
   ObjectRange GetBlock(size_t block_index) const;
 
-  const Content& content_;
+  std::vector<ObjectRange> objects_;         // The frames of each.
   std::vector<size_t> first_block_indexes_;  // Of each object, and then the block count.
   std::vector<bool> is_selected_;
 };

@@ -159,6 +159,12 @@ std::shared_ptr<PageStream> MissHistory::DetectScan(PlannerConnection& connectio
   return std::make_shared<FileScan>(connection.GetSnapshot(), page_number);
 }
 
+void MissHistory::ChangeSnapshot(const Content& content) {
+  locator_ = {};
+  last_root_page_ = 0;
+  if (block_selector_ && !block_selector_->MatchesObjects(content)) block_selector_.reset();
+}
+
 MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostModel& model,
                                      PageNumber page_number, MissKind kind) {
   if (kind == MissKind::kDependent && ++dependent_miss_count_ <= kExpectedDependentMissCount)

@@ -29,14 +29,15 @@ enum class MissKind {
 //
 // Each round that SQLite waits for earns the bytes that the cost model equates with one round, and
 // they are fetched from around the missed page. So the misses end once they have cost as much as a
-// download of what SQLite reads, and that download never costs more than the misses. One history
-// serves one snapshot.
+// download of what SQLite reads, and that download never costs more than the misses.
 class MissHistory {
  public:
   // Call it for each page that SQLite reads, before RecordMiss.
   void RecordRead(PageNumber page_number) {
     recent_pages_[++read_count_ % recent_pages_.size()] = page_number;
   }
+  // Call it before the reads of another snapshot, as after a commit. The misses keep counting.
+  void ChangeSnapshot(const Content& content);
   // `connection` is attached.
   MissResponse RecordMiss(PlannerConnection& connection, const CostModel& model,
                           PageNumber page_number, MissKind kind);

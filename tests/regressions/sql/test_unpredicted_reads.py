@@ -1,6 +1,7 @@
 """A cold statement does not take one store round for each page that it misses."""
 
 import re
+import resource
 from contextlib import closing
 from pathlib import Path
 from typing import Iterator
@@ -56,6 +57,32 @@ def test_cold_lookups_share_rounds(order_deployment: Deployment, statements: lis
     round_count = count_rounds(node, *statements)
     node.terminate()
     assert round_count <= MAX_ROUND_COUNT
+
+
+def make_key_table_sql(key_count: int) -> str:
+    """The planner cannot read a temporary table."""
+    return (f"CREATE TEMP TABLE keys AS {make_series(key_count)} "
+            f"SELECT n * 104729 % {PRODUCT_COUNT} + 1 AS id FROM series")
+
+
+def test_autocommit_writes_share_their_misses(order_deployment: Deployment) -> None:
+    write_count = 300
+    node = order_deployment.start_node("--no-index-preload")
+    round_count = count_rounds(node, make_key_table_sql(write_count), *(
+        f"UPDATE products SET name = -name WHERE id = (SELECT id FROM keys WHERE rowid = {rowid})"
+        for rowid in range(1, write_count + 1)))
+    node.terminate()
+    assert round_count < write_count / 3
+
+
+def test_download_uses_memory_if_cache_disk_is_full(order_deployment: Deployment) -> None:
+    key_count = 500
+    node = order_deployment.start_node("--no-index-preload", "--memory-limit", "4GiB")
+    resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (1 << 20, resource.RLIM_INFINITY))
+    round_count = count_rounds(node, make_key_table_sql(key_count),
+                               "SELECT sum(name) FROM keys CROSS JOIN products USING (id)")
+    node.terminate()
+    assert round_count < key_count / 3
 
 
 def test_value_in_reused_pages_takes_few_rounds(deployment: Deployment) -> None:
