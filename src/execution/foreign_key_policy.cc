@@ -1,5 +1,6 @@
 #include "execution/foreign_key_policy.h"
 
+#include "execution/change_counters.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
@@ -317,12 +318,17 @@ void ForeignKeyPolicy::RunCheckedChange(sqlite3_stmt* statement,
   }
   const bool has_succeeded = change_check_ && callbacks.step_statement(statement);
   if (!is_autocommit) return;
+  ChangeCounts counts = GetChangeCounts(connection_);
   const bool needs_commit =
       has_succeeded || HasKeptChanges(statement, callbacks.get_constraint_code());
   if (needs_commit && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
   if (sqlite3_get_autocommit(connection_) == 0) {
     sqlite3_exec(connection_, "ROLLBACK", nullptr, nullptr, nullptr);
+    counts.change_count = 0;
   }
+  // A full-text table flushes in the COMMIT, and its statements overwrite the counters.
+  counts.total_change_count = sqlite3_total_changes64(connection_);
+  SetChangeCounts(connection_, counts);
 }
 
 Status ForeignKeyPolicy::PrepareUnenforcedChange() {

@@ -174,3 +174,24 @@ def test_failed_statements_keep_same_rows_as_unlimited_token(node: Node) -> None
             node.run_sql("acme", "BEGIN", "DELETE FROM items", "DELETE FROM log",
                          "DELETE FROM boxes", "COMMIT")
         assert outcomes[0] == outcomes[1], sql
+
+
+@pytest.mark.parametrize("module", ["fts4", "fts5"])
+def test_full_text_write_reports_changed_rows(node: Node, module: str) -> None:
+    node.run_sql("acme", f"CREATE VIRTUAL TABLE search USING {module}(body)",
+                 "CREATE TABLE notes(body)", "CREATE TRIGGER copy AFTER INSERT ON notes "
+                 "BEGIN INSERT INTO search VALUES (new.body); END")
+    stream = open_limited_stream(node, CLAIMS["data"])
+    stream.run_sql(OFF)
+    for sql, row_count in (("INSERT INTO notes VALUES ('a'), ('b'), ('c')", 3),
+                           ("INSERT INTO search VALUES ('d'), ('e')", 2),
+                           ("DELETE FROM search WHERE rowid > 1", 4)):
+        result = stream.send_sql(sql).body["results"][0]["response"]["result"]
+        assert result["affected_row_count"] == row_count
+        assert stream.run_sql("SELECT changes()") == [(row_count,)]
+
+
+def test_refused_orphan_counts_as_no_change(node: Node) -> None:
+    stream = open_limited_stream(node, CLAIMS["data"])
+    assert stream.send_sql(OFF, "INSERT INTO children VALUES (2)").error_code == "SQLITE_CONSTRAINT"
+    assert stream.run_sql("SELECT changes()") == [(0,)]
