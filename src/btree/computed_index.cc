@@ -34,6 +34,17 @@ std::vector<std::string_view> ReadListItems(SqlTokenizer& tokenizer) {
   return items;
 }
 
+bool IsTableConstraint(std::string_view item) {
+  return SqlTokenizer(item).ReadToken().MatchesAny(
+      {"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"});
+}
+
+// Reads the first name of a constraint's key, and returns it in lower case.
+std::string ReadKeyColumnName(SqlTokenizer& tokenizer) {
+  while (tokenizer.SkipToken("(")) continue;
+  return ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
+}
+
 // Reads a column's type, and applies SQLite's rules for its affinity.
 void ReadColumnType(SqlTokenizer& tokenizer, DeclaredColumn& column) {
   std::string type;
@@ -326,20 +337,20 @@ std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
   SqlTokenizer table_tokenizer(sql);
   for (const std::string_view item : ReadListItems(table_tokenizer)) {
     SqlTokenizer tokenizer(item);
-    if (tokenizer.PeekToken().MatchesAny({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
+    if (IsTableConstraint(item)) {
       while (const SqlToken token = tokenizer.ReadToken()) {
         if (!token.MatchesAny({"UNIQUE", "FOREIGN"})) continue;
         std::set<std::string>& names = token.Matches("UNIQUE") ? unique_names : child_key_names;
         for (const std::string_view key : ReadListItems(tokenizer)) {
           SqlTokenizer key_tokenizer(key);
-          while (key_tokenizer.SkipToken("(")) continue;
-          names.insert(ConvertToLowerCase(key_tokenizer.ReadToken().GetUnquotedText()));
+          names.insert(ReadKeyColumnName(key_tokenizer));
         }
       }
       continue;
     }
     DeclaredColumn& column = columns.emplace_back();
     column.name = tokenizer.ReadToken().GetUnquotedText();
+    column.definition = tokenizer.GetRemainingText();
     ReadColumnType(tokenizer, column);
     while (const SqlToken token = tokenizer.ReadToken()) {
       column.is_in_unique_constraint |= token.Matches("UNIQUE");
@@ -356,6 +367,27 @@ std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
     column.is_child_key |= child_key_names.contains(ConvertToLowerCase(column.name));
   }
   return columns;
+}
+
+std::vector<DeclaredKey> ParseDeclaredKeys(std::string_view table_sql) {
+  std::vector<DeclaredKey> keys;
+  SqlTokenizer table_tokenizer(table_sql);
+  for (const std::string_view item : ReadListItems(table_tokenizer)) {
+    const bool is_table_constraint = IsTableConstraint(item);
+    SqlTokenizer tokenizer(item);
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      if (!token.MatchesAny({"PRIMARY", "UNIQUE"})) continue;
+      DeclaredKey& key = keys.emplace_back(DeclaredKey{.is_primary = token.Matches("PRIMARY")});
+      const auto terms = is_table_constraint ? ReadListItems(tokenizer) : std::vector{item};
+      for (const std::string_view term : terms) {
+        SqlTokenizer term_tokenizer(term);
+        key.column_names.push_back(ReadKeyColumnName(term_tokenizer));
+        const bool has_collation = is_table_constraint && term_tokenizer.SkipToken("COLLATE");
+        key.collation_names.push_back(has_collation ? ReadKeyColumnName(term_tokenizer) : "");
+      }
+    }
+  }
+  return keys;
 }
 
 std::set<std::string> ListStoredDependencies(std::string_view table_sql,

@@ -62,6 +62,7 @@ IndexExpressions ParseIndexExpressions(std::string_view sql);
 // A column of a CREATE TABLE statement. It refers to that text.
 struct DeclaredColumn {
   std::string name;
+  std::string_view definition;  // The type and the constraints.
   bool has_text_affinity = false;
   bool has_numeric_affinity = false;
   bool is_in_unique_constraint = false;
@@ -72,6 +73,14 @@ struct DeclaredColumn {
   bool has_unstable_default = false;
 };
 std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql);
+
+// A PRIMARY KEY or UNIQUE constraint. Its names are in lower case.
+struct DeclaredKey {
+  bool is_primary = false;
+  std::vector<std::string> column_names;
+  std::vector<std::string> collation_names;  // Empty for a column whose key has no COLLATE.
+};
+std::vector<DeclaredKey> ParseDeclaredKeys(std::string_view table_sql);
 
 // Returns the names of the STORED columns that `expressions` read, also through generated columns.
 std::set<std::string> ListStoredDependencies(std::string_view table_sql,

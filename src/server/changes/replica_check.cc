@@ -1,6 +1,7 @@
 #include "server/changes/replica_check.h"
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <set>
 
@@ -26,6 +27,96 @@ bool DeclaresWithoutRowid(std::string_view table_sql) {
   return false;
 }
 
+// Returns a tokenizer behind the first `keyword` of `sql`.
+std::optional<SqlTokenizer> FindKeyword(std::string_view sql, std::string_view keyword) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches(keyword)) return tokenizer;
+  }
+  return std::nullopt;
+}
+
+// SQLite removes the quotes of a type and keeps its size. Turso's client does the opposite, except
+// for brackets, so they disagree whether such a primary key is the rowid.
+bool HasAmbiguousIntegerType(const DeclaredColumn& column) {
+  SqlTokenizer tokenizer(column.definition);
+  const SqlToken type = tokenizer.ReadToken();
+  if (ConvertToLowerCase(type.GetUnquotedText()) != "integer") return false;
+  return tokenizer.SkipToken("(") || (type.kind != SqlTokenKind::kWord && type.text.front() != '[');
+}
+
+// Returns whether the conversion of `literal` to a number and back can result in another text.
+bool IsNoncanonicalReal(std::string_view literal) {
+  constexpr size_t kMaxExactLength = 16;  // 15 digits and the point.
+  if (literal.find_first_of(".eE") == std::string_view::npos ||
+      literal.find_first_of("xX") != std::string_view::npos) {
+    return false;
+  }
+  double value = 0;
+  std::from_chars(literal.begin(), literal.end(), value);
+  std::string text = fmt::format("{}", value);
+  if (text.find('.') == std::string::npos) text += ".0";
+  return text != literal || literal.size() > kMaxExactLength;
+}
+
+// Rows that are older than an added column have its default, which must be a constant.
+bool HasMisreadDefault(const DeclaredColumn& column) {
+  std::optional<SqlTokenizer> tokenizer = FindKeyword(column.definition, "DEFAULT");
+  if (!tokenizer) return false;
+  bool has_cast = false;
+  SqlToken token = tokenizer->ReadToken();
+  for (; token.MatchesAny({"(", "+", "-", "CAST"}); token = tokenizer->ReadToken()) {
+    has_cast |= token.Matches("CAST");
+  }
+  if (!has_cast) {
+    return column.has_text_affinity && token.kind == SqlTokenKind::kNumber &&
+           IsNoncanonicalReal(token.text);
+  }
+  while (tokenizer->SkipToken(")")) continue;
+  return (token.IsLiteral() || token.MatchesAny({"TRUE", "FALSE"})) && tokenizer->SkipToken("AS");
+}
+
+Status CheckTursoDefinitions(const ReplicaSchema& schema, const SchemaEntry& table) {
+  std::map<std::vector<std::string>, std::vector<std::string>> collations_by_columns;
+  std::optional<std::string> key_column_name;
+  for (const DeclaredKey& key : ParseDeclaredKeys(table.sql)) {
+    if (key.is_primary && key.column_names.size() == 1) key_column_name = key.column_names.front();
+    if (collations_by_columns.try_emplace(key.column_names, key.collation_names).first->second !=
+        key.collation_names) {
+      return MakeMisreadError(
+          schema,
+          fmt::format("two constraints that differ only in COLLATE in table {:?}", table.name),
+          "which Turso's client cannot load",
+          "rebuild the table, and replace one of them by CREATE UNIQUE INDEX");
+    }
+  }
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
+    if (column.is_stored) {
+      return MakeMisreadError(
+          schema, fmt::format("the STORED column {:?} in table {:?}", column.name, table.name),
+          "which Turso's client cannot load",
+          "make it VIRTUAL, and enable the client's experimental feature generated_columns");
+    }
+    if (HasAmbiguousIntegerType(column) && ConvertToLowerCase(column.name) == key_column_name &&
+        !DeclaresWithoutRowid(table.sql)) {
+      return MakeMisreadError(
+          schema,
+          fmt::format("quotes or a size in the type of key {:?} in table {:?}", column.name,
+                      table.name),
+          "which Turso's client reads as NULL or cannot load",
+          "rebuild the table with the type INTEGER");
+    }
+    if (HasMisreadDefault(column)) {
+      return MakeMisreadError(
+          schema,
+          fmt::format("a converted default of column {:?} in table {:?}", column.name, table.name),
+          "for which Turso's client reads another value in rows that are older than the column",
+          "rebuild the table with a literal of the column's type, such as '1.50' for TEXT");
+    }
+  }
+  return {};
+}
+
 Status CheckTursoTable(const ReplicaSchema& schema, const SchemaEntry& table, bool has_index) {
   if (table.root_page == 0) {
     return MakeMisreadError(schema, fmt::format("the virtual table {:?}", table.name),
@@ -39,14 +130,7 @@ Status CheckTursoTable(const ReplicaSchema& schema, const SchemaEntry& table, bo
         "through which Turso's client reads NULL for other columns",
         "drop that index, or rebuild the table with rowids");
   }
-  for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
-    if (!column.is_stored) continue;
-    return MakeMisreadError(
-        schema, fmt::format("the STORED column {:?} in table {:?}", column.name, table.name),
-        "which Turso's client cannot load",
-        "make it VIRTUAL, and enable the client's experimental feature generated_columns");
-  }
-  return {};
+  return CheckTursoDefinitions(schema, table);
 }
 
 Status CheckTursoSchema(const ReplicaSchema& schema) {
@@ -63,6 +147,16 @@ Status CheckTursoSchema(const ReplicaSchema& schema) {
     if (entry.type == "index") indexed_table_names.insert(ConvertToLowerCase(entry.table_name));
   }
   for (const SchemaEntry& entry : schema.entries) {
+    constexpr uint32_t kFirstDescendingFormat = 4;  // Earlier formats ignore DESC.
+    if (schema.header.schema_format < kFirstDescendingFormat && entry.root_page != 0 &&
+        FindKeyword(entry.sql, "DESC")) {
+      return MakeMisreadError(
+          schema,
+          fmt::format("DESC in {:?} and the schema format {}", entry.name,
+                      schema.header.schema_format),
+          "so Turso's client searches that key in the wrong order",
+          "load its dump into a new file, and import that");
+    }
     if (entry.type != "table") continue;
     RETURN_IF_ERROR(CheckTursoTable(schema, entry,
                                     indexed_table_names.contains(ConvertToLowerCase(entry.name))));

@@ -36,6 +36,9 @@ def test_replicas_accept_stable_schema(deployment: Deployment) -> None:
     run_replica_script(deployment, f"""{ITEMS_SCHEMA};
         CREATE INDEX names ON items(lower(name)) WHERE price IS NOT NULL;
         CREATE INDEX colors ON items(json_extract(data, '$.color'));
+        CREATE TABLE events(id [integer] PRIMARY KEY, size INTEGER(10), version TEXT DEFAULT 1.0,
+            price REAL DEFAULT 1.50, time DEFAULT (CAST(unixepoch() * 1000 AS INTEGER)),
+            name TEXT COLLATE NOCASE UNIQUE, UNIQUE(name), UNIQUE(version COLLATE NOCASE));
         CREATE TABLE members(a, b, PRIMARY KEY(b, a)) WITHOUT ROWID""", """
         const libsql = openLibsql(), turso = await openTurso();
         const sql = "SELECT id FROM items WHERE json_extract(data, '$.color') = 'red'";
@@ -52,8 +55,14 @@ def test_replicas_accept_stable_schema(deployment: Deployment) -> None:
     ("CREATE TABLE other(a PRIMARY KEY, b) WITHOUT ROWID; CREATE INDEX i ON OTHER(b)",
      "WITHOUT ROWID table.*other"),
     ("CREATE TABLE other(a PRIMARY KEY, b UNIQUE) WITHOUT ROWID", "WITHOUT ROWID table.*other"),
-    ("CREATE TABLE other(a, b AS (a) STORED)", "STORED column.*b.*other")],
-    ids=["fts5", "rtree", "index", "unique", "stored"])
+    ("CREATE TABLE other(a, b AS (a) STORED)", "STORED column.*b.*other"),
+    ('CREATE TABLE other(id "INTEGER" PRIMARY KEY)', "type of key.*id.*other"),
+    ("CREATE TABLE other(Id INTEGER(10), PRIMARY KEY([ID]))", "type of key.*Id.*other"),
+    ("CREATE TABLE other(a, b TEXT DEFAULT 1.50)", "default of column.*b.*other"),
+    ("CREATE TABLE other(a, b DEFAULT (CAST(2 AS TEXT)))", "default of column.*b.*other"),
+    ("CREATE TABLE other(a UNIQUE, UNIQUE(a COLLATE NOCASE))", "COLLATE in table.*other")],
+    ids=["fts5", "rtree", "index", "unique", "stored", "quoted_type", "sized_type", "real_default",
+         "cast_default", "collations"])
 def test_turso_replica_refuses_table_until_it_is_dropped(deployment: Deployment, sql: str,
                                                          error: str) -> None:
     run_replica_script(deployment, ITEMS_SCHEMA, """
@@ -74,6 +83,19 @@ def test_turso_replica_refuses_header(deployment: Deployment, pragma: str, error
         const replica = await openTurso();
         await callAdmin("PUT", "/file?force=true", readFileSync(`${directory}/other.db`));
         await assert.rejects(replica.pull(), new RegExp(parameters.error))""", error=error)
+
+
+@pytest.mark.parametrize("order", ["ASC", "DESC"])
+def test_turso_replica_refuses_ignored_desc(deployment: Deployment, order: str) -> None:
+    deployment.run_process(["sqlite3", deployment.work_directory / "other.db"], (
+        ".dbconfig legacy_file_format on\n"
+        f"{ITEMS_SCHEMA}; CREATE INDEX names ON items(name {order});"))
+    run_replica_script(deployment, ITEMS_SCHEMA, """
+        const replica = await openTurso();
+        await callAdmin("PUT", "/file?force=true", readFileSync(`${directory}/other.db`));
+        if (parameters.order === "ASC") await replica.pull();
+        else await assert.rejects(replica.pull(), /DESC in.*names.*schema format 1/)""",
+                       order=order)
 
 
 def test_libsql_replica_refuses_change_of_encoding(deployment: Deployment) -> None:
