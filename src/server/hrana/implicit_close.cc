@@ -87,6 +87,33 @@ std::optional<HttpResponse> RefuseLostCounters(const Pipeline& pipeline,
       baton);
 }
 
+// Returns whether `sql` has LIMIT a, b. That clause ends its statement or its parentheses.
+bool HasCommaInLimit(std::string_view sql) {
+  std::vector<bool> is_in_limit{false};  // By depth of parentheses.
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches(",") && is_in_limit.back()) return true;
+    if (token.MatchesAny({"LIMIT", ";"})) is_in_limit.back() = token.Matches("LIMIT");
+    if (token.Matches("(")) is_in_limit.push_back(false);
+    if (token.Matches(")") && is_in_limit.size() > 1) is_in_limit.pop_back();
+  }
+  return false;
+}
+
+// Only the describe request of prepare() has the application's own text.
+std::optional<HttpResponse> RefuseSwappedLimit(const Pipeline& pipeline) {
+  if (pipeline.client.is_go_driver || pipeline.statements.empty() ||
+      pipeline.requests.front().type != RequestType::kDescribe ||
+      !HasCommaInLimit(pipeline.statements.front().sql)) {
+    return std::nullopt;
+  }
+  return EncodePipelineRefusal(pipeline,
+                               {"UNSUPPORTED",
+                                "the statement was not prepared, because the client would send "
+                                "LIMIT a, b as LIMIT a OFFSET b; write LIMIT b OFFSET a"},
+                               pipeline.baton.value_or(""));
+}
+
 }  // namespace
 
 std::optional<HttpResponse> RefuseImplicitClose(const Pipeline& pipeline,
@@ -94,6 +121,7 @@ std::optional<HttpResponse> RefuseImplicitClose(const Pipeline& pipeline,
                                                 bool enforces_foreign_keys) {
   if (!pipeline.client.AppendsCloseRequests()) return std::nullopt;
   if (auto refusal = RefuseLostCounters(pipeline, database_name)) return refusal;
+  if (auto refusal = RefuseSwappedLimit(pipeline)) return refusal;
   if (pipeline.is_cursor) return RefuseBeginInCursor(pipeline, database_name);
   const size_t request_count = pipeline.requests.size();
   if (request_count != 3 || pipeline.requests[1].type != RequestType::kGetAutocommit ||

@@ -5,6 +5,7 @@ from typing import Any
 
 from support.deployment import Deployment
 from support.javascript import needs_npm_packages
+from support.replicas import run_replica_script
 
 pytestmark = needs_npm_packages
 
@@ -42,9 +43,40 @@ def test_native_refuses_counters_of_closed_stream(deployment: Deployment) -> Non
         console.log(JSON.stringify(selectValues("SELECT * FROM changes")));""") == [7, 8, 9, 10]
 
 
-def test_native_swaps_limit_and_offset(deployment: Deployment) -> None:
+def test_native_refuses_comma_in_limit(deployment: Deployment) -> None:
     assert run_program(deployment, """
-        console.log(JSON.stringify(selectValues("SELECT id FROM users LIMIT 0, 1")));""") == [1]
+        const checkRefusals = () => {
+          for (const sql of ["SELECT id FROM users LIMIT 0, 1", "SELECT 1 limit (?), ?",
+                             "DELETE FROM users WHERE id IN (SELECT id FROM users LIMIT 1, 0)"]) {
+            assert.throws(() => database.prepare(sql), /LIMIT b OFFSET a/);
+          }
+        };
+        checkRefusals();
+        database.transaction(() => {
+          database.exec("INSERT INTO users VALUES (3)");
+          checkRefusals();
+          database.exec("INSERT INTO users VALUES (4)");
+        })();
+        console.log(JSON.stringify(selectValues(`SELECT (SELECT 0 LIMIT 1) + id AS "limit", 'a, b'
+          FROM users LIMIT max(1, 2) OFFSET 2`)));""") == [3, "a, b", 4, "a, b"]
+
+
+def test_libsql_replica_refuses_comma_in_limit_of_write(deployment: Deployment) -> None:
+    run_replica_script(deployment, "CREATE TABLE t(id); INSERT INTO t VALUES (1), (2), (3)", """
+        const replica = openLibsql(), query = "SELECT id FROM t LIMIT 2, 1";
+        const sql = `DELETE FROM t WHERE id IN (${query})`;
+        await assert.rejects(replica.execute(sql), /LIMIT b OFFSET a/);
+        await assert.rejects(replica.batch(["DELETE FROM t", sql], "write"), /LIMIT b OFFSET a/);
+        await replica.execute("INSERT INTO t VALUES (4)");
+        await checkPrimary("SELECT id FROM t", [[1], [2], [3], [4]]);
+        assert.deepEqual((await replica.execute(query)).rows.map((row) => row.id), [3]);
+        assert.deepEqual(await queryPrimary(query), [[3]])""")
+
+
+def test_native_script_swaps_limit_and_offset(deployment: Deployment) -> None:
+    assert run_program(deployment, """
+        database.exec("INSERT INTO changes SELECT id FROM users LIMIT 0, 1");
+        console.log(JSON.stringify(selectValues("SELECT * FROM changes")));""") == [1]
 
 
 def test_native_script_error_ends_enclosing_transaction(deployment: Deployment) -> None:
