@@ -169,6 +169,19 @@ TEST(CompareTest, TextOrderMatchesSqlite) {
   }
 }
 
+TEST(CompareTest, NoCaseComparesUtf8LengthsAfterNul) {
+  const std::string prefix("a\0", 2);
+  for (const TextEncoding encoding :
+       {TextEncoding::kUtf8, TextEncoding::kUtf16Le, TextEncoding::kUtf16Be}) {
+    const auto encode_text = [&](const char* tail) {
+      return ConvertFromUtf8(prefix + tail, encoding);
+    };
+    ExpectTextOrder(encode_text(""), encode_text("b"), Collation::kNoCase, encoding, 0 <=> 1);
+    ExpectTextOrder(encode_text("é"), encode_text("bc"), Collation::kNoCase, encoding, 2 <=> 2);
+    ExpectTextOrder(encode_text("€"), encode_text("bc"), Collation::kNoCase, encoding, 3 <=> 2);
+  }
+}
+
 TEST(CompareTest, OrdersTypesAndNumbersExactly) {
   const std::vector<Value> ascending = {Value::CreateNull(),
                                         Value::CreateReal(-1e30),

@@ -101,10 +101,9 @@ Ordering CompareCollated(const Value& left_value, const Value& right_value, Coll
     if (left_character != right_character) return left_character <=> right_character;
     if (left_character == 0 && collation == Collation::kNoCase) {
       // NOCASE stops at a NUL and compares the UTF-8 lengths.
-      if (left.is_prefix || right.is_prefix || encoding != TextEncoding::kUtf8) {
-        return Ordering::unordered;
-      }
-      return left.bytes.size() <=> right.bytes.size();
+      if (left.is_prefix || right.is_prefix) return Ordering::unordered;
+      return ConvertToUtf8(left.bytes, encoding).size() <=>
+             ConvertToUtf8(right.bytes, encoding).size();
     }
   }
   return CompareTails(left, right);

@@ -312,7 +312,8 @@ TEST(RowDiff, ReadsDefaultsOfAddedColumnsAsSqliteDoes) {
          {"REAL DEFAULT 1", "TEXT DEFAULT 1.50", "INT DEFAULT '7'", "ANY DEFAULT '7'",
           "INT DEFAULT -5", "INT DEFAULT true", "TEXT DEFAULT word", "TEXT DEFAULT 'é'",
           "BLOB DEFAULT x'00ff'", "TEXT DEFAULT ''", "TEXT DEFAULT (CAST(2 AS TEXT))", "TEXT",
-          "BLOB DEFAULT (CAST('é' AS BLOB))", "TEXT DEFAULT (CAST(x'0041' AS TEXT))"}) {
+          "BLOB DEFAULT (CAST('é' AS BLOB))", "TEXT DEFAULT (CAST(x'0041' AS TEXT))",
+          "INT DEFAULT (\n30 -- days\n)", "INT DEFAULT (-30 -- days\n)"}) {
       database.RunSql(fmt::format("ALTER TABLE t ADD COLUMN c{} {}", ++column_number, definition));
     }
     const std::string file = database.ReadFile();

@@ -41,10 +41,11 @@ std::string_view GetAffinityName(const std::string& declared_type, bool is_stric
 Status EvaluateDefault(std::string_view affinity, const std::string& expression,
                        TextEncoding encoding, TableLayout::Column& column) {
   SqlTokenizer tokenizer(expression);
-  const bool is_one_token = tokenizer.ReadToken() && !tokenizer.ReadToken();
+  const SqlToken first_token = tokenizer.ReadToken();  // A line comment can follow it.
+  const bool is_one_token = first_token && !tokenizer.ReadToken();
   const std::string alteration =
       fmt::format("ALTER TABLE sample ADD COLUMN added {} DEFAULT {}", affinity,
-                  is_one_token ? expression : "(" + expression + "\n)");
+                  is_one_token ? std::string(first_token.text) : "(" + expression + "\n)");
   // The result of a CAST between text and a blob depends on the encoding.
   const char* const encoding_pragma = encoding == TextEncoding::kUtf8 ? "PRAGMA encoding = 'UTF-8'"
                                       : encoding == TextEncoding::kUtf16Le
