@@ -44,7 +44,10 @@ class DatabaseFile : public File {
   const Status& GetTransactionError() const { return transaction_error_; }
   void ClearEndedTransactionError();
   // Makes the next transaction reload the schema, and so connect each virtual table again.
-  void InvalidateVirtualTables() { invalidator_.InvalidateAll(); }
+  void InvalidateVirtualTables() {
+    has_invalidated_virtual_tables_ = true;
+    invalidator_.InvalidateAll();
+  }
 
   // The journal must not outlive this file.
   std::unique_ptr<File> CreateJournal();
@@ -65,6 +68,7 @@ class DatabaseFile : public File {
  protected:
   const HostConnection& GetHost() const { return host_; }
   CacheInvalidator& GetInvalidator() { return invalidator_; }
+  bool HasInvalidatedVirtualTables() const { return has_invalidated_virtual_tables_; }
   bool IsAttached() const { return host_.IsAttached(); }
   int GetLockLevel() const { return lock_level_; }
   bool IsLocked() const { return lock_level_ != SQLITE_LOCK_NONE; }
@@ -136,6 +140,7 @@ class DatabaseFile : public File {
   bool is_commit_saved_ = false;        // Until the next call of Unlock or of phase two.
   bool is_read_only_ = false;
   bool takes_writer_lock_ = false;
+  bool has_invalidated_virtual_tables_ = false;
   int busy_count_ = 0;    // Consecutive attempts to write that failed as busy or stale.
   std::string busy_sql_;  // The statement that made the first of them.
   uint64_t transferred_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "sql/tokenizer.h"
 
@@ -132,6 +133,30 @@ bool IsReadingRtreeStatistics(sqlite3* connection) {
   if (statement == nullptr) return false;
   const std::string_view sql = sqlite3_sql(statement);
   return sql.starts_with("SELECT stat FROM '") && sql.ends_with("_rowid'");
+}
+
+// A connect prepares the DELETE on _parent, and then the UPDATE of the auxiliary columns, which
+// only it writes without a space before SET. The list starts with the most recent statement.
+std::string_view FindUnpreparedRtree(sqlite3* connection) {
+  const auto get_sql = [](sqlite3_stmt* statement) {
+    const char* const sql = sqlite3_sql(statement);
+    return std::string_view(sql == nullptr ? "" : sql);
+  };
+  constexpr std::string_view kNameEnd = R"(_rowid")";
+  std::set<std::string_view> table_names;
+  for (sqlite3_stmt* statement = sqlite3_next_stmt(connection, nullptr); statement != nullptr;
+       statement = sqlite3_next_stmt(connection, statement)) {
+    std::string_view sql = get_sql(statement);
+    if (!ConsumePrefix(sql, "UPDATE ")) continue;
+    const size_t offset = sql.find(R"(_rowid"SET a0=)");
+    if (offset == std::string_view::npos) continue;
+    const std::string_view name = sql.substr(0, offset + kNameEnd.size());
+    if (table_names.insert(name).second && !get_sql(sqlite3_next_stmt(connection, statement))
+                                                .ends_with("_parent' WHERE nodeno = ?1")) {
+      return name;
+    }
+  }
+  return {};
 }
 
 bool HasModuleStatement(sqlite3* connection) {

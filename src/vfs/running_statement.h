@@ -25,6 +25,10 @@ sqlite3_stmt* FindRunningStatement(sqlite3* connection);
 // then lacks its prepared statements, so its writes succeed and have no effect.
 bool IsReadingRtreeStatistics(sqlite3* connection);
 
+// Returns the quoted name of the shadow table _rowid of a table whose last connect has ended in
+// that state, or an empty string.
+std::string_view FindUnpreparedRtree(sqlite3* connection);
+
 // Returns whether a virtual table module holds a prepared statement.
 bool HasModuleStatement(sqlite3* connection);
 

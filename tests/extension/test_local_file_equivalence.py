@@ -105,30 +105,11 @@ def run_with_refused_commit(deployment: Deployment, uri: str, command: list[str 
     return output
 
 
-def test_shell_import_ignores_commit_result(deployment: Deployment, is_local: bool) -> None:
-    uri = create_database(deployment, is_local, NOTES_SCHEMA)
-    path = deployment.write_files("input", {"notes.csv": "c\n"}) / "notes.csv"
-    script = f".load {deployment.extension}\n.open {uri}\n.import --csv {path} notes\n"
-    assert run_with_refused_commit(deployment, uri, ["sqlite3", "-bail"], script) == ""
-
-
 def test_failed_release_leaves_autocommit_off(deployment: Deployment, is_local: bool) -> None:
     assert run_program(deployment, is_local, NOTES_SCHEMA, """
         connection.executescript("SAVEPOINT move; INSERT INTO notes VALUES ('c')")
         set_fault("write")
         print(try_sql("RELEASE move"), connection.in_transaction)""") == "SQLITE_IOERR_WRITE True"
-
-
-def test_denied_statistics_query_discards_rtree_writes(deployment: Deployment,
-                                                       is_local: bool) -> None:
-    assert run_program(deployment, is_local, """
-        CREATE VIRTUAL TABLE sites USING rtree(id, x0, x1, +name);
-        INSERT INTO sites VALUES (1, 1, 2, 'a'); ANALYZE""", """
-        try_sql("SELECT * FROM sqlite_schema")
-        connection.set_authorizer(lambda action, table_name, *_: (
-            sqlite3.SQLITE_DENY if table_name == "sqlite_stat1" else sqlite3.SQLITE_OK))
-        print(try_sql("INSERT INTO sites(id, x0, x1) VALUES (2, 1, 2)"),
-              open_uri().execute("SELECT id FROM sites").fetchall())""") == "[] [(1,)]"
 
 
 @pytest.mark.parametrize("cached_sql, change_sql", [

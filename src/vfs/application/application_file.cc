@@ -9,6 +9,7 @@
 #include "util/log.h"
 #include "util/mutex.h"
 #include "vfs/application/closing_work.h"
+#include "vfs/application/shell_exit.h"
 #include "vfs/call_stack.h"
 #include "vfs/files/empty_database.h"
 #include "vfs/files/last_error.h"
@@ -386,6 +387,11 @@ int ApplicationFile::AcquireLock(int level) {
   Status refusal = begins_write ? commit_precheck_.CheckWrite() : Status();
   // SQLite takes the exclusive lock of every written file before it commits the first one.
   if (refusal.ok() && level == SQLITE_LOCK_EXCLUSIVE) refusal = commit_precheck_.CheckCommitOrder();
+  // A table can connect after the write lock, and a commit takes the exclusive one even without a
+  // change. After an invalidation, a cached statement can hold a table that is no longer used.
+  if (refusal.ok() && level > SQLITE_LOCK_SHARED && !HasInvalidatedVirtualTables()) {
+    refusal = commit_precheck_.CheckRtreesArePrepared();
+  }
   if (!refusal.ok()) return ReportError(SQLITE_IOERR_WRITE, std::move(refusal));
   const bool begins_transaction = !IsLocked();
   if (begins_transaction) {
@@ -462,8 +468,10 @@ int ApplicationFile::Unlock(int level) {
 
 // Python and better-sqlite3 ignore the results of these functions, so the next lock fails too.
 void ApplicationFile::RecordIgnorableCommitError(int result_code) {
-  if (result_code == SQLITE_OK ||
-      !IsCalledFromAny(sqlite3_reset, sqlite3_finalize, sqlite3_blob_close)) {
+  if (result_code == SQLITE_OK) return;
+  if (IsInShellCommand()) {
+    FailShellAtExit();
+  } else if (!IsCalledFromAny(sqlite3_reset, sqlite3_finalize, sqlite3_blob_close)) {
     return;
   }
   // The busy handler would hide SQLITE_BUSY.

@@ -16,6 +16,9 @@ namespace {
 // get() ignores the result of that, and run() reports it.
 constexpr std::string_view kBetterSqlite3GetSymbol = "_ZN9Statement6JS_getE";
 constexpr std::string_view kBetterSqlite3RunSymbol = "_ZN9Statement6JS_runE";
+// The result columns of PRAGMA count_changes.
+constexpr std::string_view kChangeCountColumnNames[] = {"rows inserted", "rows updated",
+                                                        "rows deleted"};
 
 Status CheckKnownWriteBlock(TransactionManager& session) {
   auto& database = dynamic_cast<DatabaseHandle&>(session.GetDatabase());
@@ -41,6 +44,12 @@ bool IsWriteWithResult(sqlite3_stmt* statement) {
   return sqlite3_stmt_readonly(statement) == 0 && sqlite3_column_count(statement) > 0 &&
          sql != nullptr &&
          !TokenizeFirstStatement(sql).ReadToken().MatchesAny({"PRAGMA", "EXPLAIN"});
+}
+
+bool ReturnsChangeCount(sqlite3_stmt* statement) {
+  if (!IsWriteWithResult(statement)) return false;
+  const char* const name = sqlite3_column_name(statement, 0);
+  return name != nullptr && std::ranges::count(kChangeCountColumnNames, name) != 0;
 }
 
 // PRAGMA incremental_vacuum returns rows without columns.
@@ -94,6 +103,13 @@ Status CommitPrecheck::CheckWrite() const {
             "open and close the blob, and then COMMIT"};
   }
   if (!HasAutocommitStatement(host_, IsWriteWithResult)) return {};
+  if (HasAutocommitStatement(host_, ReturnsChangeCount) &&
+      !IsCalledFrom(reinterpret_cast<const void*>(sqlite3_exec))) {
+    return {StatusCode::kUnsupported,
+            "outside a transaction, a write with PRAGMA count_changes returns its count before it "
+            "commits, and drivers can ignore the error of that commit; turn the pragma off and "
+            "call changes(), or run the statement between BEGIN and COMMIT"};
+  }
   const std::string_view caller = FindCaller(reinterpret_cast<const void*>(sqlite3_step)).symbol;
   if (caller.starts_with(kBetterSqlite3GetSymbol)) {
     return {StatusCode::kUnsupported,
@@ -144,6 +160,16 @@ Status CommitPrecheck::ReserveDatabase() {
 Status CommitPrecheck::CheckPageChange() const {
   // Other statements fail at their commit, since a virtual table drops the extended result code.
   return !write_block_error_.ok() && CanDiscardCommitResult() ? write_block_error_ : Status();
+}
+
+Status CommitPrecheck::CheckRtreesArePrepared() const {
+  const std::string_view table_name = FindUnpreparedRtree(host_.GetHandle());
+  if (table_name.empty()) return {};
+  return MakeError(StatusCode::kUnsupported,
+                   "the R-tree of {} would discard its writes, because an authorizer, progress "
+                   "handler or interrupt has stopped its query on sqlite_stat1; allow that query, "
+                   "and open a new connection",
+                   table_name);
 }
 
 Status CommitPrecheck::CheckCommitOrder() const {

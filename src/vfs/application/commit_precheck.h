@@ -35,6 +35,8 @@ class CommitPrecheck {
   Status CheckPageChange() const;
   // Returns an error if SQLite would commit a local file before this changed database.
   Status CheckCommitOrder() const;
+  // Returns an error if the connection has an R-tree that discards its writes.
+  Status CheckRtreesArePrepared() const;
 
  private:
   const HostConnection& host_;

@@ -167,3 +167,17 @@ def test_maintenance_beside_local_main_needs_schema_name(
     assert try_statements(connection, refused_sql) == REFUSAL
     assert advice in get_last_error(connection)
     assert try_statements(connection, *advised_statements) == []
+
+
+@run_in_host_process
+def test_write_with_count_changes_needs_transaction(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    connection = sqlite3.connect("file:acme?vfs=coldpage", uri=True, isolation_level=None)
+    connection.execute("PRAGMA count_changes = ON")
+    for sql in ("DELETE FROM notes", "INSERT INTO notes VALUES (1)", "UPDATE notes SET body = 2"):
+        assert try_statements(connection, sql) == REFUSAL
+        assert "count_changes" in get_last_error(connection)
+        assert not try_statements(connection, "BEGIN", sql, "COMMIT")
+    assert not try_statements(connection, "PRAGMA count_changes = OFF",
+                              "INSERT INTO notes VALUES (3)")
+    assert connection.execute("SELECT * FROM notes").fetchall() == [(2,), (3,)]

@@ -31,15 +31,22 @@ def run_program(deployment: Deployment, schema: str, program: str) -> str:
         "sys.stdout.flush(); os._exit(0)").stdout.strip()
 
 
-def test_rtree_write_after_denied_statistics_is_saved(deployment: Deployment) -> None:
+@pytest.mark.parametrize("stop_query", ["""connection.set_authorizer(lambda action, name, *_: (
+            sqlite3.SQLITE_DENY if name == "sqlite_stat1" else sqlite3.SQLITE_OK))""", ""],
+                         ids=["denied", "allowed"])
+@pytest.mark.parametrize("first_sql", ["SELECT 1", "BEGIN", "BEGIN IMMEDIATE"])
+def test_rtree_write_after_denied_statistics_is_refused(deployment: Deployment, first_sql: str,
+                                                        stop_query: str) -> None:
     output = run_program(deployment, """
         CREATE VIRTUAL TABLE sites USING rtree(id, low, high, +name);
-        INSERT INTO sites VALUES (1, 1, 2, 'a'); ANALYZE""", """
+        INSERT INTO sites VALUES (1, 1, 2, 'a'); ANALYZE""", f"""
         try_sql("SELECT * FROM sqlite_schema")
-        connection.set_authorizer(lambda action, table_name, *_: (
-            sqlite3.SQLITE_DENY if table_name == "sqlite_stat1" else sqlite3.SQLITE_OK))
-        print(try_sql("INSERT INTO sites(id, low, high) VALUES (2, 1, 2)"))""")
-    assert output != "[]" or deployment.run_sql("acme", "SELECT count(*) FROM sites") == "2"
+        try_sql("{first_sql}")
+        {stop_query}
+        result = try_sql("INSERT INTO sites(id, low, high) VALUES (2, 1, 2)")
+        print(result or (try_sql("COMMIT") if connection.in_transaction else []))""")
+    assert (output, deployment.run_sql("acme", "SELECT count(*) FROM sites")) == (
+        ("SQLITE_IOERR_WRITE", "1") if stop_query else ("[]", "2"))
 
 
 def test_failed_statement_keeps_earlier_write(deployment: Deployment) -> None:

@@ -1,5 +1,6 @@
 """Refused commits that a reservation does not prevent, or that it causes."""
 
+import os
 import sqlite3
 import time
 
@@ -36,7 +37,7 @@ def test_large_refused_commit_saves_earlier_wal_file(deployment: Deployment, cau
 
 @pytest.mark.parametrize("template", ["BEGIN;\n{}\nCOMMIT;\n", "{}\n"],
                          ids=["transaction", "autocommit"])
-def test_shell_import_hides_takeover(deployment: Deployment, template: str) -> None:
+def test_shell_import_reports_takeover(deployment: Deployment, template: str) -> None:
     """The first rows exceed the pipe's capacity, so the shell writes before the takeover."""
     deployment.create_database("acme", SCHEMA)
     producer = f"seq 50000; {deployment.executable} sql acme '{COMPETING_SQL}' >/dev/null"
@@ -45,6 +46,21 @@ def test_shell_import_hides_takeover(deployment: Deployment, template: str) -> N
     result = deployment.run_process(["sqlite3", "-bail"], script, exit_code=None)
     expected_count = 50_000 if result.returncode == 0 else 0
     assert int(deployment.run_sql("acme", "SELECT count(*) FROM notes")) == expected_count
+
+
+@pytest.mark.parametrize("command", [".clone file:copy?vfs=coldpage", ".import --csv {} notes"],
+                         ids=["clone", "import"])
+@pytest.mark.parametrize("is_refused", [False, True], ids=["saved", "refused"])
+def test_shell_exits_with_result_of_last_commit(deployment: Deployment, command: str,
+                                                is_refused: bool) -> None:
+    """Only a large commit writes an object besides the manifest."""
+    deployment.import_database("acme", "CREATE TABLE notes AS SELECT randomblob(9e6) AS body")
+    path = deployment.work_directory / "notes.csv"
+    path.write_text(os.urandom(9_000_000).hex())
+    if is_refused:
+        deployment.rig.add_fault("error", status=403, method="PUT", key="*/objects/*")
+    script = f".load {deployment.extension}\n.open file:acme?vfs=coldpage\n{command.format(path)}\n"
+    deployment.run_process(["sqlite3"], script, exit_code=int(is_refused))
 
 
 @pytest.mark.slow
