@@ -99,12 +99,11 @@ Status CheckTursoDefinitions(const ReplicaSchema& schema, const SchemaEntry& tab
     }
     if (HasAmbiguousIntegerType(column) && ConvertToLowerCase(column.name) == key_column_name &&
         !DeclaresWithoutRowid(table.sql)) {
-      return MakeMisreadError(
-          schema,
-          fmt::format("quotes or a size in the type of key {:?} in table {:?}", column.name,
-                      table.name),
-          "which Turso's client reads as NULL or cannot load",
-          "rebuild the table with the type INTEGER");
+      return MakeMisreadError(schema,
+                              fmt::format("quotes or a size in the type of key {:?} in table {:?}",
+                                          column.name, table.name),
+                              "which Turso's client reads as NULL or cannot load",
+                              "rebuild the table with the type INTEGER");
     }
     if (HasMisreadDefault(column)) {
       return MakeMisreadError(
@@ -150,12 +149,11 @@ Status CheckTursoSchema(const ReplicaSchema& schema) {
     constexpr uint32_t kFirstDescendingFormat = 4;  // Earlier formats ignore DESC.
     if (schema.header.schema_format < kFirstDescendingFormat && entry.root_page != 0 &&
         FindKeyword(entry.sql, "DESC")) {
-      return MakeMisreadError(
-          schema,
-          fmt::format("DESC in {:?} and the schema format {}", entry.name,
-                      schema.header.schema_format),
-          "so Turso's client searches that key in the wrong order",
-          "load its dump into a new file, and import that");
+      return MakeMisreadError(schema,
+                              fmt::format("DESC in {:?} and the schema format {}", entry.name,
+                                          schema.header.schema_format),
+                              "so Turso's client searches that key in the wrong order",
+                              "load its dump into a new file, and import that");
     }
     if (entry.type != "table") continue;
     RETURN_IF_ERROR(CheckTursoTable(schema, entry,

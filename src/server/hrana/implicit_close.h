@@ -15,8 +15,9 @@ namespace coldpage {
 // The same holds for a cursor that begins a transaction: its reply has no autocommit state, so the
 // client would close the stream in its next call, and its application could omit ROLLBACK.
 // It also holds for a statement that reads the change counters of a stream that has not written,
-// and for the preparation of LIMIT a, b, whose values the client swaps when it prints the statement.
-// Requires the pipeline as the client sent it. `enforces_foreign_keys` applies to a new stream.
+// and for the preparation of LIMIT a, b, whose values the client swaps when it prints the
+// statement. Requires the pipeline as the client sent it. `enforces_foreign_keys` applies to a new
+// stream.
 std::optional<HttpResponse> RefuseImplicitClose(const Pipeline& pipeline,
                                                 std::string_view database_name,
                                                 bool enforces_foreign_keys);

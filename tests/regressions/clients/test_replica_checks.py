@@ -214,3 +214,29 @@ def test_failed_sync_leaves_transaction_open(deployment: Deployment) -> None:
         replica.prepare("INSERT INTO items(id) VALUES (2)").run();
         replica.close();
         await checkPrimary("SELECT id FROM items", [[1], [2]])""")
+
+
+def test_replica_query_reads_its_transaction(deployment: Deployment) -> None:
+    run_replica_script(deployment, "CREATE TABLE accounts AS SELECT 100 AS balance", """
+        const { default: Database } = await import("libsql");
+        const replica = new Database(`${directory}/a.db`, { syncUrl: url, authToken: tokens.rw });
+        replica.sync();
+        const query = replica.prepare("SELECT balance FROM accounts");
+        replica.transaction(() => [10, 20].forEach((amount) => replica.prepare(
+          "UPDATE accounts SET balance = ?").run(query.get().balance + amount))).immediate();
+        await checkPrimary("SELECT balance FROM accounts", [[130]])""")
+
+
+def test_replica_reads_last_insert_rowid(deployment: Deployment) -> None:
+    run_replica_script(deployment, "CREATE TABLE notes(body)", """
+        const replica = openLibsql();
+        await replica.execute("INSERT INTO notes VALUES ('a')");
+        assert.equal((await replica.execute("SELECT last_insert_rowid()")).rows[0][0], 1)""")
+
+
+def test_replica_pragma_applies_to_writes(deployment: Deployment) -> None:
+    run_replica_script(deployment, "CREATE TABLE notes AS SELECT 'a' AS body", """
+        const replica = openLibsql();
+        await replica.executeMultiple("PRAGMA case_sensitive_like = ON");
+        await replica.execute("DELETE FROM notes WHERE body LIKE 'A'");
+        await checkPrimary("SELECT body FROM notes", [["a"]])""")
