@@ -273,6 +273,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [large-schema-skips-checks.md](large-schema-skips-checks.md): A schema above 16 MiB disabled every check
 - [limited-token-changes-like.md](limited-token-changes-like.md): A limited token violated constraints through case_sensitive_like
 - [limited-token-commits-orphans.md](limited-token-commits-orphans.md): A limited token committed orphans
+- [limited-token-wrong-row-count.md](limited-token-wrong-row-count.md): A limited token's write reported the wrong number of changed rows
 - [malformed-sql-leaks-values.md](malformed-sql-leaks-values.md): Malformed SQL put values into logs, `top` and spans
 - [observed-columns-full.md](observed-columns-full.md): One tenant could fill the fleet's observed columns for good
 - [planner-pins-frames.md](planner-pins-frames.md): The planner kept the frames of a large index in memory
@@ -418,6 +419,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 - [cursor-survived-rollback.md](cursor-survived-rollback.md): A cursor at the end of a full page survived a rollback
 - [feed-ignored-schema-format.md](feed-ignored-schema-format.md): A row feed ignored the file's schema format
+- [feed-misread-default-and-key.md](feed-misread-default-and-key.md): The row feed misread a default, and listed an unchanged row
 - [feed-omitted-table-after-space.md](feed-omitted-table-after-space.md): The row feed omitted a table whose name followed a space
 - [keyless-reader-hid-commit.md](keyless-reader-hid-commit.md): A reader without the master key hid a crashed node's commit
 - [new-name-repeated-versions-in-recovered-store.md](new-name-repeated-versions-in-recovered-store.md): A name that the backup lacked repeated its versions
@@ -436,6 +438,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [push-remedies-lose-rows.md](push-remedies-lose-rows.md): The remedies for a refused push lost rows, and its guard guessed
 - [push-runs-effects-that-replica-lacks.md](push-runs-effects-that-replica-lacks.md): A push ran actions and triggers that its replica had not run
 - [push-takes-reused-rowid-for-replace.md](push-takes-reused-rowid-for-replace.md): A push took a reused rowid for a REPLACE
+- [replica-has-two-connections.md](replica-has-two-connections.md): A libSQL replica reads and writes through two connections (open)
 - [replica-misreads-database.md](replica-misreads-database.md): A replica misread its database, or kept a write to itself
 - [turso-push-changes-other-rows.md](turso-push-changes-other-rows.md): A push of @tursodatabase/sync changed other rows than its own, or changed them twice
 - [turso-push-misjudges-effects.md](turso-push-misjudges-effects.md): A push lost direct writes, and ran foreign key actions too late

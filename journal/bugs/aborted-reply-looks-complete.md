@@ -21,8 +21,14 @@ the input, so each chunk's line end now goes out with the next chunk, and no abo
 sends it at once, because `urllib3` returns no chunk before it. That is between two versions, where a reply may end.
 
 **Open.** HAProxy writes its own chunks and closes in order, and echoes a request's `Connection: close`. Both client
-defects then return, and a node has no influence on those bytes. `option nolinger` was not tried, because it resets
-complete replies too. `test_dump_with_query_timeout_is_aborted[haproxy-readline]` is an expected failure.
+defects then return, and a node has no influence on those bytes. Two remedies were examined:
+
+| Remedy | Result |
+|---|---|
+| `option nolinger` in the frontend, with HAProxy 2.6.12, a dump of 30 MB and Python's `urllib` | Both aborted replies failed, as they should. But both complete replies to a reader that slept 3 ms after every 10 lines failed too, after 27.3 MB: the reset discards what the client has not read. A fast reader was unaffected. `urllib` always sends `Connection: close`, so its slow programs would have no way forward. Not adopted. |
+| An invalid line before a node's own abort | The loop would still end without an error, and a killed node writes nothing. Chunks end at arbitrary bytes, so the last line is usually invalid already. Not built. |
+
+`test_dump_with_query_timeout_is_aborted[haproxy-readline]` is an expected failure.
 
 **Cost.** A reset can discard bytes that the client has not read, which it would have to request again in any case. A
 streamed reply saves the next request a new connection.

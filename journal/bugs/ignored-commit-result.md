@@ -16,6 +16,7 @@ at the commit, when the row has been returned and no error reaches the applicati
 | A writable blob in Python | The file name of the caller of `sqlite3_blob_open` | A blob opened for writing and only read; one opened before `BEGIN` | Open it inside `BEGIN` |
 | `RETURNING` in better-sqlite3's `get()` | The exported symbol of the caller of `sqlite3_step` | A statement that changes no row; a program that verifies the write afterwards | `all()`, or `BEGIN` |
 | `RETURNING` after the connection has committed one in a reset or finalize | The call stack of that commit | Callers that check the reset, such as C programs and `QueryRow` of mattn/go-sqlite3; better-sqlite3's `run()` in a build that hides its symbols; that connection's statements that would read all rows | Read all rows, or `BEGIN` |
+| A write with `PRAGMA count_changes`, unless `sqlite3_exec` runs it | The name of its result column | Callers that step it until `SQLITE_DONE` | `changes()`, or `BEGIN` |
 
 Python's `fetchall()`, its `fetchone()` of a single row (Django), the shell, `sqlite3_exec` and better-sqlite3's `all()`, `run()` and a
 complete `iterate()` keep working. Pragmas are not refused, since an unsaved `incremental_vacuum` loses no row. Only Python and
@@ -32,7 +33,12 @@ better-sqlite3 12.11.1 were run.
 
 **Not fixed.** A connection's first statement whose rows stay unread, in a driver other than better-sqlite3's `get()`: until its reset,
 its calls equal those of a program that reads all rows. [Reservations](../commit-reservation.md) stay, because they prevent a takeover in
-that statement. Another driver that discards the result of `sqlite3_blob_close` looks like a C program that checks it. The shell's `.import` ignores the result of an ordinary `COMMIT`.
+that statement. Another driver that discards the result of `sqlite3_blob_close` looks like a C program that checks it.
 
-**Tests.** `test_discarded_commit_results.py`, `test_returning_reports_tenant_limit`. `test_first_unread_returning_hides_failed_commit`
-and `test_shell_import_hides_takeover[autocommit]` are expected to fail.
+**The shell.** Its `.import` and `.clone` ignore the result of an ordinary `COMMIT`, which this entry took for unrecognizable. A model that tested the
+argument found `sqlite3_exec` on their stack, and only `sqlite3_step` on that of a typed `COMMIT`. If the executable `sqlite3` has called it, a failed commit
+now fails the connection's next statement. A script can end there, and `.clone` closes its connection, so a destructor of the library also replaces the
+process's exit code by 1. That applies to an interactive session too, even if the user has repeated the command. A renamed shell is not recognized.
+
+**Tests.** `test_discarded_commit_results.py`, `test_returning_reports_tenant_limit`, `test_shell_exits_with_result_of_last_commit`.
+`test_first_unread_returning_hides_failed_commit` is expected to fail.

@@ -42,7 +42,7 @@ The second saves no row, fails another statement, and doubles the errors of call
 was first discarded, and is now kept, also for `sqlite3_finalize` and `sqlite3_blob_close`: Python ignores these too, and under
 a lasting fault an application would lose every write without any error. A lease makes the node ask first, so it makes the loss rarer.
 
-The shell's `.import` ignores the result of an ordinary `COMMIT`, and can exit without another call. The VFS cannot report that.
+The shell's `.import` ignores the result of an ordinary `COMMIT`, and can exit without another call. [The extension now sets its exit code](ignored-commit-result.md).
 
 ## An earlier local file
 

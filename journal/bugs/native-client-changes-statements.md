@@ -20,9 +20,22 @@ expected failure.
 
 **Test:** `test_native_refuses_counters_of_closed_stream`.
 
+## `LIMIT a, b` became `LIMIT a OFFSET b`
+
+**Cause:** the client parses and prints each statement, also a replica's writes, and prints that clause wrongly.
+
+**Wrong argument:** this entry said that a program with `LIMIT a OFFSET b` sends the same text. A model that tested the argument found that only the execution is
+printed. The `describe` of `prepare()` has the application's text, as do `execute()` and `batch()` on a replica of `@libsql/client`.
+
+**Fix:** this client's `describe` gets `UNSUPPORTED` if a `LIMIT` clause has a comma outside parentheses. The stream and its transaction continue.
+
+**Cost:** a scan of the tokens for each such request. `LIMIT 5, 5` is refused although the swap is harmless.
+
+**Tests:** `test_native_refuses_comma_in_limit`, `test_libsql_replica_refuses_comma_in_limit_of_write`.
+
 ## Open
 
 | Symptom | Why no node can prevent it | Expected failure |
 |---|---|---|
-| `LIMIT a, b` arrives as `LIMIT a OFFSET b`, also from a replica's writes. | The client parses and prints each statement. A program that writes `LIMIT a OFFSET b` sends the same text. | `test_native_swaps_limit_and_offset` |
+| `exec()` still swaps the values of `LIMIT a, b`. | It sends no `describe`. A script with `LIMIT a OFFSET b` arrives as the same text. | `test_native_script_swaps_limit_and_offset` |
 | A failed `exec("INSERT ...; COMMIT")` rolls the enclosing transaction back. `inTransaction` reports that. | The client appends `close` for the `COMMIT`. Not attempted: failing that `close` would keep the transaction, but its effect on the client's error and on `inTransaction` is untested. | `test_native_script_error_ends_enclosing_transaction` |

@@ -22,12 +22,15 @@ such a table. `SQLITE_NOMEM`, the one code that SQLite 3.53 keeps there, would r
 **Cost.** Each transaction of the extension searches the statement list once more. After such an error, the connection reloads its schema,
 and its `PRAGMA schema_version` is too high. After the failed read, its open cursors get `SQLITE_INTERRUPT`.
 
-**Not covered.** The application's authorizer or progress handler can fail that query, and so can an interrupt outside the lock.
-The VFS sees none of them. With the authorizer, a local file loses the row too.
-`test_local_file_equivalence.py` shows the same result on a local file.
+**Denied or interrupted queries.** The application's authorizer or progress handler can fail that query, and so can an interrupt outside the lock.
+This entry argued that the VFS sees none of them, and that the later write looks like an `INSERT OR IGNORE`. A model that tested the argument found
+the state in the connection's statement list: the table has its `UPDATE` of the auxiliary columns without the eight statements before it.
 
-A denial happens in the prepare, before any call of the VFS for that query. The later write changes no page, like a valid `INSERT OR IGNORE` of an existing id, so its commit cannot
-be refused. A connection has one authorizer and one progress handler, and SQLite returns neither, so the extension cannot wrap the host's.
-`test_rtree_write_after_denied_statistics_is_saved` is an expected failure.
+Each write lock and each commit now searches that list, and fails with `SQLITE_IOERR_WRITE`. The commit is needed because a table can connect after
+`BEGIN IMMEDIATE`. The VFS cannot tell which table a write is for, so a connection that only reads the R-tree cannot write other tables either, until it
+allows the query and reconnects. Connecting the table again would not help under an authorizer.
 
-**Tests.** `test_rtree_saves_rows_after_failed_lock`, `test_rtree_saves_rows_after_failed_read`.
+**Not covered.** The search ends for a connection once the VFS has invalidated its tables as above. A cached statement can then hold the unused table
+indefinitely, and a short outage would block that connection's writes for good.
+
+**Tests.** `test_rtree_saves_rows_after_failed_lock`, `test_rtree_saves_rows_after_failed_read`, `test_rtree_write_after_denied_statistics_is_refused`.

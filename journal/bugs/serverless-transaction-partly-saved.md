@@ -97,8 +97,25 @@ accepted any error. They now assert the refusal or the proxy's 502, and that onl
 ## A statement that is queued after the ROLLBACK
 
 With `Promise.all` over functions that each await several statements, one can queue a statement after the driver's `ROLLBACK`. In a trial, it committed after an ordinary SQL error.
-A connection that writes after its `ROLLBACK` on purpose sends the same requests, so no node can refuse it.
+This entry said that a connection that writes after its `ROLLBACK` on purpose sends the same requests. A model that tested the argument showed that it holds only for the
+deprecated `transaction()`. `transactionAsync()` opens its own stream, so its `BEGIN` has a null baton, and it sends `close` beside the late write.
+
+A node could therefore mark a stream that starts with a lone `BEGIN`, and refuse its writes after `ROLLBACK`. That was not built:
+
+- A shared connection whose first call is a failed transaction starts in the same way. That is the usual life of a connection in a serverless function, whose
+  error handler would then be unable to write. Only the `close` tells them apart, and it races with the late write, so a node would have to delay that write by a guess.
+- A deferred `BEGIN` moves to the owner in a stateless baton, and 0.4.0 rejects one with a further field. The mark would need a new form of baton, and a rule for the upgrade.
+
 `test_serverless_statement_is_queued_after_rollback` is an expected failure.
+
+## Settings in the URL
+
+After a lost reply, the driver continues without its settings. The known issues said that its next request equals that of a new connection. A model refuted that with a
+proxy: the driver keeps `base_url`, so after a reply with `/settings`, the request without a baton arrives there. The native package keeps that URL across `close` too.
+
+It was not built. A node of 0.4.0 answers that path with 404, so during a rolling upgrade every connection with a setting would fail at such a node, without any fault.
+A transaction on such a connection needs a third URL, for both facts. And it works only with `Coldpage-Database-Url`, which the native package cannot send.
+It becomes practical once no supported release lacks the path. `test_serverless_driver_keeps_state_without_reply` and `test_native_pragma_ends_after_one_write` are expected failures.
 
 ## The aborted baton and the other clients
 
