@@ -1,10 +1,7 @@
 """The manual attributes these behaviors to SQLite. Each test runs the same steps on a local file
 and on Coldpage, and expects the same result."""
 
-import sqlite3
 import textwrap
-from contextlib import closing
-from pathlib import Path
 
 import pytest
 
@@ -87,22 +84,6 @@ def run_program(deployment: Deployment, is_local: bool, script: str, program: st
         f"URI, FAULT_URL = {uri!r}, '{deployment.rig.url}/_rig/faults'"
         + (LOCAL_FAULT_SOURCE if is_local else STORE_FAULT_SOURCE) + CONNECTION_SOURCE
         + textwrap.dedent(program) + "\nsys.stdout.flush(); os._exit(0)").stdout.strip()
-
-
-def run_with_refused_commit(deployment: Deployment, uri: str, command: list[str | Path],
-                            input_text: str = "") -> str:
-    """Asserts that `command` exits with 0 and saves nothing, and returns its output."""
-    if uri == COLDPAGE_URI:
-        with deployment.rig.inject_fault("error", status=403, method="PUT", key="*/manifest"):
-            output = deployment.run_process(command, input_text).stdout
-        assert deployment.run_sql("acme", NOTES_SQL) == "ab"
-        return output
-    with closing(sqlite3.connect(uri, uri=True)) as reader:
-        reader.executescript(f"BEGIN; {NOTES_SQL}")  # Its shared lock fails every commit.
-        output = deployment.run_process(command, input_text).stdout
-        reader.rollback()
-        assert reader.execute(NOTES_SQL).fetchall() == [("ab",)]
-    return output
 
 
 def test_failed_release_leaves_autocommit_off(deployment: Deployment, is_local: bool) -> None:
