@@ -327,6 +327,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A lease, lock or queue outlasted its purpose
 
+- [new-node-fills-slowly.md](new-node-fills-slowly.md): A new node needed minutes for its share
 - [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script
 - [baton-waits-for-failed-link.md](baton-waits-for-failed-link.md): Each statement of a transaction waited for a failed link
 - [cache-drop-keeps-idle-database.md](cache-drop-keeps-idle-database.md): An idle database stayed warm after a cache drop

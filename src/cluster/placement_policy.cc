@@ -23,6 +23,8 @@ constexpr double kMinOffloadUtilization = 0.5;
 constexpr int kSettleIntervalCount = 4;
 // A misplaced database that is idle for this long is released, which needs no successor.
 constexpr Duration kMaxRequestInterval = std::chrono::seconds(5);
+// Each plan returns this share of the misplaced databases, so a new node fills within a minute.
+constexpr size_t kMisplacedCountPerHandover = 10;
 constexpr Duration kMinHandoverRetryDelay = std::chrono::seconds(5);
 constexpr Duration kMaxHandoverRetryDelay = std::chrono::minutes(10);
 // Each of these nodes caches the database, so more of them get reads only once these are busy.
@@ -108,11 +110,14 @@ std::vector<Handover> HandoverPlanner::PlanHandovers(TimePoint now, const NodeLo
       local_load.cpu_utilization >= kOverloadUtilization ? overloaded_interval_count_ + 1 : 0;
   const bool has_lasting_overload = overloaded_interval_count_ >= kSettleIntervalCount;
   std::vector<const decltype(databases_)::value_type*> candidates;
+  size_t misplaced_count = 0;
   for (const auto& entry : databases_) {
-    if (FindReason(entry.second, now, local_load, has_lasting_overload)) {
-      candidates.push_back(&entry);
-    }
+    const auto reason = FindReason(entry.second, now, local_load, has_lasting_overload);
+    if (reason) candidates.push_back(&entry);
+    if (reason == HandoverReason::kPlacement) ++misplaced_count;
   }
+  const size_t max_handover_count = std::clamp(misplaced_count / kMisplacedCountPerHandover,
+                                               kMaxHandoverCount, kMaxPlacementHandoverCount);
   std::ranges::stable_sort(candidates, std::greater(),
                            [](const auto* entry) { return entry->second.used_cpu_count; });
 
@@ -138,7 +143,7 @@ std::vector<Handover> HandoverPlanner::PlanHandovers(TimePoint now, const NodeLo
     planned_utilizations[peers[0].node_id] += utilization;
     remaining_load.cpu_utilization -= utilization;
     if (*reason == HandoverReason::kOverload) overloaded_interval_count_ = 0;
-    if (handovers.size() == kMaxHandoverCount) break;
+    if (handovers.size() == max_handover_count) break;
   }
   return handovers;
 }

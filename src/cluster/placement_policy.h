@@ -60,7 +60,9 @@ struct ActiveDatabase {
 class HandoverPlanner {
  public:
   static constexpr Duration kPlanInterval = std::chrono::seconds(1);
-  static constexpr size_t kMaxHandoverCount = 4;  // In one plan.
+  // In one plan. It grows with the number of misplaced databases, up to the second limit.
+  static constexpr size_t kMaxHandoverCount = 4;
+  static constexpr size_t kMaxPlacementHandoverCount = 32;
 
   // Returns the best-ranked other members for a database, best first.
   using PeerRanking = std::function<std::vector<PeerLoad>(const std::string& database_name)>;

@@ -93,7 +93,7 @@ class PlannedFleet {
     HandoverPlanner& planner = planners_[node_index];
     const std::vector<Handover> handovers =
         planner.PlanHandovers(now_, loads[node_index], rank_peers);
-    EXPECT_LE(handovers.size(), HandoverPlanner::kMaxHandoverCount);
+    EXPECT_LE(handovers.size(), HandoverPlanner::kMaxPlacementHandoverCount);
     int handover_count = 0;
     for (const Handover& handover : handovers) {
       const size_t successor_index = std::stoul(handover.successor_id);
@@ -125,6 +125,12 @@ TEST(PlacementPolicyTest, NewNodeReceivesItsDatabasesAfterADelayAndAtALimitedRat
   EXPECT_EQ(fleet.RunFor(5s), 20);
   EXPECT_EQ(fleet.RunFor(10min), 20);
   for (const auto& database : fleet.databases) EXPECT_EQ(database.owner_index, database.ranking[0]);
+}
+
+TEST(PlacementPolicyTest, NewNodeReceivesALargeShareWithinAMinute) {
+  PlannedFleet fleet(2);
+  fleet.AddDatabases(800, 0.0001, 1, 0);
+  EXPECT_EQ(fleet.RunFor(1min), 800);
 }
 
 TEST(PlacementPolicyTest, HotDatabasesOfOneNodeSpreadAndStay) {
