@@ -46,17 +46,18 @@ bool HasAmbiguousIntegerType(const DeclaredColumn& column) {
 }
 
 // Returns whether the conversion of `literal` to a number and back can result in another text.
-bool IsNoncanonicalReal(std::string_view literal) {
-  constexpr size_t kMaxExactLength = 16;  // 15 digits and the point.
+bool IsNoncanonicalNumber(std::string_view literal, bool is_negated) {
+  constexpr size_t kMaxIntegerLength = 18;
+  constexpr size_t kMaxRealLength = 16;  // 15 digits and the point.
   if (literal.find_first_of(".eE") == std::string_view::npos ||
       literal.find_first_of("xX") != std::string_view::npos) {
-    return false;
+    return literal.size() > kMaxIntegerLength;
   }
   double value = 0;
   std::from_chars(literal.begin(), literal.end(), value);
   std::string text = fmt::format("{}", value);
   if (text.find('.') == std::string::npos) text += ".0";
-  return text != literal || literal.size() > kMaxExactLength;
+  return text != literal || literal.size() > kMaxRealLength || (is_negated && value == 0);
 }
 
 // Rows that are older than an added column have its default, which must be a constant.
@@ -64,13 +65,15 @@ bool HasMisreadDefault(const DeclaredColumn& column) {
   std::optional<SqlTokenizer> tokenizer = FindKeyword(column.definition, "DEFAULT");
   if (!tokenizer) return false;
   bool has_cast = false;
+  bool is_negated = false;
   SqlToken token = tokenizer->ReadToken();
   for (; token.MatchesAny({"(", "+", "-", "CAST"}); token = tokenizer->ReadToken()) {
     has_cast |= token.Matches("CAST");
+    is_negated |= token.Matches("-");
   }
   if (!has_cast) {
-    return column.has_text_affinity && token.kind == SqlTokenKind::kNumber &&
-           IsNoncanonicalReal(token.text);
+    if (token.kind != SqlTokenKind::kNumber) return is_negated && token.IsLiteral();
+    return column.has_text_affinity && IsNoncanonicalNumber(token.text, is_negated);
   }
   while (tokenizer->SkipToken(")")) continue;
   return (token.IsLiteral() || token.MatchesAny({"TRUE", "FALSE"})) && tokenizer->SkipToken("AS");

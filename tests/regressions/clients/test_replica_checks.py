@@ -59,10 +59,13 @@ def test_replicas_accept_stable_schema(deployment: Deployment) -> None:
     ('CREATE TABLE other(id "INTEGER" PRIMARY KEY)', "type of key.*id.*other"),
     ("CREATE TABLE other(Id INTEGER(10), PRIMARY KEY([ID]))", "type of key.*Id.*other"),
     ("CREATE TABLE other(a, b TEXT DEFAULT 1.50)", "default of column.*b.*other"),
+    ("CREATE TABLE other(a, b TEXT DEFAULT -0.0)", "default of column.*b.*other"),
+    ("CREATE TABLE other(a, b TEXT DEFAULT 100000000000000000000)", "default of column.*b.*other"),
+    ("CREATE TABLE other(a, b DEFAULT (-'5'))", "default of column.*b.*other"),
     ("CREATE TABLE other(a, b DEFAULT (CAST(2 AS TEXT)))", "default of column.*b.*other"),
     ("CREATE TABLE other(a UNIQUE, UNIQUE(a COLLATE NOCASE))", "COLLATE in table.*other")],
     ids=["fts5", "rtree", "index", "unique", "stored", "quoted_type", "sized_type", "real_default",
-         "cast_default", "collations"])
+         "negative_zero", "long_integer", "negated_text", "cast_default", "collations"])
 def test_turso_replica_refuses_table_until_it_is_dropped(deployment: Deployment, sql: str,
                                                          error: str) -> None:
     run_replica_script(deployment, ITEMS_SCHEMA, """
