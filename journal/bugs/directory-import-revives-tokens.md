@@ -6,8 +6,8 @@
 
 **Cause:** only the import of a single file called `PrepareRecovery`.
 
-**Fix:** the import of a directory calls it for each file. It is not in `ImportDatabase`, since nodes call that too, and a recovery needs
-a release from every node.
+**Fix:** the import of a directory calls it for each file. [A later fix](forced-replacement-skipped-recovery.md) moved the recovery into
+`ImportDatabase`.
 
 **Cost:** one more manifest read for each forced file. In a store that has had nodes or a backup, an unused name looks like one that has
 lost all objects. So it costs a tombstone and a request to each node, and its earlier tokens are revoked, as for a single file. Omit

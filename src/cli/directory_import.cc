@@ -7,7 +7,6 @@
 #include "cli/terminal.h"
 #include "db/lifecycle/lifecycle.h"
 #include "db/transfer/import_source.h"
-#include "db/transfer/recovery.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -25,7 +24,6 @@ void StoreSizeClasses(Engine& engine) {
 // Returns false if the file is already imported.
 Result<bool> ImportUnlessPresent(Engine& engine, const std::string& path, const std::string& name,
                                  const TransferOptions& options) {
-  if (options.should_overwrite) RETURN_IF_ERROR(PrepareRecovery(engine, path, name, options));
   const Status status = ImportDatabase(engine, path, name, options);
   RETURN_IF_ERROR(status.code() == StatusCode::kAlreadyExists
                       ? CheckFileIsImported(engine, path, name, options)

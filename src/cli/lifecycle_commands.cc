@@ -37,6 +37,10 @@ void AddForkCommand(CommandLine& command_line) {
                                               arguments->options.version_selector, stdout));
         ProgressBar progress("fork", ProgressBar::Unit::kBytes);
         arguments->options.report_progress = progress.GetCallback();
+        arguments->options.report_warning = [&](const std::string& message) {
+          progress.Erase();
+          PrintWarning(arguments->database_name, message);
+        };
         return ForkDatabase(engine, arguments->source_name, arguments->database_name,
                             arguments->options);
       });

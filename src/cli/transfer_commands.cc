@@ -8,7 +8,6 @@
 #include "cli/terminal.h"
 #include "db/base/memory_pool.h"
 #include "db/transfer/import_source.h"
-#include "db/transfer/recovery.h"
 #include "vfs/fts5_export.h"
 
 namespace coldpage {
@@ -55,6 +54,7 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
   TransferOptions options = arguments.options;
   options.file_copy_memory = &file_copy_memory;
   options.allows_missing_tables = is_directory;
+  options.recovers_unused_name = !arguments.directory.should_update;
   if (is_directory) {
     return RunWithEngine(command_line, MakeBulkTransferOptions(arguments.bulk),
                          [&](Engine& engine) {
@@ -76,9 +76,6 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
                           const std::string& name = arguments.database_name;
                           if (arguments.directory.should_update) {
                             return UpdateDatabase(engine, arguments.path, name, options).status();
-                          }
-                          if (options.should_overwrite) {
-                            RETURN_IF_ERROR(PrepareRecovery(engine, arguments.path, name, options));
                           }
                           Status status = ImportDatabase(engine, arguments.path, name, options);
                           if (status.code() != StatusCode::kFenced || !options.should_overwrite)

@@ -55,15 +55,17 @@ Result<StoreResponse> ReadConfirmedObject(FetchScheduler& scheduler, const std::
 Result<StoreResponse> ReadConfirmedResponse(FetchScheduler& scheduler, const StoreRequest& request,
                                             const FetchOptions& options,
                                             const IntegrityCheck& is_intact) {
-  Bytes previous_body;
+  StoreResponse previous;
   int equal_count = 0;
   for (int read_count = 0; read_count < kMaxConfirmationReadCount; ++read_count) {
     ASSIGN_OR_RETURN(StoreResponse response, scheduler.Execute(request, options));
-    equal_count = response.body.view() == previous_body.view() ? equal_count + 1 : 1;
+    const bool is_equal = response.body.view() == previous.body.view() &&
+                          response.ciphertext_checksum == previous.ciphertext_checksum;
+    equal_count = is_equal ? equal_count + 1 : 1;
     if (equal_count == kConfirmingReplyCount || (is_intact && is_intact(response.body.view()))) {
       return response;
     }
-    previous_body = response.body;
+    previous = std::move(response);
   }
   return MakeDifferingRepliesError("GET", request.key);
 }

@@ -28,15 +28,18 @@ class AwsKmsKey final : public MasterKey {
   }
 
   Result<std::string> UnwrapKey(std::string_view wrapped_key) override {
-    ASSIGN_OR_RETURN(const auto reply, CallOperation("Decrypt", "CiphertextBlob", wrapped_key));
-    return DecodeReplyField(reply, "/Plaintext");
+    constexpr const char* kPointer = "/Plaintext";
+    ASSIGN_OR_RETURN(const auto reply,
+                     CallOperation("Decrypt", "CiphertextBlob", wrapped_key, kPointer));
+    return DecodeReplyField(reply, kPointer);
   }
 
  private:
   // Decrypt does not need KeyId, but without it would accept a branch key that whoever can write
   // to the key store has wrapped with a key of their own.
   Result<nlohmann::json> CallOperation(std::string_view operation, const char* field_name,
-                                       std::string_view bytes) {
+                                       std::string_view bytes,
+                                       const char* confirmed_pointer = nullptr) {
     const std::string body = nlohmann::json{{"KeyId", key_id_},
                                             {field_name, EncodeBase64(bytes)},
                                             {"EncryptionContext", {{"coldpage", "branch key"}}}}
@@ -57,7 +60,7 @@ class AwsKmsKey final : public MasterKey {
                           GetSystemRuntime().GetWallTime());
       return request;
     };
-    return CallKeyServer(build_request, client_options_);
+    return CallKeyServer(build_request, client_options_, confirmed_pointer);
   }
 
   const std::string key_id_;

@@ -6,6 +6,7 @@
 #include "format/keys.h"
 #include "format/manifest.h"
 #include "keys/block_codec.h"
+#include "util/checksum.h"
 #include "util/coding.h"
 #include "util/exceptions.h"
 #include "util/log.h"
@@ -291,17 +292,26 @@ void EncryptedStore::StartRingRefresh(const std::string& ring_name) {
       const MutexLock lock(mutex_);
       refreshing_ring_names_.erase(ring_name);
     }
-    const auto cached = rings_->FindRing(ring_name);
-    if (!cached || (!reply.ok() && reply.status().code() != StatusCode::kNotFound)) return;
-    const Result<KeyRing> ring =
-        reply.ok() ? DecodeKeyRing(reply->body.view(), ring_name, branch_keys_) : KeyRing();
-    if (!ring.ok() || (cached->ring.IsEncrypted() && ring->IsMarked(cached->ring.keys.back().id))) {
-      return;
-    }
-    rings_->InsertRing({ring_name, *ring, runtime_.GetTime()}, request_sequence);
+    ApplyRefreshReply(ring_name, request_sequence, reply);
   });
   SendRequest(refresh, *key_store_, {.key = GetKeyRingKey(ring_name)},
               std::bind_front(&EncryptedStore::FinishOperation, this, refresh));
+}
+
+void EncryptedStore::ApplyRefreshReply(const std::string& ring_name, uint64_t request_sequence,
+                                       const Result<StoreResponse>& reply) {
+  const auto cached = rings_->FindRing(ring_name);
+  if (!cached || (!reply.ok() && reply.status().code() != StatusCode::kNotFound)) return;
+  Result<KeyRing> ring =
+      reply.ok() ? DecodeKeyRing(reply->body.view(), ring_name, branch_keys_) : KeyRing();
+  if (!ring.ok()) return;
+  if (cached->ring.IsEncrypted()) {
+    const KeyId key_id = cached->ring.keys.back().id;
+    if (ring->IsMarked(key_id)) return;
+    // A recovery has stored a ring from before a rotation, so the current key is still lost.
+    if (ring->FindKey(key_id) == nullptr) ring = KeyRing();
+  }
+  rings_->InsertRing({ring_name, *ring, runtime_.GetTime()}, request_sequence);
 }
 
 void EncryptedStore::StartRead(const OperationPointer& operation,
@@ -397,6 +407,7 @@ void EncryptedStore::HandleRead(const OperationPointer& operation,
                                            response->object_size);
     if (!blocks.is_authentic) {
       GetLogger().warn("a block of object {} fails authentication", object_key);
+      response->ciphertext_checksum = ComputeChecksum(response->body.view());
     }
     response->body = std::move(blocks.plaintext);
   }
@@ -414,9 +425,28 @@ void EncryptedStore::StartWrite(const OperationPointer& operation, const std::st
       cached && runtime_.GetTime() > cached->reply_time + kWriterRefreshInterval) {
     StartRingRefresh(ring_name);
   }
-  WaitForRing(
-      operation, ring_name,
-      std::bind_front(&EncryptedStore::WriteObject, this, operation, ring_name, request, ""));
+  WaitForRing(operation, ring_name, [=, this](const KeyRing& ring) {
+    if (const auto cached = rings_->FindRing(ring_name); cached && cached->is_lost) {
+      return WriteIfRingIsRecovered(operation, ring_name, request);
+    }
+    WriteObject(operation, ring_name, request, "", ring);
+  });
+}
+
+void EncryptedStore::WriteIfRingIsRecovered(const OperationPointer& operation,
+                                            const std::string& ring_name,
+                                            const StoreRequest& request) {
+  const uint64_t request_sequence = rings_->AllocateSequence();
+  SendRequest(operation, *key_store_,
+              {.key = GetKeyRingKey(ring_name), .is_control = operation->is_control},
+              [=, this](const Result<StoreResponse>& reply) {
+                ApplyRefreshReply(ring_name, request_sequence, reply);
+                const auto cached = rings_->FindRing(ring_name);
+                if (!cached) return StartWrite(operation, ring_name, request);
+                if (cached->is_lost)
+                  return FinishOperation(operation, MakeLostRingError(ring_name));
+                WriteObject(operation, ring_name, request, "", cached->ring);
+              });
 }
 
 void EncryptedStore::WriteObject(const OperationPointer& operation, const std::string& ring_name,

@@ -24,6 +24,8 @@ namespace coldpage {
 //     ciphertext.
 //  6. A writer's own refresh never moves it past a destruction, so a fenced writer encrypts nothing
 //     with the key that survives.
+//  7. Once a reply has shown that the key store lacks the writer's key, each PUT is kUnsupported
+//     and is not sent, until the key store has that key again. Reads continue.
 class EncryptedStore final : public ObjectStore {
  public:
   EncryptedStore(Runtime& runtime, std::shared_ptr<ObjectStore> store,
@@ -68,12 +70,16 @@ class EncryptedStore final : public ObjectStore {
   void WaitForRing(const OperationPointer& operation, const std::string& ring_name,
                    RingCallback callback);
   void StartRingRefresh(const std::string& ring_name);
+  void ApplyRefreshReply(const std::string& ring_name, uint64_t request_sequence,
+                         const Result<StoreResponse>& reply);
 
   void StartRead(const OperationPointer& operation, const std::shared_ptr<Read>& read);
   void HandleRead(const OperationPointer& operation, const std::shared_ptr<Read>& read,
                   Result<StoreResponse> response, const KeyRing& ring, bool is_ring_current);
   void StartWrite(const OperationPointer& operation, const std::string& ring_name,
                   const StoreRequest& request);
+  void WriteIfRingIsRecovered(const OperationPointer& operation, const std::string& ring_name,
+                              const StoreRequest& request);
   // `replaced_etag` is that of the object at a time without a ring, or empty if there was none.
   void WriteObject(const OperationPointer& operation, const std::string& ring_name,
                    const StoreRequest& request, const std::string& replaced_etag,

@@ -2,6 +2,7 @@
 
 #include "util/checksum.h"
 #include "util/coding.h"
+#include "util/log.h"
 
 namespace coldpage {
 namespace {
@@ -46,18 +47,28 @@ KeyRingCache::EntryPointer KeyRingCache::InsertRing(Entry entry, uint64_t reques
   Slot& slot = PromoteSlot(ComputeChecksum(entry.ring_name));
   const KeyRing* const cached =
       slot.entry && slot.entry->ring_name == entry.ring_name ? &slot.entry->ring : nullptr;
-  if (cached != nullptr && cached->IsEncrypted() && !entry.ring.IsEncrypted()) return slot.entry;
   // Only a later request can tell a newer ring from one that the key store has lost since.
   if (request_sequence <= slot.change_sequence) {
     return cached != nullptr && entry.ring.version <= cached->version ? slot.entry : nullptr;
   }
-  slot = {std::make_shared<const Entry>(std::move(entry)), last_sequence_};
+  entry.is_lost = slot.had_keys && !entry.ring.IsEncrypted();
+  if (entry.is_lost) {
+    if (cached == nullptr || !slot.entry->is_lost) {
+      GetLogger().error("{}", MakeLostRingError(entry.ring_name).message());
+    }
+    if (cached != nullptr) entry.ring = *cached;
+  }
+  slot.had_keys |= entry.ring.IsEncrypted();
+  slot.entry = std::make_shared<const Entry>(std::move(entry));
+  slot.change_sequence = last_sequence_;
   return slot.entry;
 }
 
 void KeyRingCache::EraseRing(std::string_view ring_name) {
   const MutexLock lock(mutex_);
-  PromoteSlot(ComputeChecksum(ring_name)) = {.change_sequence = last_sequence_};
+  Slot& slot = PromoteSlot(ComputeChecksum(ring_name));
+  slot.entry = nullptr;
+  slot.change_sequence = last_sequence_;
 }
 
 Bytes KeyRingCache::EncryptCachedValue(uint64_t database_id, std::string_view context,
@@ -80,6 +91,13 @@ std::optional<Bytes> KeyRingCache::DecryptCachedValue(uint64_t database_id,
       DecryptValue((key != nullptr ? *key : process_key_).secret, context, value);
   if (!plaintext) return std::nullopt;
   return Bytes(*std::move(plaintext));
+}
+
+Status MakeLostRingError(std::string_view ring_name) {
+  return MakeError(StatusCode::kUnsupported,
+                   "the key store has lost the object {} or its current key, so writes that need "
+                   "it are refused; copy it from a backup of the key store",
+                   GetKeyRingKey(ring_name));
 }
 
 }  // namespace coldpage

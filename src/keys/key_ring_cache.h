@@ -21,6 +21,7 @@ class KeyRingCache {
     std::string ring_name;
     KeyRing ring;
     TimePoint reply_time;
+    bool is_lost = false;  // The ring had keys, and the latest reply had none.
   };
   using EntryPointer = std::shared_ptr<const Entry>;
 
@@ -34,7 +35,7 @@ class KeyRingCache {
   // Returns the `request_sequence` of a request that is sent after this call.
   uint64_t AllocateSequence();
   // Adds a reply, and returns the newest ring, or null if the request must be repeated. A missing
-  // object replaces no keys, so its loss cannot make this process write plaintext.
+  // object replaces no keys, and sets `is_lost` if the ring had any, even before EraseRing.
   EntryPointer InsertRing(Entry entry, uint64_t request_sequence);
   void EraseRing(std::string_view ring_name);
 
@@ -49,6 +50,7 @@ class KeyRingCache {
   struct Slot {
     EntryPointer entry;
     uint64_t change_sequence = 0;  // A request with a higher one follows every change of `entry`.
+    bool had_keys = false;
   };
   using SlotMap = std::unordered_map<uint64_t, Slot>;
 
@@ -66,5 +68,8 @@ class KeyRingCache {
   uint64_t old_sequence_ GUARDED_BY(mutex_) = 0;
   uint64_t evicted_sequence_ GUARDED_BY(mutex_) = 0;
 };
+
+// Returns the error of a write that needs a ring which the key store has lost.
+Status MakeLostRingError(std::string_view ring_name);
 
 }  // namespace coldpage

@@ -13,6 +13,23 @@ constexpr int kMaxKeyServerAttemptCount = 5;
 constexpr Backoff kKeyServerBackoff{std::chrono::milliseconds(200), std::chrono::seconds(2)};
 constexpr size_t kMaxErrorDetailBytes = 300;
 
+// An unwrapped key has no checksum, and whatever a damaged one wraps is lost.
+Result<nlohmann::json> SendConfirmedRequest(const HttpClientRequest& request,
+                                            const HttpClientOptions& options,
+                                            const char* confirmed_pointer) {
+  if (confirmed_pointer == nullptr) return SendKeyServerRequest(request, options);
+  std::array<nlohmann::json, 2> replies;
+  std::array<std::string, 2> values;
+  RETURN_IF_ERROR(RunInParallel(GetSystemRuntime(), 2, 2, [&](size_t index) -> Status {
+    ASSIGN_OR_RETURN(replies[index], SendKeyServerRequest(request, options));
+    ASSIGN_OR_RETURN(values[index], GetReplyField(replies[index], confirmed_pointer));
+    return {};
+  }));
+  if (values[0] == values[1]) return std::move(replies[0]);
+  return MakeError(StatusCode::kUnavailable, "two replies of {} differed in the field {}",
+                   request.url, confirmed_pointer);
+}
+
 }  // namespace
 
 Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
@@ -50,12 +67,13 @@ Result<std::string> CheckKeyServerUrl(std::string_view variable_name, std::strin
 
 Result<nlohmann::json> CallKeyServer(
     const std::function<Result<HttpClientRequest>()>& build_request,
-    const HttpClientOptions& options) {
+    const HttpClientOptions& options, const char* confirmed_pointer) {
   Runtime& runtime = GetSystemRuntime();
   for (int attempt_count = 1;; ++attempt_count) {
-    Result<HttpClientRequest> request = build_request();
-    Result<nlohmann::json> reply = request.ok() ? SendKeyServerRequest(*std::move(request), options)
-                                                : Result<nlohmann::json>(request.status());
+    const Result<HttpClientRequest> request = build_request();
+    Result<nlohmann::json> reply = request.ok()
+                                       ? SendConfirmedRequest(*request, options, confirmed_pointer)
+                                       : Result<nlohmann::json>(request.status());
     if (reply.status().code() != StatusCode::kUnavailable ||
         attempt_count == kMaxKeyServerAttemptCount) {
       return reply;

@@ -34,8 +34,10 @@ class VaultKey final : public MasterKey {
   }
 
   Result<std::string> UnwrapKey(std::string_view wrapped_key) override {
-    ASSIGN_OR_RETURN(const auto reply, CallOperation("decrypt", "ciphertext", wrapped_key));
-    return DecodeReplyField(reply, "/data/plaintext");
+    constexpr const char* kPointer = "/data/plaintext";
+    ASSIGN_OR_RETURN(const auto reply,
+                     CallOperation("decrypt", "ciphertext", wrapped_key, kPointer));
+    return DecodeReplyField(reply, kPointer);
   }
 
   // A ciphertext has the form vault:vVERSION:BASE64.
@@ -67,9 +69,11 @@ class VaultKey final : public MasterKey {
   }
 
   Result<nlohmann::json> CallOperation(std::string_view operation, const char* field_name,
-                                       std::string_view text) {
+                                       std::string_view text,
+                                       const char* confirmed_pointer = nullptr) {
     const HttpClientRequest request = MakeRequest(operation, field_name, text);
-    return CallKeyServer([&]() -> Result<HttpClientRequest> { return request; }, client_options_);
+    return CallKeyServer([&]() -> Result<HttpClientRequest> { return request; }, client_options_,
+                         confirmed_pointer);
   }
 
   const std::string address_;

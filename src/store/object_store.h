@@ -88,6 +88,8 @@ struct StoreResponse {
   Duration transfer_time{0};
   // If set, `body` has the size of the plaintext, but only this returns its bytes.
   std::shared_ptr<const BodyDecryptor> decryptor;
+  // Of the received bytes, if a block failed authentication. Every such block is zeros in `body`.
+  uint64_t ciphertext_checksum = 0;
 };
 
 using StoreCallback = std::function<void(Result<StoreResponse>)>;

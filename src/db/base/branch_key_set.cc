@@ -351,8 +351,14 @@ Status BranchKeySet::RewrapKeys(bool is_periodic) {
       // A restored Vault lacks the entry's version, or has another key with that number.
       ASSIGN_OR_RETURN(const bool is_valid, VerifyWrapping(entry));
       if (is_valid) continue;
-      // A token that may no longer decrypt would otherwise store a wrapping in each period.
-      RETURN_IF_ERROR(entry.master_key->UnwrapKey(*wrapped_key));
+    }
+    // The request or its reply can be damaged. Also, a token that may no longer decrypt would
+    // otherwise store a wrapping in each period.
+    ASSIGN_OR_RETURN(const std::string unwrapped_secret, entry.master_key->UnwrapKey(*wrapped_key));
+    if (unwrapped_secret != secret) {
+      return MakeError(StatusCode::kUnavailable,
+                       "master key {} wrapped other bytes than the branch key",
+                       entry.master_key->GetIdentifier());
     }
     // Otherwise each running node would store its own wrapping.
     const Result<Entry> current =

@@ -3,6 +3,7 @@
 #include "db/base/store_id.h"
 #include "fetch/confirmed_read.h"
 #include "format/keys.h"
+#include "keys/block_codec.h"
 #include "keys/encrypted_store.h"
 #include "util/checksum.h"
 #include "util/log.h"
@@ -38,13 +39,6 @@ Status WriteKeyObject(FetchScheduler& scheduler, const std::string& key, std::st
       .Execute({.method = StoreMethod::kPut, .key = key, .body = Bytes(std::move(body))},
                MakeKeyFetchOptions())
       .status();
-}
-
-Status AddFirstKey(bool allows_plaintext, KeyRing& ring) {
-  if (ring.IsEncrypted()) return {};
-  ring.AddRandomKey();
-  ring.state = allows_plaintext ? KeyRing::State::kEncrypting : KeyRing::State::kComplete;
-  return {};
 }
 
 }  // namespace
@@ -309,8 +303,50 @@ Result<bool> KeyStore::IsEncryptionInUse() {
   return ring.IsEncrypted();
 }
 
+Result<bool> KeyStore::HasEncryptedObject(const std::string& ring_name) {
+  constexpr uint32_t kExaminedFleetObjectCount = 4;  // For each prefix.
+  FetchScheduler store(scheduler_.GetRuntime(), raw_store_);
+  std::vector<std::string> object_keys;
+  if (ring_name != kFleetRingName) {
+    object_keys.push_back(GetManifestKey(ring_name));
+  } else {
+    for (const std::string& prefix : ListRingPrefixes(ring_name)) {
+      ASSIGN_OR_RETURN(const StoreResponse page,
+                       store.Execute({.method = StoreMethod::kList,
+                                      .key = prefix,
+                                      .max_key_count = kExaminedFleetObjectCount},
+                                     MakeKeyFetchOptions()));
+      std::ranges::transform(page.objects, std::back_inserter(object_keys), &ListedObject::key);
+    }
+  }
+  for (const std::string& key : object_keys) {
+    const Result<StoreResponse> header =
+        store.Execute({.key = key, .range = {{0, kBlockHeaderBytes}}}, MakeKeyFetchOptions());
+    const StatusCode code = header.status().code();
+    if (code == StatusCode::kNotFound || code == StatusCode::kOutOfRange) continue;
+    RETURN_IF_ERROR(header);
+    if (ParseKeyId(header->body.view())) return true;
+  }
+  return false;
+}
+
+Status KeyStore::CreateFirstKey(const std::string& ring_name, bool has_objects) {
+  const auto add_first_key = [&](KeyRing& ring) -> Status {
+    if (ring.IsEncrypted()) return {};
+    ring.AddRandomKey();
+    ring.state = has_objects ? KeyRing::State::kEncrypting : KeyRing::State::kComplete;
+    if (!has_objects) return {};
+    ASSIGN_OR_RETURN(const bool has_encrypted_object, HasEncryptedObject(ring_name));
+    if (!has_encrypted_object) return {};
+    // If another process has just created the ring, this update gets a conflict.
+    ASSIGN_OR_RETURN(const KeyRing latest, ReadRing(ring_name));
+    return latest.IsEncrypted() ? Status() : MakeLostRingError(ring_name);
+  };
+  return UpdateRing(ring_name, add_first_key).status();
+}
+
 Status KeyStore::CreateFleetRing() {
-  RETURN_IF_ERROR(UpdateRing(std::string(kFleetRingName), std::bind_front(AddFirstKey, true)));
+  RETURN_IF_ERROR(CreateFirstKey(std::string(kFleetRingName), /*has_objects=*/true));
   if (!has_fleet_ring_) RETURN_IF_ERROR(WriteRingMarker());
   has_fleet_ring_ = true;
   return {};
@@ -318,7 +354,7 @@ Status KeyStore::CreateFleetRing() {
 
 Status KeyStore::CreateRing(const std::string& database_name, bool has_plain_objects) {
   if (!has_fleet_ring_) RETURN_IF_ERROR(CreateFleetRing());
-  return UpdateRing(database_name, std::bind_front(AddFirstKey, has_plain_objects)).status();
+  return CreateFirstKey(database_name, has_plain_objects);
 }
 
 Status KeyStore::RewrapRings(const std::function<bool(const std::string&)>& is_selected) {

@@ -36,7 +36,8 @@ class KeyStore {
   Result<KeyRing> UpdateRing(const std::string& ring_name, const RingEdit& edit);
   // Returns whether the store has a ring, or this process refuses plain databases.
   Result<bool> IsEncryptionInUse();
-  // Gives the fleet-wide state its first key, unless it has one.
+  // Gives the fleet-wide state its first key, unless it has one. This and CreateRing return
+  // kUnsupported for a lost ring, since a recovery overwrites no ring.
   Status CreateFleetRing();
   // Gives a database its first key, unless it has one. Also the fleet-wide state, in that case.
   Status CreateRing(const std::string& database_name, bool has_plain_objects);
@@ -63,6 +64,10 @@ class KeyStore {
   Status WriteRingMarker();
   // `source` is null unless this is its backup.
   Status OpenBranchKeys(const KeyStore* source);
+  // Stores a ring with one key, unless the ring exists. With `has_objects`, those can be plain.
+  Status CreateFirstKey(const std::string& ring_name, bool has_objects);
+  // Examines the manifest of a database, or the first fleet-wide objects.
+  Result<bool> HasEncryptedObject(const std::string& ring_name);
   ConditionalObject GetRingObject(const std::string& ring_name);
   Result<KeyRing> DecodeRing(const std::string& ring_name, const StoreResponse& stored);
 

@@ -86,6 +86,7 @@ bool MayStillApply(const Status& status) {
     case StatusCode::kInvalidArgument:
     case StatusCode::kNotFound:
     case StatusCode::kOverloaded:
+    case StatusCode::kUnsupported:
       return false;
     default:
       return true;
@@ -180,7 +181,9 @@ WriteOutcome SendManifest(EngineContext& engine, const StoredManifest& base, Man
       }
       return {DescribeSavedManifest(engine, std::move(next), request, *response)};
     }
-    if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed) {
+    // The lost key ring of one database is no failure of the node's writes.
+    if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed &&
+        response.status().code() != StatusCode::kUnsupported) {
       engine.lease->ReportFailedWrite();
     }
     if (response.status().code() == StatusCode::kPreconditionFailed) {

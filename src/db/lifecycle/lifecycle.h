@@ -51,6 +51,9 @@ class TemporaryFile;
 
 struct TransferOptions {
   bool should_overwrite = false;
+  // Import with `should_overwrite`: a name without any object can have lost them all, so it gets a
+  // recovery too. That revokes its tokens, and sends a request to each node.
+  bool recovers_unused_name = false;
   std::string version_selector;  // Export and fork: see Database::BeginReadAt. Empty for current.
   std::optional<uint64_t> max_bytes;  // Fork: the size limit that the database gets with its pages.
   // False if the caller runs Engine::StoreFleetChanges after a batch of imports or forks.

@@ -4,13 +4,12 @@
 #include "db/base/store_id.h"
 #include "db/commit/key_creation.h"
 #include "db/commit/release_requests.h"
-#include "db/engine/exclusive_write.h"
 #include "db/lease/old_holders.h"
 #include "db/lifecycle/cleanup.h"
 #include "db/lifecycle/upgrade.h"
 #include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_times.h"
-#include "db/transfer/import_file.h"
+#include "fetch/retry_policy.h"
 #include "format/keys.h"
 #include "util/log.h"
 
@@ -20,9 +19,9 @@ namespace {
 constexpr size_t kRecoveryConcurrency = 32;
 
 // Returns an ABSENT manifest with the highest epoch of the remaining objects, or null if no
-// manifest can have been lost.
+// manifest can have been lost. `has_existed` is true if the caller knows that the name was used.
 Result<ManifestPointer> FindLostManifest(FetchScheduler& scheduler,
-                                         const std::string& database_name) {
+                                         const std::string& database_name, bool has_existed) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadReplaceableManifest(scheduler, database_name));
   if (stored->manifest.state() != Manifest::ABSENT) return nullptr;
@@ -36,9 +35,26 @@ Result<ManifestPointer> FindLostManifest(FetchScheduler& scheduler,
     }
     return Status();
   }));
-  if (has_objects) return lost;
+  if (has_existed || has_objects) return lost;
   ASSIGN_OR_RETURN(const bool has_store_id, HasStoreId(scheduler));
   return has_store_id ? lost : nullptr;
+}
+
+Result<bool> HasDatabaseObject(FetchScheduler& scheduler, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const StoreResponse page,
+                   scheduler.Execute({.method = StoreMethod::kList,
+                                      .key = GetDatabasePrefix(database_name),
+                                      .max_key_count = 1},
+                                     {.context = {.priority = Priority::kLarge, .reason = "list"},
+                                      .tenant = database_name}));
+  if (!page.objects.empty() || page.continuation_token.empty()) return !page.objects.empty();
+  // A store can return an empty page before the last one.
+  bool has_object = false;
+  RETURN_IF_ERROR(ListDatabaseObjects(scheduler, database_name, [&](const auto& objects) {
+    has_object |= !objects.empty();
+    return Status();
+  }));
+  return has_object;
 }
 
 // The owner's release is refused, which makes it read the tombstone.
@@ -108,33 +124,54 @@ Result<bool> IsNameUnknown(FetchScheduler& scheduler, const std::string& databas
 
 Status ReplaceLostManifest(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const ManifestPointer lost,
-                   FindLostManifest(engine.GetScheduler(), database_name));
+                   FindLostManifest(engine.GetScheduler(), database_name, /*has_existed=*/false));
   return lost ? PublishRecoveryTombstone(engine, lost) : Status();
 }
 
-Status PrepareRecovery(Engine& engine, const std::string& file_path,
-                       const std::string& database_name, const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const ManifestPointer lost,
-                   FindLostManifest(engine.GetScheduler(), database_name));
-  if (!lost) return {};
-  // A file that the import will refuse must leave the name lost, with its remaining objects.
-  ASSIGN_OR_RETURN(ImportFile file, ImportFile::Open(engine.GetContext(), file_path, options,
-                                                     /*can_block_writers=*/true));
-  // The manifest can have been the only object of a small database.
-  if (file.pages->GetPageCount() == 0) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the file is empty, and database {:?} can have lost its manifest; import its "
-                     "export from a backup, or omit --force if the name is new",
-                     database_name);
+Result<ManifestPointer> ReadDestinationManifest(DatabaseHandle& database,
+                                                const TransferOptions& options) {
+  EngineContext& engine = database.GetEngine();
+  ManifestTracker& tracker = database.GetReader().GetTracker();
+  engine.probe.Start();
+  const ManifestPointer known = tracker.GetLatest();
+  // The listing overlaps the read, so an unused name costs no round.
+  const bool needs_listing = options.should_overwrite && !options.recovers_unused_name &&
+                             (!known || known->manifest.state() == Manifest::ABSENT);
+  Result<ManifestPointer> stored = nullptr;
+  Result<bool> has_object = false;
+  const size_t task_count = needs_listing ? 2 : 1;
+  RETURN_IF_ERROR(RunInParallel(engine.runtime, task_count, task_count, [&](size_t index) {
+    if (index == 0) stored = tracker.Refresh();
+    if (index == 1) has_object = HasDatabaseObject(engine.scheduler, database.GetName());
+    return Status();
+  }));
+  if (!options.should_overwrite || IsTransientError(stored.status().code())) {
+    RETURN_IF_ERROR(stored);
+    return nullptr;
   }
-  RETURN_IF_ERROR(file.PrepareIndexes(engine.GetContext()));
+  if (stored.ok() && (*stored)->manifest.state() != Manifest::ABSENT) return nullptr;
+  if (stored.ok() && !options.recovers_unused_name) {
+    RETURN_IF_ERROR(has_object);
+    if (!*has_object) return nullptr;
+  }
+  // This reads the manifest again, since the listed object can be that of a concurrent creation.
+  ASSIGN_OR_RETURN(ManifestPointer lost,
+                   FindLostManifest(engine.scheduler, database.GetName(),
+                                    stored.status().code() == StatusCode::kNoSuchDatabase));
+  if (!lost) RETURN_IF_ERROR(tracker.Refresh());
+  return lost;
+}
+
+Status RecoverLostName(Engine& engine, DatabaseHandle& database, const ManifestPointer& lost,
+                       const TransferOptions& options) {
+  if (!lost) return {};
   RETURN_IF_ERROR(PublishRecoveryTombstone(engine, lost));
   if (options.report_warning) {
     options.report_warning(
         "the name had no readable manifest, so its earlier tokens are revoked, and it has no "
         "settings or history");
   }
-  return {};
+  return database.GetReader().GetTracker().Refresh().status();
 }
 
 }  // namespace coldpage

@@ -9,6 +9,7 @@
 //  3. Its owner is unknown too, so every lease holder gets a release request.
 //  4. So is its version, so the tombstone's is above every number that it can have had.
 
+#include "db/engine/exclusive_write.h"
 #include "db/lifecycle/lifecycle.h"
 
 namespace coldpage {
@@ -21,8 +22,16 @@ Result<bool> IsNameUnknown(FetchScheduler& scheduler, const std::string& databas
 // backup, a missing one also requires another object of the name.
 Status ReplaceLostManifest(Engine& engine, const std::string& database_name);
 
-// As ReplaceLostManifest, before a forced import of `file_path`, which it checks first.
-Status PrepareRecovery(Engine& engine, const std::string& file_path,
-                       const std::string& database_name, const TransferOptions& options);
+// Reads the manifest of the destination of an import or fork into its tracker, and returns null.
+// If `options.should_overwrite` and the manifest is lost, returns the argument of RecoverLostName.
+// A missing manifest counts as lost if this process has read it, or if the name has another object.
+// With `options.recovers_unused_name`, the rule is that of ReplaceLostManifest.
+Result<ManifestPointer> ReadDestinationManifest(DatabaseHandle& database,
+                                                const TransferOptions& options);
+
+// Replaces `lost`, unless that is null. Call it after the checks of the source: a refused source
+// must leave the name lost, with its remaining objects.
+Status RecoverLostName(Engine& engine, DatabaseHandle& database, const ManifestPointer& lost,
+                       const TransferOptions& options);
 
 }  // namespace coldpage

@@ -7,6 +7,7 @@
 //  3. A fork copies every object, so databases never share one.
 //  4. A cleanup marker exists from before the first upload until the uploads are published.
 //  5. With a master key, the destination has a key before the first upload.
+//  6. A forced import or fork replaces a lost manifest only through RecoverLostName.
 
 #include "db/transfer/transfer.h"
 
@@ -16,6 +17,7 @@
 #include "db/commit/replay_memory.h"
 #include "db/manifest/page_checksums.h"
 #include "db/manifest/references.h"
+#include "db/transfer/recovery.h"
 #include "db/transfer/temporary_transfer.h"
 #include "format/keys.h"
 #include "pack/export_file.h"
@@ -30,11 +32,6 @@ constexpr size_t kCopyConcurrency = 32;
 constexpr uint64_t kMaxFastCompressionBytes = 16 * kMiB;
 constexpr int kFastCompressionLevel = 1;
 
-Status PrepareDestination(DatabaseHandle& database) {
-  database.GetEngine().probe.Start();
-  return database.GetReader().GetTracker().Refresh().status();
-}
-
 // A manifest with a boot segment of format 4 must have the version that earlier releases refuse,
 // and this process can have read the store's format before its finalization.
 Status CheckStoreFormatAllows(EngineContext& engine, const ContentView& view) {
@@ -46,7 +43,7 @@ Status CheckStoreFormatAllows(EngineContext& engine, const ContentView& view) {
           "the database has a newer format than the store; run `coldpage upgrade --finalize`"};
 }
 
-// Publishes the Content that `upload_content` stores. Requires PrepareDestination.
+// Publishes the Content that `upload_content` stores. Requires ReadDestinationManifest.
 Result<ManifestPointer> ReplaceDatabase(
     DatabaseHandle& database, const ManifestCheck& check_manifest,
     const std::optional<ImportSource>& import_source, std::optional<uint64_t> max_bytes,
@@ -255,8 +252,8 @@ Status ImportDatabase(Engine& engine, const std::shared_ptr<const TemporaryFile>
                       const std::string& file_path, const std::string& database_name,
                       const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  RETURN_IF_ERROR(PrepareDestination(*database));
-  const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
+  ASSIGN_OR_RETURN(const ManifestPointer lost, ReadDestinationManifest(*database, options));
+  const ManifestPointer latest = lost ? lost : database->GetReader().GetTracker().GetLatest();
   ManifestCheck check_manifest;
   if (!options.should_overwrite) {
     check_manifest = CheckIsNotLive;
@@ -266,13 +263,21 @@ Status ImportDatabase(Engine& engine, const std::shared_ptr<const TemporaryFile>
   const EngineContext& context = database->GetEngine();
   ASSIGN_OR_RETURN(ImportFile file, ImportFile::Open(context, file_path, options,
                                                      /*can_block_writers=*/true, temporary_file));
+  // The manifest can have been the only object of a small database.
+  if (lost && file.pages->GetPageCount() == 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the file is empty, and database {:?} can have lost its manifest; import its "
+                     "export from a backup, or omit --force if the name is new",
+                     database_name);
+  }
   if (options.should_overwrite && file.pages->GetPageCount() == 0) check_manifest = CheckHasNoPages;
   // A forced import also replaces a database that is still being created.
-  if (latest->manifest.deletion_time() != 0 ||
+  if (lost || latest->manifest.deletion_time() != 0 ||
       (options.should_overwrite && latest->manifest.state() != Manifest::ABSENT)) {
     file.source.set_required_path_hash(HashFilePath(file_path));
   }
   RETURN_IF_ERROR(file.PrepareIndexes(database->GetEngine()));
+  RETURN_IF_ERROR(RecoverLostName(engine, *database, lost, options));
   return ReplaceWithFile(*database, check_manifest, std::move(file), options);
 }
 
@@ -286,9 +291,13 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
   }
   MemoryPool::Grant replay_memory;
   std::shared_ptr<Snapshot> snapshot;
+  ManifestPointer lost;
   RETURN_IF_ERROR(RunInParallel(engine.GetRuntime(), 2, 2, [&](size_t index) -> Status {
-    if (index == 1) return PrepareDestination(*database);
-    ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector, replay_memory));
+    if (index == 0) {
+      ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector, replay_memory));
+    } else {
+      ASSIGN_OR_RETURN(lost, ReadDestinationManifest(*database, options));
+    }
     return {};
   }));
   RETURN_IF_ERROR(CheckStoreFormatAllows(database->GetEngine(), snapshot->GetView()));
@@ -296,6 +305,7 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
     // A transaction of an existing database can hold the writer lock.
     RETURN_IF_ERROR(CheckIsNotLive(database->GetReader().GetTracker().GetLatest()->manifest));
   }
+  RETURN_IF_ERROR(RecoverLostName(engine, *database, lost, options));
   RETURN_IF_ERROR(ReplaceDatabase(
       *database, options.should_overwrite ? ManifestCheck() : CheckIsNotLive, std::nullopt,
       options.max_bytes, [&](UploadBatch& uploads) -> Result<Content> {

@@ -17,6 +17,7 @@
 #include "db/engine/settings.h"
 #include "db/manifest/import_record.h"
 #include "db/transfer/import_source.h"
+#include "db/transfer/recovery.h"
 #include "db/transfer/transfer.h"
 #include "fleet/size_code.h"
 
@@ -77,8 +78,12 @@ class DatabaseUpdate {
     // Most files of a batch are unchanged, and need only the manifest and the import record.
     if (options_.stores_size_class) RequestHints();
     RequestImportRecord(context_.scheduler, database_.GetName(), record_reply_);
-    ASSIGN_OR_RETURN(const ManifestPointer stored, database_.GetReader().GetTracker().Refresh());
-    base_ = stored->manifest;
+    ASSIGN_OR_RETURN(const ManifestPointer lost, ReadDestinationManifest(database_, options_));
+    if (lost) {
+      RETURN_IF_ERROR(ImportDatabase(engine_, file_path, database_.GetName(), options_));
+      return true;
+    }
+    base_ = database_.GetReader().GetTracker().GetLatest()->manifest;
     const bool is_new = base_.state() != Manifest::LIVE && !IsDeletedAndNotReplaced(base_);
     const Status updatable = CheckIsUpdatable(base_, file_path);
     if (!is_new && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
@@ -380,7 +385,6 @@ class DatabaseUpdate {
 Result<bool> UpdateDatabase(Engine& engine, const std::string& file_path,
                             const std::string& database_name, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  database->GetEngine().probe.Start();
   int attempt_count = 0;
   int record_conflict_count = 0;
   const auto run_attempt = [&] {

@@ -33,6 +33,7 @@ Result<nlohmann::json> ForkVersion(Engine& engine, const std::string& source_nam
                      ResolveSelector(engine, source_name, options.version_selector));
     reply["source"] = ConvertToJson(source);
   }
+  options.report_warning = [&](const std::string& text) { reply["warnings"].push_back(text); };
   RETURN_IF_ERROR(ForkDatabase(engine, source_name, database_name, options));
   return reply;
 }

@@ -1,0 +1,19 @@
+# One damaged reply of a key server replaced the branch key
+
+**Found by:** a model testing the operator's tools: `damaged_vault_reply_replaces_branch_key`.
+
+**Symptom:** after a rotation in Vault, a process with one changed character in a `decrypt` reply stored that secret as the newest
+wrapping. No later process opened any database. At a store's first start, such a secret wrapped the first rings.
+
+**Cause:** an unwrapped key has no checksum.
+
+**Fix:** `CallKeyServer` sends each `decrypt` of Vault and KMS twice, concurrently, and repeats both if the results differ. `RewrapKeys`
+unwraps a new wrapping before it stores it, since an `encrypt` request can be damaged too.
+
+**Rejected:** opening the fleet's ring as the check. A first start has none, and during a change of the master key the new branch key has
+wrapped nothing, but is about to wrap every ring. A stored check value would be missing for the keys of 0.4.0.
+
+**Cost:** one more `decrypt` for each branch key at a start, in the same round, and two after a rotation in Vault. Equal damage of both replies
+is not detected.
+
+**Test:** `test_damaged_vault_message_loses_no_key`.
