@@ -267,6 +267,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [directory-import-revives-tokens.md](directory-import-revives-tokens.md): A forced import of a directory revived revoked tokens
 - [early-token-survives-revocation.md](early-token-survives-revocation.md): A token from a fast clock survived its revocation
 - [effects-before-token-check.md](effects-before-token-check.md): A token had effects before it was checked
+- [forced-replacement-skipped-recovery.md](forced-replacement-skipped-recovery.md): Most forced imports and forks skipped the recovery of a lost name
 - [history-and-jobs-lack-query-rules.md](history-and-jobs-lack-query-rules.md): Feeds, replicas and jobs lacked the rules of queries
 - [job-error-quotes-row.md](job-error-quotes-row.md): A job stored a row's text in an error
 - [key-set-accepts-too-much.md](key-set-accepts-too-much.md): Public keys verified more tokens than they should
@@ -390,6 +391,8 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [backup-kept-key-of-recovered-database.md](backup-kept-key-of-recovered-database.md): A backup kept a destroyed database's first key
 - [clients-drop-encryption-keys.md](clients-drop-encryption-keys.md): `@libsql/client` drops its own encryption keys
 - [damaged-encrypted-manifest-header.md](damaged-encrypted-manifest-header.md): A damaged header of an encrypted manifest blocked its recovery
+- [damaged-key-server-reply.md](damaged-key-server-reply.md): One damaged reply of a key server replaced the branch key
+- [damaged-replies-confirm-ciphertext.md](damaged-replies-confirm-ciphertext.md): Damaged replies made a forced import erase an encrypted database
 - [destroyed-key-blocks-replacement.md](destroyed-key-blocks-replacement.md): No forced command replaced a manifest with a destroyed key
 - [encrypted-fork-copy-path.md](encrypted-fork-copy-path.md): A fork with a master key kept damage, timed out, or stored plaintext
 - [key-fixes-missed-store-states.md](key-fixes-missed-store-states.md): Fixes of keys missed moved keys, plain stores and restricted credentials
@@ -399,6 +402,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [late-ring-reply.md](late-ring-reply.md): A late reply made a node encrypt with a destroyed key
 - [loopback-secrets-reached-proxy.md](loopback-secrets-reached-proxy.md): Requests to a loopback address took their secrets to a proxy
 - [lost-ring-hides-destruction.md](lost-ring-hides-destruction.md): The loss of a ring hid a destruction from the backup
+- [lost-ring-on-running-node.md](lost-ring-on-running-node.md): A running node wrote without a lost key ring, or replaced it
 - [node-missed-vault-restore.md](node-missed-vault-restore.md): A node's exit lost the store after a restore of Vault
 - [orphan-check-reveals-keys.md](orphan-check-reveals-keys.md): The check for orphans revealed keys, and discarded the rows of `OR FAIL`
 - [overlapping-key-destructions.md](overlapping-key-destructions.md): Overlapping `key destroy` commands erased or blocked the name's next database
