@@ -71,9 +71,11 @@ groups:
         expr: |
           increase(coldpage_statement_errors_total{code="CORRUPT_OBJECT"}[1h]) > 0
           or (coldpage_statement_errors_total{code="CORRUPT_OBJECT"} unless coldpage_statement_errors_total offset 1h)
+          or increase(coldpage_request_errors_total{code="CORRUPT_OBJECT"}[1h]) > 0
+          or (coldpage_request_errors_total{code="CORRUPT_OBJECT"} unless coldpage_request_errors_total offset 1h)
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} found a damaged or missing object."
+          summary: "A request to {{ $labels.instance }} found a damaged or missing object."
           action: Run `coldpage verify --all`, and restore the databases that fail. Check that no lifecycle rule expires objects under the prefix.
 
       - alert: ColdpageUnprocessableRequests
@@ -88,7 +90,7 @@ groups:
       - alert: ColdpageOverloaded
         expr: |
           sum by (job) (rate(coldpage_http_errors_total{status="503"}[5m]))
-          > 0.01 * sum by (job) (rate(coldpage_query_duration_seconds_count[5m]))
+          > 0.01 * sum by (job) (rate(coldpage_query_duration_seconds_count{path!="forwarded"}[5m]))
         for: 10m
         labels: {severity: critical}
         annotations:

@@ -45,6 +45,9 @@ inline constexpr std::string_view kEntryProcessField = "Coldpage-Entry-Process";
 // In a request that can leave a lock held: the id of the node that its client is connected to.
 // Release 0.4.0 neither sends nor reads it.
 inline constexpr std::string_view kEntryNodeField = "Coldpage-Entry-Node";
+// In a probe: the milliseconds for which its sender has tried to renew its lease. An idle node
+// writes nothing, so the receiver then renews its own. Release 0.4.0 neither sends nor reads it.
+inline constexpr std::string_view kRenewalAgeField = "Coldpage-Renewal-Age";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // In the reply to a probe or a forwarded query, and in a handover's requests: see NodeLoad.

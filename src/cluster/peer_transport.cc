@@ -78,15 +78,15 @@ Result<const HttpHead*> ReadFirstHead(HttpConnection& connection, const PendingP
 }
 
 // Reads the final response into `reply`, and returns whether the connection can be used again.
+// `try_cancel` receives each error of `check_progress`, and returns whether the wait continues.
 Result<bool> ReadResponse(HttpConnection& connection, const PendingPeerRequest& pending,
-                          PeerReply& reply) {
+                          const std::function<bool(const Status&)>& try_cancel, PeerReply& reply) {
   const PeerRequest& request = pending.request;
   ASSIGN_OR_RETURN(const HttpHead* head, ReadFirstHead(connection, pending, reply));
   for (;;) {
     if (request.check_progress) {
       const Status status = request.check_progress(head->content_length.value_or(0));
-      if (!status.ok()) reply.outcome = PeerOutcome::kAbandoned;
-      RETURN_IF_ERROR(status);
+      if (!status.ok() && !try_cancel(status)) return status;
     }
     if (head->status_code >= 200) break;
     if (request.stops_at_stall && !head->FindField(kStalledField).empty() &&
@@ -250,18 +250,30 @@ PeerReply PeerTransport::ReadReply(PendingPeerRequest& pending) {
   const PeerRequest& request = pending.request;
   std::unique_ptr<HttpConnection> connection = std::move(pending.connection);
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
-  const Result<bool> is_reusable = ReadResponse(*connection, pending, reply);
-  if (reply.outcome == PeerOutcome::kAbandoned && request.get_cancellation_target) {
-    if (const std::string target = request.get_cancellation_target(); !target.empty()) {
-      Send(peer, {.target = target,
-                  .connect_timeout = kProbeTimeout,
-                  .inactivity_timeout = kProbeTimeout});
+  Status cancellation;
+  bool awaits_reply = false;
+  const auto try_cancel = [&](const Status& reason) {
+    if (std::exchange(cancellation, reason).ok() && request.get_cancellation_target) {
+      const std::string target = request.get_cancellation_target();
+      if (target.empty()) return false;
+      const PeerReply confirmation = Send(peer, {.target = target,
+                                                 .connect_timeout = kProbeTimeout,
+                                                 .inactivity_timeout = kProbeTimeout});
+      awaits_reply = request.awaits_cancelled_reply && !pending.is_channel &&
+                     confirmation.outcome == PeerOutcome::kReplied;
+      if (awaits_reply) connection->GetSocket().ShutdownSending();
     }
+    return awaits_reply && reason.code() == StatusCode::kCancelled;
+  };
+  const Result<bool> is_reusable = ReadResponse(*connection, pending, std::ref(try_cancel), reply);
+  if (!cancellation.ok() &&
+      (!is_reusable.ok() || reply.response.status_code == kNotServingStatusCode)) {
+    return {PeerOutcome::kAbandoned, cancellation, {}, reply.acknowledgement_delay};
   }
   if (!is_reusable.ok()) {
     return {reply.outcome, is_reusable.status(), {}, reply.acknowledgement_delay, reply.is_stalled};
   }
-  if (*is_reusable && request.keeps_connection) {
+  if (*is_reusable && request.keeps_connection && cancellation.ok()) {
     (pending.is_channel ? idle_channels_ : idle_connections_)
         .Add(peer.url, std::move(connection), 1);
   }

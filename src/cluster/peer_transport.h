@@ -41,6 +41,9 @@ struct PeerRequest {
   std::function<Status(uint64_t body_bytes)> check_progress;
   // Optional. Before an abandoned request's connection closes, a nonempty result gets a POST.
   std::function<std::string()> get_cancellation_target;
+  // If true, a kCancelled of `check_progress` sends that POST and closes only the sending side. The
+  // peer's reply then states whether the request has committed. Without one, it is kAbandoned.
+  bool awaits_cancelled_reply = false;
 };
 
 // The request checks whether its receiver serves.

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <iterator>
+#include <random>
 #include <sstream>
 
 #include "cluster/member_directory.h"
@@ -279,7 +280,8 @@ std::optional<HttpResponse> Router::FetchCachedReply(const RoutedRequest& reques
   copy.fields.Add(kCachedReplyField, "true");
   copy.body = {};
   copy.check_progress = nullptr;  // It is not thread-safe, and a cached reply is small.
-  for (PeerReply& reply : SendToPeers(request.database_name, kBroadcastConcurrency, copy)) {
+  for (PeerReply& reply :
+       SendToPeers(SelectPeers(request.database_name, kBroadcastConcurrency), copy)) {
     if (reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200) {
       return std::move(reply.response);
     }
@@ -287,15 +289,20 @@ std::optional<HttpResponse> Router::FetchCachedReply(const RoutedRequest& reques
   return std::nullopt;
 }
 
-std::vector<PeerReply> Router::SendToPeers(std::string_view ranking_key, size_t max_count,
-                                           const PeerRequest& request) {
+std::vector<Member> Router::SelectPeers(std::string_view ranking_key, size_t max_count) const {
   // A draining node is among the suspected ones.
   std::vector<Member> peers = membership_.RankPeers(ranking_key, kMaxFailedNodeCount);
   std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(peers));
   std::erase(peers, membership_.GetLocalMember());
-  std::vector<PeerReply> replies(std::min(peers.size(), max_count),
-                                 {.outcome = PeerOutcome::kNotRun});
-  std::ignore = RunInParallel(GetSystemRuntime(), replies.size(), max_count, [&](size_t index) {
+  peers.resize(std::min(peers.size(), max_count));
+  return peers;
+}
+
+std::vector<PeerReply> Router::SendToPeers(const std::vector<Member>& peers,
+                                           const PeerRequest& request) {
+  std::vector<PeerReply> replies(peers.size(), {.outcome = PeerOutcome::kNotRun});
+  if (peers.empty()) return replies;
+  std::ignore = RunInParallel(GetSystemRuntime(), peers.size(), peers.size(), [&](size_t index) {
     replies[index] = transport_.Send(peers[index], request);
     return Status();
   });
@@ -431,10 +438,15 @@ bool Router::IsStalled() const {
          engine_.GetScheduler().GetUnresponsiveDuration() >= kMinStallDuration;
 }
 
-HttpResponse Router::MakeProbeResponse() const {
+HttpResponse Router::MakeProbeResponse(const HttpHead& probe) const {
   HttpResponse response{.status_code = AcceptsRequests() ? 200 : kNotServingStatusCode,
                         .body = "{}"};
-  if (engine_.GetContext().lease->IsFailing()) response.body = kFailingLeaseProbeBody;
+  NodeLease& lease = *engine_.GetContext().lease;
+  const std::optional<uint64_t> renewal_age = ParseUnsigned(probe.FindField(kRenewalAgeField));
+  if (lease.IsFailing() || (renewal_age && !lease.VerifyRecentRenewal(std::chrono::milliseconds(
+                                               std::min<uint64_t>(*renewal_age, UINT32_MAX))))) {
+    response.body = kFailingLeaseProbeBody;
+  }
   if (engine_.IsStoreUnreachable()) response.fields.Add(kStalledField, "true");
   const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
   response.fields.Add(kUptimeField, std::to_string(uptime / std::chrono::milliseconds(1)));
@@ -470,6 +482,34 @@ bool Router::IsProcessRunning(const std::string& process_name) {
          revoker.StartRequest(holder, "").WaitForValue().code() == StatusCode::kBusy;
 }
 
+std::vector<PeerReply> Router::ProbeForStoreFault() {
+  const Member& local_member = membership_.GetLocalMember();
+  std::vector<Member> peers = SelectPeers(local_member.node_id, kMaxProberCount);
+  const size_t selected_count = peers.size();
+  // An isolated minority selects its own members, so a random sample measures its size.
+  std::vector<Member> others = membership_.GetActiveMembers();
+  std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(others));
+  std::erase_if(others, [&](const Member& member) {
+    return member == local_member || std::ranges::count(peers, member) > 0;
+  });
+  if (!others.empty()) {
+    std::ranges::sample(others, std::back_inserter(peers), kMaxProberCount,
+                        std::mt19937_64(GetSystemRuntime().GenerateRandom()));
+  }
+
+  PeerRequest request = MakeProbeRequest(kProbeTimeout);
+  if (const auto age = engine_.GetContext().lease->GetPendingRenewalAge();
+      age && engine_.GetContext().lease->IsFailing()) {
+    request.fields.Add(kRenewalAgeField, std::to_string(*age / std::chrono::milliseconds(1)));
+  }
+  std::vector<PeerReply> replies = SendToPeers(peers, request);
+  for (size_t index = 0; index < peers.size(); ++index) {
+    store_fault_monitor_.RecordProbeReply(peers[index].node_id, replies[index]);
+  }
+  replies.resize(selected_count);
+  return replies;
+}
+
 void Router::UpdateIsolation() {
   const TimePoint now = GetSystemRuntime().GetTime();
   const NodeLease& lease = *engine_.GetContext().lease;
@@ -479,10 +519,7 @@ void Router::UpdateIsolation() {
       .is_store_unreachable = lease.IsStoreUnreachable(),
       .is_store_unresponsive = engine_.GetScheduler().GetUnresponsiveDuration() > Duration::zero()};
   std::vector<PeerReply> replies;
-  if (store_fault_monitor_.NeedsProbes(state)) {
-    replies = SendToPeers(membership_.GetLocalMember().node_id, kMaxProberCount,
-                          MakeProbeRequest(kProbeTimeout));
-  }
+  if (store_fault_monitor_.NeedsProbes(state)) replies = ProbeForStoreFault();
   store_fault_monitor_.Update(state, replies, now);
   SetIsolated(engine_, store_fault_monitor_.IsIsolated());
 }

@@ -100,7 +100,7 @@ class Router {
   // Returns whether this node's heartbeats should make their receivers resend.
   bool IsStalled() const;
   // Does not block.
-  HttpResponse MakeProbeResponse() const;
+  HttpResponse MakeProbeResponse(const HttpHead& probe) const;
   // Returns "NODE_ID URL NONCE INCARNATION". The first three identify the process.
   std::string GetProcessName() const;
   // Returns whether the process with that GetProcessName replies, directly or through its lease.
@@ -134,9 +134,12 @@ class Router {
   // Finishes `request.pending_copy` if there is one. Also records a failure, in this node's state
   // and in `request`. Returns an empty reply if it suspends the request.
   PeerReply SendCopy(const Hop& hop, RoutedRequest& request);
-  // Sends `request` in parallel to the best-ranked members, and then the suspected ones.
-  std::vector<PeerReply> SendToPeers(std::string_view ranking_key, size_t max_count,
-                                     const PeerRequest& request);
+  // Returns the best-ranked members, and then the suspected ones.
+  std::vector<Member> SelectPeers(std::string_view ranking_key, size_t max_count) const;
+  // Sends `request` to all `peers` in parallel.
+  std::vector<PeerReply> SendToPeers(const std::vector<Member>& peers, const PeerRequest& request);
+  // Returns the replies of the peers that are most likely to have a lease.
+  std::vector<PeerReply> ProbeForStoreFault();
   PeerRequest CreateCopy(const Hop& hop, const RoutedRequest& request) const;
 
   Engine& engine_;

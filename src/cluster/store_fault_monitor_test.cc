@@ -64,6 +64,26 @@ TEST_F(StoreFaultMonitorTest, SharedFaultLastsUntilANodeServes) {
   EXPECT_FALSE(monitor_.IsFaultShared());
 }
 
+TEST_F(StoreFaultMonitorTest, FaultIsSharedOnlyInAMajority) {
+  monitor_.RecordProbeReply("a", stalled_);
+  monitor_.RecordProbeReply("b", silent_);
+  monitor_.RecordProbeReply("c", silent_);
+  UpdateFor(5s, kOutage, {stalled_});
+  EXPECT_FALSE(monitor_.IsFaultShared());
+  monitor_.RecordProbeReply("b", not_serving_);
+  UpdateFor(200ms, kOutage, {stalled_});
+  EXPECT_TRUE(monitor_.IsFaultShared());
+}
+
+TEST_F(StoreFaultMonitorTest, SilentPeerOfAnEarlierFaultDoesNotCount) {
+  for (const char* node_id : {"a", "b", "c"}) monitor_.RecordProbeReply(node_id, silent_);
+  UpdateFor(5s, kOutage, {silent_});
+  UpdateFor(200ms, {}, {});
+  monitor_.RecordProbeReply("a", stalled_);
+  UpdateFor(5s, kOutage, {stalled_});
+  EXPECT_TRUE(monitor_.IsFaultShared());
+}
+
 TEST_F(StoreFaultMonitorTest, NodeWithoutAnIncarnationSharesNoFault) {
   UpdateFor(5s, {.is_serving = false}, {});
   EXPECT_FALSE(monitor_.IsFaultShared());

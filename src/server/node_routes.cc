@@ -195,7 +195,7 @@ HttpRouteOrResponse Node::RouteByToken(HttpExchange& exchange, bool may_refresh_
     if (auto response = RefuseMisdirectedRequest(head)) return *std::move(response);
   }
   // A busy node must not fail a probe, so the reply needs no worker and no share of a budget.
-  if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse();
+  if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse(head);
   if (access->is_admin && path == kMultiplexPath) {
     return server_->AcceptMultiplexedConnection(exchange);
   }
@@ -351,7 +351,7 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   }
   if (is_post && path.starts_with("/internal/")) {
     const Status status = HandlePeerRequest(exchange);
-    return path == kJoinPath && status.ok() ? router_.MakeProbeResponse()
+    return path == kJoinPath && status.ok() ? router_.MakeProbeResponse(exchange.GetHead())
                                             : MakeStatusResponse(status);
   }
   return MakeErrorResponse(404, {"NOT_FOUND", "no such endpoint; a database's URL is /db/NAME/"});

@@ -26,6 +26,7 @@ class Collector:
     def __init__(self, deployment: Deployment) -> None:
         self.requests: list[MockRequest] = []
         self.status = 200
+        self.reply_body = b""
         self.may_reply = threading.Event()
         self.may_reply.set()
         self.url = deployment.start_mock(self.handle_request).url
@@ -34,7 +35,7 @@ class Collector:
     def handle_request(self, request: MockRequest) -> MockResponse:
         self.requests.append(request)
         self.may_reply.wait()
-        return MockResponse(self.status)
+        return MockResponse(self.status, self.reply_body)
 
     def list_spans(self, name: str = "query") -> list[Span]:
         return [span for request in self.requests for span in decode_spans(request.body)
@@ -190,6 +191,35 @@ def test_export_resumes_after_errors(deployment: Deployment, collector: Collecto
     collector.status = 200
     node.run_sql("tenant", "SELECT 1")
     wait_until(lambda: node.read_metric("coldpage_exported_spans_total") > 0)
+
+
+@pytest.mark.parametrize(("reply_body", "dropped_count"), [
+    (b"\x0a\x09\x08\x01\x12\x05quota", 1),  # partial_success rejects one span.
+    (b"\x0a\x09\x08\x7f\x12\x05quota", 1),  # It rejects more than it has received.
+    (b"\x0a\x07\x12\x05quota", 0),  # It is only a warning.
+    (b"{}", 0)], ids=["rejected", "excessive", "warning", "json"])
+def test_rejected_span_counts_as_dropped(deployment: Deployment, collector: Collector,
+                                         reply_body: bytes, dropped_count: int) -> None:
+    collector.reply_body = reply_body
+    node = deployment.start_node("--otlp-endpoint", collector.url)
+    node.send_request("POST", "/db/tenant/v3/pipeline", b"malformed")  # It has no fetch round.
+
+    def read_counts() -> list[float]:
+        return [node.read_metric(f"coldpage_{kind}_spans_total")
+                for kind in ("dropped", "exported")]
+
+    wait_until(lambda: sum(read_counts()) > 0)
+    assert read_counts() == [dropped_count, 1 - dropped_count]
+    if dropped_count:
+        wait_until(lambda: "quota" in node.read_log())
+
+
+def test_export_headers_can_have_white_space(deployment: Deployment, collector: Collector) -> None:
+    deployment.environment["OTEL_EXPORTER_OTLP_HEADERS"] = " x-team = db ,\tx-key\t=a%20b, "
+    deployment.start_node("--otlp-endpoint", collector.url).run_sql("tenant", "SELECT 1")
+    collector.wait_for_queries(1)
+    headers = collector.requests[0].headers
+    assert (headers["x-team"], headers["x-key"]) == ("db", "a b")
 
 
 def test_malformed_options_are_refused(deployment: Deployment, collector: Collector) -> None:

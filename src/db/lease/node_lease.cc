@@ -15,6 +15,8 @@ constexpr int kMaxFailedRenewalCount = 4;
 // Some stores, such as R2, throttle a write of a key that follows the previous one within this
 // time.
 constexpr Duration kKeyWriteInterval = std::chrono::seconds(1);
+// While a peer's renewal fails, this node tests its own writes at this interval.
+constexpr Duration kWriteVerificationInterval = std::chrono::seconds(10);
 constexpr int kHedgeCopyCount = 2;
 constexpr int kMaxEndingFailureCount = 3;
 // With these, lease reads have no gaps while a request takes up to 1 s.
@@ -101,6 +103,22 @@ bool NodeLease::IsHeld() const {
 
 bool NodeLease::IsFailing() const {
   return incarnation_ != 0 && !is_stopped_ && HasFailedFor(options_.duration / 2);
+}
+
+std::optional<Duration> NodeLease::GetPendingRenewalAge() const {
+  const TimePoint start_time = renewal_start_time_;
+  if (start_time == kNoDeadline) return std::nullopt;
+  return runtime_.GetTime() - start_time;
+}
+
+bool NodeLease::VerifyRecentRenewal(Duration max_age) {
+  const TimePoint now = runtime_.GetTime();
+  const TimePoint renewal_time = saved_renewal_time_;
+  if (renewal_time < now - std::min(max_age, kWriteVerificationInterval) &&
+      !GetPendingRenewalAge()) {
+    needs_renewal_ = true;
+  }
+  return renewal_time >= now - max_age;
 }
 
 bool NodeLease::IsStoreSlow() const {
@@ -259,7 +277,7 @@ std::optional<ObservedLease> NodeLease::WaitForChange() {
   while (!state_changed_->WaitUntil(
       lock, std::min(time + GetRenewalInterval(options_.duration), GetRenewalTime()), is_ready)) {
     time = runtime_.GetTime();
-    if (has_failed_write_.exchange(false)) break;
+    if (needs_renewal_.exchange(false)) break;
   }
   return std::exchange(changed_lease_, {});
 }
@@ -326,6 +344,7 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
   if (IsExtended(*next.record)) {
     extension_end_time_ = send_time_ + SubtractDriftMargin(kMaxExtensionTime);
   }
+  saved_renewal_time_ = send_time_;
   renewal_start_time_ = kNoDeadline;
   return {};
 }

@@ -58,7 +58,12 @@ class NodeLease {
   uint64_t GetLossCount() const { return loss_count_; }
 
   // Starts a renewal, so that a node that can read but not write stops serving.
-  void ReportFailedWrite() { has_failed_write_ = true; }
+  void ReportFailedWrite() { needs_renewal_ = true; }
+  // Returns the time since the pending renewal started, or nullopt if there is none.
+  std::optional<Duration> GetPendingRenewalAge() const;
+  // Returns whether a write of the lease that was sent within `max_age` has succeeded. Starts a
+  // renewal if none has, or if the last one is old. Does not block.
+  bool VerifyRecentRenewal(Duration max_age);
   void ReportSavedWrite() { failed_renewal_count_ = 0; }
   void StopLeaseReads() { is_stopped_ = true; }
   // Frees every database of this node. Requires that `shutdown` is set. Blocks.
@@ -100,10 +105,11 @@ class NodeLease {
   std::atomic<TimePoint> expiry_time_ = TimePoint::min();  // By the lease duration.
   // Until then, lease reads can rely on the revocation delay of a slow store.
   std::atomic<TimePoint> extension_end_time_ = TimePoint::min();
-  std::atomic<TimePoint> renewal_start_time_ = kNoDeadline;  // Of a pending renewal.
+  std::atomic<TimePoint> renewal_start_time_ = kNoDeadline;       // Of a pending renewal.
+  std::atomic<TimePoint> saved_renewal_time_ = TimePoint::min();  // Its send time.
   std::atomic<TimePoint> store_unreachable_time_ =
       TimePoint::min();  // When a poll last found IsStoreUnreachable.
-  std::atomic<bool> has_failed_write_ = false;
+  std::atomic<bool> needs_renewal_ = false;
   std::atomic<int> failed_renewal_count_ = 0;  // Attempts since any write last succeeded.
   std::atomic<bool> is_stopped_ = false;
   std::atomic<uint64_t> loss_count_ = 0;

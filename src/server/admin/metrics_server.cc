@@ -27,7 +27,6 @@ MetricsServer::MetricsServer(std::string url, std::unique_ptr<HttpServer> server
 Status MetricsServer::Start(Handlers handlers) {
   handlers_ = std::move(handlers);
   return server_->Start({.route_request = std::bind_front(&MetricsServer::RouteRequest, this),
-                         .record_error_response = [](int) {},
                          .memory_budget = &memory_budget_,
                          .request_budget = &request_budget_},
                         kMetricsServerLimits);

@@ -139,9 +139,16 @@ HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
 }
 
 bool IsStreamExpiredResponse(const HttpResponse& response) {
+  return response.status_code == 400 && FindErrorCode(response) == "STREAM_EXPIRED";
+}
+
+std::string_view FindErrorCode(const HttpResponse& response) {
   // Inside a JSON string, the quotation marks would be escaped.
-  return response.status_code == 400 &&
-         response.body.find(R"("code":"STREAM_EXPIRED")") != std::string::npos;
+  constexpr std::string_view kCodePrefix = R"("code":")";
+  const size_t offset = response.body.find(kCodePrefix);
+  if (offset == std::string::npos) return {};
+  const std::string_view code = std::string_view(response.body).substr(offset + kCodePrefix.size());
+  return code.substr(0, code.find('"'));
 }
 
 HttpResponse MakeQueryErrorResponse(const Status& status) {

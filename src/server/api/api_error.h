@@ -31,6 +31,8 @@ HttpResponse MakeErrorResponse(int status_code, const ApiError& error);
 ApiError MakeStreamExpiredError(std::string_view reason);
 HttpResponse MakeStreamExpiredResponse(std::string_view reason);
 bool IsStreamExpiredResponse(const HttpResponse& response);
+// Returns the error code in the body of `response`, or an empty string.
+std::string_view FindErrorCode(const HttpResponse& response);
 // These choose the HTTP status from the StatusCode.
 HttpResponse MakeQueryErrorResponse(const Status& status);  // See ToStatementError.
 HttpResponse MakeErrorResponse(const Status& status);       // Keeps every detail.

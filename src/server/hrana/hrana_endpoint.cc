@@ -307,6 +307,8 @@ class RoutedQuery {
       node_.runner.GetStreams().SetEntryProcess(FindTransactionBaton(*response),
                                                 entry_process_name_);
     }
+    // No node has run the query to its end, as after a wait for an outage of the store.
+    if (!response.ok() && !is_forwarded_) node_.runner.RecordTiming(query_);
     if (was_last_copy_sent_) {
       node_.metrics.RecordQuery(QueryPath::kForwarded,
                                 GetSystemRuntime().GetTime() - query_.start_time, 0);
@@ -589,6 +591,9 @@ class RoutedQuery {
           is_forwarded_ && !node_.runner.GetReplies().IsRequestCancelled(nonce);
       return may_be_resent ? "" : fmt::format("{}{}", kCancelRequestPathPrefix, nonce);
     };
+    // A client that has only closed its sending side still reads the reply. No stream may outlast
+    // it.
+    copy.awaits_cancelled_reply = !is_forwarded_ && ClosesStream(query_.pipeline);
     copy.check_progress = [this](uint64_t body_bytes) -> Status {
       if (body_bytes == 0 && exchange_.IsClientDisconnected()) {
         return {StatusCode::kCancelled, "the client disconnected"};

@@ -222,7 +222,7 @@ class WebSocketSession final : public WebSocketHandler {
   }
 
   void RefuseHello(const HttpResponse& refusal) {
-    service_.record_error_response(refusal.status_code);
+    service_.record_error_response(refusal);
     socket_.SendMessage(R"({"type":"hello_error","error":)" + refusal.body + '}', nullptr);
     socket_.Close(CloseCode::kPolicyViolation, "the token was refused");
   }
@@ -503,7 +503,7 @@ class WebSocketSession final : public WebSocketHandler {
       stream.is_expired = stream.baton.empty();
       stream.is_held = !stream.is_expired && !DecodeStatelessBaton(stream.baton, database_name_);
     } else {
-      service_.record_error_response(response.status_code);
+      service_.record_error_response(response);
       RecordLostRequest(stream);
     }
     if (request.cursor && !result.is_error) {

@@ -216,7 +216,11 @@ std::optional<InputWait> ClientConnection::RunRouteHandler() {
 void ClientConnection::SetResponse(HttpResponse response) {
   response_ = std::move(response);
   exchange_->AddCommonFields(response_);
-  if (response_.status_code >= 400) service_.record_error_response(response_.status_code);
+  // A peer handles its error or passes it to its client, and that of /health is a state.
+  if (response_.status_code >= 400 && !IsFromPeer(exchange_->GetHead()) &&
+      exchange_->GetPath() != "/health") {
+    service_.record_error_response(response_);
+  }
   const uint64_t body_bytes = response_.body.size();
   exchange_->ReleaseMemory(/*kept_bytes=*/body_bytes);
   // No response waits for its client outside the budget, whichever handler has made it.

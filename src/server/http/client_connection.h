@@ -32,7 +32,8 @@ struct HttpService {
 
   // Receives each request whose head has arrived. Must not block.
   std::function<HttpRouteOrResponse(HttpExchange&)> route_request;
-  std::function<void(int status_code)> record_error_response;
+  // Called once for each failed request of a client, on the node that the client is connected to.
+  std::function<void(const HttpResponse&)> record_error_response = [](const HttpResponse&) {};
   // These three receive the baton of a held stream, or an empty string.
   // Called for a POST whose handler has not run, repeatedly until it returns true. The error is
   // then sent. It also receives the time since its first call. May block.

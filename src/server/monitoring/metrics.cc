@@ -3,6 +3,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "db/engine/index_preloader.h"
+#include "server/api/api_error.h"
 #include "version/build_version.h"
 
 namespace coldpage {
@@ -67,7 +68,7 @@ std::vector<Sample> CollectSamples(Engine& engine, const NodeGauges& node) {
       {"request_memory_bytes", "Memory of requests and streams", node.request_memory_bytes},
       {"temporary_file_bytes", "Temporary files on disk", node.temporary_file_bytes},
       {"exported_spans_total", "Spans that the collector accepted", node.exported_span_count},
-      {"dropped_spans_total", "Spans lost to a full queue or a failed export",
+      {"dropped_spans_total", "Spans lost to a full queue or a failed export, or rejected",
        node.dropped_span_count},
       {"has_valid_lease", "1 while the node's lease is valid", stats.has_valid_lease},
       {"lost_leases_total", "Revocations of this node's lease", stats.lost_lease_count},
@@ -116,8 +117,12 @@ Metrics::Metrics()
                             .Register(registry_)),
       error_responses_(prometheus::BuildCounter()
                            .Name("coldpage_http_errors_total")
-                           .Help("Error responses, by HTTP status")
+                           .Help("Error responses to clients, by HTTP status")
                            .Register(registry_)),
+      request_errors_(prometheus::BuildCounter()
+                          .Name("coldpage_request_errors_total")
+                          .Help("Error responses to clients, by error code")
+                          .Register(registry_)),
       rounds_(prometheus::BuildHistogram()
                   .Name("coldpage_query_rounds")
                   .Help("Dependent store rounds of the queries that used the store")
@@ -143,8 +148,9 @@ void Metrics::RecordStatementError(std::string_view code) {
   statement_errors_.Add({{"code", std::string(code)}}).Increment();
 }
 
-void Metrics::RecordErrorResponse(int status_code) {
-  error_responses_.Add({{"status", std::to_string(status_code)}}).Increment();
+void Metrics::RecordErrorResponse(const HttpResponse& response) {
+  error_responses_.Add({{"status", std::to_string(response.status_code)}}).Increment();
+  request_errors_.Add({{"code", std::string(FindErrorCode(response))}}).Increment();
 }
 
 std::string Metrics::Serialize(Engine& engine, const NodeGauges& gauges) const {

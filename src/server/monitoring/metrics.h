@@ -41,7 +41,7 @@ class Metrics {
   void RecordQuery(QueryPath path, Duration duration, int round_count);
 
   void RecordStatementError(std::string_view code);
-  void RecordErrorResponse(int status_code);
+  void RecordErrorResponse(const HttpResponse& response);
 
   // Returns the Prometheus text format.
   std::string Serialize(Engine& engine, const NodeGauges& gauges) const;
@@ -50,6 +50,7 @@ class Metrics {
   prometheus::Registry registry_;
   prometheus::Family<prometheus::Counter>& statement_errors_;
   prometheus::Family<prometheus::Counter>& error_responses_;
+  prometheus::Family<prometheus::Counter>& request_errors_;
   prometheus::Histogram& rounds_;
   std::vector<prometheus::Histogram*> durations_;  // By QueryPath.
 };

@@ -6,6 +6,7 @@
 #include "net/percent_escapes.h"
 #include "net/url.h"
 #include "server/monitoring/otlp.pb.h"
+#include "store/text_formats.h"
 #include "util/cancellation.h"
 #include "util/log.h"
 #include "util/text.h"
@@ -16,6 +17,7 @@ namespace {
 
 constexpr std::string_view kTracesPath = "/v1/traces";
 constexpr size_t kMaxQueuedSpanBytes = 2 * kMiB;
+constexpr size_t kMaxRejectionBytes = 256;  // Of the collector's message, in the log.
 constexpr Duration kExportInterval = std::chrono::milliseconds(250);
 constexpr std::chrono::seconds kExportTimeout(10);
 constexpr Duration kFinalExportTimeout = std::chrono::seconds(1);
@@ -44,12 +46,13 @@ Result<HttpHeaders> ParseExportHeaders(std::string_view text) {
            character == '_';
   };
   while (!text.empty()) {
-    std::string_view pair = text.substr(0, text.find(','));
+    const std::string_view pair = text.substr(0, text.find(','));
     text.remove_prefix(std::min(pair.size() + 1, text.size()));
-    while (pair.starts_with(' ')) pair.remove_prefix(1);
+    if (TrimWhitespace(pair).empty()) continue;
     const size_t separator = pair.find('=');
-    const std::string name = ConvertToLowerCase(pair.substr(0, separator));
-    const std::string value = DecodePercentEscapes(std::string(pair.substr(separator + 1)));
+    const std::string name = ConvertToLowerCase(TrimWhitespace(pair.substr(0, separator)));
+    const std::string value =
+        DecodePercentEscapes(std::string(TrimWhitespace(pair.substr(separator + 1))));
     if (separator == std::string_view::npos || name.empty() ||
         !std::ranges::all_of(name, is_name_character) ||
         std::ranges::any_of(value, [](unsigned char byte) { return byte < ' '; })) {
@@ -124,15 +127,25 @@ void SpanExporter::ExportQueuedSpans() {
   const size_t span_count = std::exchange(queued_count_, 0);
   lock.unlock();
   if (span_count == 0) return;
-  const Status status = SendSpans(std::move(span_list));
-  (status.ok() ? exported_count_ : dropped_count_) += span_count;
+  const Result<Bytes> body = SendSpans(std::move(span_list));
+  Status status = body.status();
+  size_t lost_count = status.ok() ? 0 : span_count;
+  // A body that is no OtlpResponse rejects nothing.
+  if (OtlpResponse reply; body.ok() && reply.ParseFromString(std::string(body->view())) &&
+                          reply.partial_success().rejected_span_count() > 0) {
+    lost_count = std::min<size_t>(reply.partial_success().rejected_span_count(), span_count);
+    status = MakeError(StatusCode::kInvalidArgument, "the collector rejected them: {:?}",
+                       reply.partial_success().error_message().substr(0, kMaxRejectionBytes));
+  }
+  dropped_count_ += lost_count;
+  exported_count_ += span_count - lost_count;
   const TimePoint now = GetSystemRuntime().GetTime();
   if (status.ok() || now < next_warning_time_) return;
   next_warning_time_ = now + kExportWarningInterval;
-  GetLogger().warn("dropped {} spans for --otlp-endpoint: {}", span_count, status.message());
+  GetLogger().warn("dropped {} spans for --otlp-endpoint: {}", lost_count, status.message());
 }
 
-Status SpanExporter::SendSpans(std::string span_list) const {
+Result<Bytes> SpanExporter::SendSpans(std::string span_list) const {
   OtlpSpanList scope;
   scope.mutable_scope()->set_name("coldpage");
   scope.AppendToString(&span_list);
@@ -152,7 +165,7 @@ Status SpanExporter::SendSpans(std::string span_list) const {
   ASSIGN_OR_RETURN(
       const HttpClientResponse response,
       ExecuteHttpRequest(request, {.ca_bundle_path = GetProcessVariable("SSL_CERT_FILE")}));
-  if (response.status_code / 100 == 2) return {};
+  if (response.status_code / 100 == 2) return response.body;
   return MakeError(StatusCode::kUnavailable, "the collector replied with HTTP {}",
                    response.status_code);
 }

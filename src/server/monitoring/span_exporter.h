@@ -39,7 +39,8 @@ class SpanExporter {
  private:
   SpanExporter(HttpClientRequest request, std::string node_id, uint32_t max_trace_rate);
   void ExportQueuedSpans();
-  Status SendSpans(std::string span_list) const;
+  // Returns the body of the collector's successful reply.
+  Result<Bytes> SendSpans(std::string span_list) const;
 
   const HttpClientRequest request_;  // Without a body.
   const std::string node_id_;

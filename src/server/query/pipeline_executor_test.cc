@@ -26,8 +26,8 @@ class FunctionMonitor final : public ProgressMonitor {
   explicit FunctionMonitor(const RunOptions& options) : options_(options) {}
 
   Status CheckProgress(Phase phase) override {
-    return phase == Phase::kCheckingIndexes ? Status()
-                                            : options_.check_progress(phase == Phase::kStepping);
+    if (phase == Phase::kCheckingIndexes || phase == Phase::kEndingWrite) return {};
+    return options_.check_progress(phase == Phase::kStepping);
   }
 
  private:

@@ -16,6 +16,8 @@ struct PipelineRequest {
     return std::max<Duration>(wait_deadline + throttled_duration - GetSystemRuntime().GetTime(),
                               {});
   }
+  // A dump runs one query for each of its statements, and counts as one request.
+  bool ContinuesDump() const { return consume_row && pipeline.baton; }
   // Returns whether it has no statement, and opens or continues a stream that a node holds.
   bool HoldsStreamWithoutStatement() const {
     return pipeline.statements.empty() && !ClosesStream(pipeline) &&
@@ -41,6 +43,7 @@ struct PipelineRequest {
   bool is_detached_stream = false;   // See StreamManager::DetachStream.
   bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
   bool has_local_stream = false;     // Set by RunQuery if this node holds the stream afterwards.
+  bool is_timing_recorded = false;   // See QueryRunner::RecordTiming.
   bool is_forwarded = false;
   // A read that its sender can run too. RunQuery returns an error if this node fails or stalls.
   bool is_offloaded = false;

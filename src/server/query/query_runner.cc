@@ -9,6 +9,7 @@
 #include "server/monitoring/structured_log.h"
 #include "server/query/pipeline_encoder.h"
 #include "server/query/request_fingerprint.h"
+#include "util/exceptions.h"
 #include "util/process_limits.h"
 
 namespace coldpage {
@@ -112,6 +113,20 @@ Status CheckStreamCanStay(const PipelineRequest& query, const SqlSession& sessio
   return MakeDatabaseMovedError();
 }
 
+void AddServerTimingField(const PipelineRequest& query, HttpResponse& response) {
+  const TraceTotals totals = query.trace->GetTotals();
+  const int64_t total_microseconds =
+      (GetSystemRuntime().GetTime() - query.start_time).count() / 1000;
+  const int64_t cpu_microseconds = (GetThreadCpuTime() - query.start_cpu_time).count() / 1000;
+  response.fields.Add(
+      "Server-Timing",
+      fmt::format(FMT_COMPILE("total;dur={}.{:03}, cpu;dur={}.{:03}, rounds;desc={}, "
+                              "requests;desc={}, bytes;desc={}"),
+                  total_microseconds / 1000, total_microseconds % 1000, cpu_microseconds / 1000,
+                  cpu_microseconds % 1000, totals.round_count, totals.request_count,
+                  totals.byte_count));
+}
+
 }  // namespace
 
 QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
@@ -144,7 +159,9 @@ Result<HttpResponse> QueryRunner::RunQuery(PipelineRequest& query) {
   const bool is_routed_again = code == StatusCode::kFenced ||
                                code == StatusCode::kCommitNotAllowed || query.IsWakeDeclined() ||
                                (query.is_offloaded && !response.ok());
-  if (!is_routed_again) meter.FinishRequest();
+  if (is_routed_again) return response;
+  meter.FinishRequest();
+  if (query.trace) RecordTiming(query);  // A cached reply has counted when its query ran.
   return response;
 }
 
@@ -233,8 +250,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(PipelineRequest& query, RequestMet
                    stream_manager_.ReleaseStream(query, std::move(stream), outcome, copy));
   RecordUsage(query, outcome, copy);
   HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
-  const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
-  RecordTiming(query, *trace, cpu_time, response);
+  AddServerTimingField(query, response);
   scope.FinishExecution();
   return response;
 }
@@ -286,24 +302,20 @@ void QueryRunner::SetMemoryPressure(bool has_pressure) {
   if (has_pressure) engine_.GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
 }
 
-void QueryRunner::RecordTiming(const PipelineRequest& query, const QueryTrace& trace,
-                               Duration cpu_time, HttpResponse& response) {
-  const Duration duration = GetSystemRuntime().GetTime() - query.start_time;
-  const TraceTotals totals = trace.GetTotals();
-  const int64_t total_microseconds = duration.count() / 1000;
-  const int64_t cpu_microseconds = cpu_time.count() / 1000;
-  response.fields.Add(
-      "Server-Timing",
-      fmt::format(FMT_COMPILE("total;dur={}.{:03}, cpu;dur={}.{:03}, rounds;desc={}, "
-                              "requests;desc={}, bytes;desc={}"),
-                  total_microseconds / 1000, total_microseconds % 1000, cpu_microseconds / 1000,
-                  cpu_microseconds % 1000, totals.round_count, totals.request_count,
-                  totals.byte_count));
-  metrics_.RecordQuery(totals.round_count == 0 ? QueryPath::kWarm : QueryPath::kStore, duration,
-                       totals.round_count);
-  if (duration >= options_.slow_query_threshold) {
-    LogSlowQuery(query.database_name, query.pipeline, trace, duration, cpu_time);
-  }
+void QueryRunner::RecordTiming(PipelineRequest& query) {
+  if (std::exchange(query.is_timing_recorded, true)) return;
+  LogExceptions([&] {
+    const Duration duration = GetSystemRuntime().GetTime() - query.start_time;
+    const int round_count = query.trace ? query.trace->GetTotals().round_count : 0;
+    if (!query.ContinuesDump()) {
+      metrics_.RecordQuery(round_count == 0 ? QueryPath::kWarm : QueryPath::kStore, duration,
+                           round_count);
+    }
+    if (duration < options_.slow_query_threshold) return;
+    const auto trace = query.trace ? query.trace : std::make_shared<QueryTrace>(query.start_time);
+    LogSlowQuery(query.database_name, query.pipeline, *trace, duration,
+                 GetThreadCpuTime() - query.start_cpu_time);
+  });
 }
 
 }  // namespace coldpage

@@ -25,6 +25,9 @@ class QueryRunner {
   Result<HttpResponse> RunQuery(PipelineRequest& query);
   // See RequestAttempt::WaitForCachedReply. Requires `query.identity`.
   Result<HttpResponse> WaitForCachedReply(const PipelineRequest& query);
+  // Adds `query` to the duration histogram and the slow-query log, unless it is already there.
+  // RunQuery calls it for each query that ends here, with or without an error. Does not throw.
+  void RecordTiming(PipelineRequest& query);
 
   // While true, optional work is dropped, and databases that hold much memory get no new stream.
   void SetMemoryPressure(bool has_pressure);
@@ -56,9 +59,6 @@ class QueryRunner {
   // Counts the rows of `outcome`, unless the client will get the reply of another execution.
   void RecordUsage(const PipelineRequest& query, const PipelineOutcome& outcome,
                    const RequestAttempt* copy);
-  // Adds the Server-Timing field, and updates the metrics and the slow-query log.
-  void RecordTiming(const PipelineRequest& query, const QueryTrace& trace, Duration cpu_time,
-                    HttpResponse& response);
 
   Engine& engine_;
   const QueryOptions options_;

@@ -14,6 +14,7 @@ QueryWatch::QueryWatch(const Dependencies& dependencies)
     : run_(dependencies),
       limit_start_cpu_time_(run_.query.start_cpu_time),
       statement_watch_([this] {
+        run_.meter.RecordBlockedProgress(runtime_.GetTime(), thread_);
         return !run_.scope.FindStopReason().ok() || run_.entry.IsCancelled() || IsStalled() ||
                HasExceededCpuLimit();
       }) {
@@ -21,6 +22,10 @@ QueryWatch::QueryWatch(const Dependencies& dependencies)
 }
 
 Status QueryWatch::CheckProgress(Phase phase) {
+  if (phase == Phase::kEndingWrite) {
+    const bool is_check_due = runtime_.GetTime() >= run_.scope.GetNextCheckTime();
+    return is_check_due && HasExceededCpuLimit() ? MakeCpuLimitError() : Status();
+  }
   is_checking_indexes_.store(phase == Phase::kCheckingIndexes, std::memory_order_relaxed);
   // An index repair continues without its client, or else every retry would start it again.
   run_.scope.SetServesClient(phase != Phase::kCheckingIndexes);
@@ -31,14 +36,18 @@ Status QueryWatch::CheckProgress(Phase phase) {
   // An index check is the node's work, and a request that waits for its commit has done its own.
   if (phase == Phase::kCheckingIndexes) limit_start_cpu_time_ = GetThreadCpuTime();
   if (exceeded_limit_milliseconds_ != 0 || (phase == Phase::kStepping && HasExceededCpuLimit())) {
-    return MakeError(StatusCode::kLimitExceeded,
-                     "the request used more than the database's limit of {} ms of CPU time; add an "
-                     "index, divide the work among requests, or ask an operator to raise "
-                     "--max-query-time",
-                     exceeded_limit_milliseconds_.load());
+    return MakeCpuLimitError();
   }
   run_.meter.RecordProgress(runtime_.GetTime());
   return phase == Phase::kWaiting ? Status() : run_.scope.YieldSlot();
+}
+
+Status QueryWatch::MakeCpuLimitError() const {
+  return MakeError(StatusCode::kLimitExceeded,
+                   "the request used more than the database's limit of {} ms of CPU time; add an "
+                   "index, divide the work among requests, or ask an operator to raise "
+                   "--max-query-time",
+                   exceeded_limit_milliseconds_.load());
 }
 
 bool QueryWatch::HasExceededCpuLimit() {

@@ -30,6 +30,7 @@ class QueryWatch final : public ProgressMonitor {
   Status CheckProgress(Phase phase) override;
 
  private:
+  Status MakeCpuLimitError() const;
   // These are thread-safe, since StatementWatch calls them during a long call of SQLite.
   bool IsStalled();
   // Applies the database's setting max_query_milliseconds.

@@ -158,7 +158,7 @@ bool RequestAttempt::IsCancelled() {
 
 Status RequestAttempt::MakeCancellationError() const {
   // A later copy can deliver this error to a client that is still connected.
-  if (is_abandoned_) {
+  if (is_abandoned_ && !replies_.IsRequestCancelled(id_key_.first)) {
     return {StatusCode::kUnavailable, "the node that forwarded the request disconnected"};
   }
   // A client disconnects before it repeats its key, so that error must not be final.

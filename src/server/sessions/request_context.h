@@ -26,6 +26,9 @@ class ProgressMonitor {
     kWaiting,   // Before the first statement, or for the store. The check takes no CPU slot.
     kStepping,  // SQLite runs a statement.
     kCheckingIndexes,
+    // A statement has ended, and its transaction's changes can still be rolled back. Only the
+    // limit of CPU time applies.
+    kEndingWrite,
   };
 
   virtual ~ProgressMonitor() = default;

@@ -149,7 +149,7 @@ Status SqlSession::BeginRequest(const RequestOptions& options, const RequestCont
   // This follows the repair of indexes, which continues without its client.
   vfs_session_->SetCancellationCheck([this] {
     // Unlike HandleProgress, this must not wait for a CPU slot.
-    CheckProgress(/*is_stepping=*/false);
+    CheckProgress(ProgressMonitor::Phase::kWaiting);
     return IsInterrupted();
   });
   was_last_statement_begin_ |= has_empty_transaction;
@@ -204,10 +204,19 @@ Status SqlSession::EndRequest() {
 void SqlSession::FailStatement(const Status& reason) {
   if (statement_error_.ok()) statement_error_ = reason;
   connection_->FailTransaction(reason);
-  // The VFS does not see a commit of temporary tables.
-  sqlite3_commit_hook(
-      handle_, [](void* error) { return static_cast<Status*>(error)->ok() ? 0 : 1; },
-      &statement_error_);
+  InstallCommitHook();  // The VFS does not see a commit of temporary tables.
+}
+
+void SqlSession::InstallCommitHook() {
+  const auto refuse_commit = [](void* self) {
+    SqlSession& session = *static_cast<SqlSession*>(self);
+    // The progress handler counts instructions, and so misses the time inside one function.
+    if (session.running_statement_ != nullptr) {
+      session.CheckProgress(ProgressMonitor::Phase::kEndingWrite);
+    }
+    return session.statement_error_.ok() ? 0 : 1;
+  };
+  sqlite3_commit_hook(handle_, refuse_commit, this);
 }
 
 bool SqlSession::HasStatementFailed() {
@@ -255,10 +264,9 @@ void SqlSession::UpdateReader() {
   }
 }
 
-void SqlSession::CheckProgress(bool is_stepping) {
+void SqlSession::CheckProgress(ProgressMonitor::Phase phase) {
   if (IsInterrupted() || context_ == nullptr) return;
-  interruption_ = context_->CheckProgress(is_stepping ? ProgressMonitor::Phase::kStepping
-                                                      : ProgressMonitor::Phase::kWaiting);
+  interruption_ = context_->CheckProgress(phase);
   if (IsInterrupted()) FailStatement(interruption_);
 }
 
@@ -267,7 +275,8 @@ bool SqlSession::HandleProgress() {
   const bool has_halted = running_statement_ != nullptr && !sqlite3_stmt_busy(running_statement_);
   if (context_ == nullptr || has_halted) return false;
   if (row_counter_) row_counter_->CollectSteps();
-  CheckProgress(has_stepped_);
+  CheckProgress(has_stepped_ ? ProgressMonitor::Phase::kStepping
+                             : ProgressMonitor::Phase::kWaiting);
   if (running_statement_ != nullptr && !IsInterrupted() &&
       engine_.GetRuntime().GetTime() - request_start_time_ > kMinReaderDuration) {
     UpdateReader();
@@ -728,6 +737,7 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
         result.error = ApiError{"SQLITE_CONSTRAINT", std::move(message)};
       },
       [&] { return result.constraint_code; }};
+  InstallCommitHook();  // ForeignKeyPolicy can have removed it.
   foreign_keys_.SetRefusesNewOrphans(GetSqlLimits() != nullptr);
   foreign_keys_.RunStatement(prepared.handle.get(), prepared.actions, remaining_sql, callbacks);
   result.includes_next_statement = remaining_sql.size() != remaining_size;
@@ -761,6 +771,10 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
       consumed = CatchExceptions([&] { return consume_row(statement); });
     }
     if (!statement_error_.ok()) consumed = statement_error_;
+  }
+  // A later request can commit this statement's changes.
+  if (result == SQLITE_DONE && IsInWriteTransaction() && !sqlite3_stmt_readonly(statement)) {
+    CheckProgress(ProgressMonitor::Phase::kEndingWrite);
   }
   std::optional<ApiError> error;
   int constraint_code = SQLITE_OK;

@@ -194,7 +194,9 @@ class SqlSession {
   ApiError MakeSqliteError(int result_code);
   // Makes `reader_` that of the version that the session keeps alive.
   void UpdateReader();
-  void CheckProgress(bool is_stepping);
+  void CheckProgress(ProgressMonitor::Phase phase);
+  // Installs the hook that refuses the commit of a failed statement, or of one above its limit.
+  void InstallCommitHook();
   // Returns whether SQLite should interrupt the running statement.
   bool HandleProgress();
 

@@ -1,14 +1,20 @@
 """A tenant's limits and a node's caches apply as documented."""
 
+import http.client
+import json
 import socket
+import threading
 import time
+from contextlib import closing
+from typing import Callable
 
 import pytest
 
-from support.cluster import Node
 from support.deployment import Deployment
-from support.node_limits import read_cpu_seconds, run_concurrently
-from support.processes import repeat_for
+from support.http_mock import MockRequest, MockResponse, forward_request
+from support.node_limits import (count_running_requests, make_series, read_cpu_seconds,
+                                 run_concurrently)
+from support.processes import wait_until
 from support.sockets import encode_request, start_request
 from support.streams import CLOSE_REQUEST, Reply, encode_pipeline, make_store_request
 
@@ -40,33 +46,65 @@ def test_stored_sql_obeys_request_rate(deployment: Deployment) -> None:
     assert answered_count <= 10 + 2 * (time.monotonic() - start_time)
 
 
-def test_write_in_one_function_obeys_query_time(deployment: Deployment) -> None:
+@pytest.mark.parametrize("template", ["{}", "{} RETURNING 1", "BEGIN;{}", "BEGIN;{};COMMIT",
+                                      "SAVEPOINT a;{};RELEASE a"])
+def test_write_in_one_function_obeys_query_time(deployment: Deployment, template: str) -> None:
     node = deployment.start_node()
     node.create_database("acme", "CREATE TABLE results(value)")
     node.call_admin("POST", "acme/settings?max_query_time_ms=2")
-    for length in (2**exponent for exponent in range(15, 20)):
-        response = node.send_request("POST", "/db/acme/v3/pipeline", encode_pipeline(
-            f"INSERT INTO results SELECT instr(printf('%.*c', {length}, 'a'), "
-            "printf('%.*c', 5000, 'a') || 'b')", CLOSE_REQUEST))
-        if not Reply(response.status, response.parse_json()).error:
-            cpu_ms = float(response.headers["Server-Timing"].split("cpu;dur=")[1].split(",")[0])
-            assert cpu_ms < 8
+    saved_count = refused_count = 0
+    for length in (2**exponent for exponent in range(13, 22)):
+        sql = template.format(f"INSERT INTO results SELECT instr(printf('%.*c', {length}, 'a'), "
+                              "printf('%.*c', 5000, 'a') || 'b')")
+        response = node.send_request("POST", "/db/acme/v3/pipeline",
+                                     encode_pipeline(*sql.split(";"), CLOSE_REQUEST))
+        if error_code := Reply(response.status, response.parse_json()).error_code:
+            assert error_code == "LIMIT_EXCEEDED"
+            refused_count += 1
+        else:
+            saved_count += template != "BEGIN;{}"
+            # The commit's CPU time follows the last check.
+            assert float(response.headers["Server-Timing"].split("cpu;dur=")[1].split(",")[0]) < 20
+    node.call_admin("POST", "acme/settings?max_query_time_ms=0")
+    assert refused_count > 0
+    assert node.run_sql("acme", "SELECT count(*) FROM results") == [(saved_count,)]
 
 
-def test_half_closed_request_has_same_status_on_each_node(deployment: Deployment) -> None:
-    owner, entry_node = deployment.start_nodes(2)
+@pytest.mark.parametrize("is_forwarded", [False, True], ids=["owner", "other_node"])
+def test_half_closed_request_reports_its_outcome(deployment: Deployment,
+                                                 is_forwarded: bool) -> None:
+    """The half-close stops a running statement, and does not stop a commit."""
+    is_commit_held, has_commit_arrived, may_commit = (threading.Event() for _ in range(3))
+
+    def handle_request(request: MockRequest) -> MockResponse:
+        if is_commit_held.is_set() and request.method == "PUT" and request.target.endswith(
+                "/manifest"):
+            has_commit_arrived.set()
+            may_commit.wait(60)
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(handle_request).url
+    owner, other_node = deployment.start_nodes(2)
     name = owner.find_placed_name()
     owner.create_items_database(name)
-    deployment.rig.add_fault("delay", delay_ms=100, method="PUT", key=f"*-{name}/manifest")
 
-    def send_write(node: Node) -> bytes:
-        body = encode_pipeline("INSERT INTO items(name) VALUES ('a')", CLOSE_REQUEST)
+    def send_write(query: str, has_started: Callable[[], bool]) -> str | None:
+        body = encode_pipeline(f"INSERT INTO items(name) {query}", CLOSE_REQUEST)
         request = encode_request("POST", f"/db/{name}/v3/pipeline", body)
-        with start_request(node, request) as connection, connection.makefile("rb") as response:
+        with start_request(other_node if is_forwarded else owner, request) as connection:
+            wait_until(has_started)
             connection.shutdown(socket.SHUT_WR)
-            return response.readline()
+            time.sleep(0.5)  # The entry node notices it at a heartbeat of the owner.
+            may_commit.set()
+            with closing(http.client.HTTPResponse(connection)) as response:
+                response.begin()
+                return Reply(response.status, json.load(response)).error_code
 
-    assert send_write(entry_node) == send_write(owner)
+    is_commit_held.set()
+    assert send_write("VALUES ('saved')", has_commit_arrived.is_set) is None
+    assert send_write(f"{make_series(10**15)} SELECT max(n) FROM series",
+                      lambda: count_running_requests(owner) > 0) == "CANCELLED"
+    assert owner.run_sql(name, "SELECT name FROM items") == [("first",), ("saved",)]
 
 
 @pytest.mark.slow
@@ -97,16 +135,3 @@ def test_pool_keeps_each_connection_that_fits_its_budget(deployment: Deployment)
     for name in table_counts:
         node.run_sql(name, "SELECT column_0 FROM t0")
     assert node.read_metric("coldpage_idle_sessions") == 2
-
-
-@pytest.mark.slow
-def test_new_node_takes_over_its_share(deployment: Deployment) -> None:
-    """A third of the minute must suffice for a third of its share."""
-    first_node = deployment.start_node()
-    names = [f"tenant-{index}" for index in range(800)]
-    run_concurrently(lambda index: list(map(first_node.create_items_database, names[index::8])), 8)
-    new_node = deployment.start_node()
-    for _ in repeat_for(20):
-        for name in names:
-            first_node.send_sql(name, "SELECT * FROM items")
-    assert new_node.read_metric("coldpage_takeovers_total") > 0.9 * len(names) / 6

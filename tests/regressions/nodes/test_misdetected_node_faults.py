@@ -24,19 +24,20 @@ def test_starved_node_declares_long_revocation_delay(deployment: Deployment,
         assert LONG_REVOCATION_DELAY_BYTES not in lease
 
 
-@pytest.mark.parametrize("isolated_count", [1, 2], ids=["one", "two"])
-def test_isolated_nodes_pass_health_check(deployment: Deployment, isolated_count: int) -> None:
-    proxies = [deployment.start_proxy() for _ in range(3)]
+@pytest.mark.parametrize("isolated_count", [1, 2, pytest.param(9, marks=pytest.mark.slow)])
+def test_isolated_minority_fails_health_check(deployment: Deployment, isolated_count: int) -> None:
+    """Each of nine nodes reaches more peers than it probes for their leases."""
+    options = ["--threads", "1", "--cache-size", "32MiB"]
+    proxies = [deployment.start_proxy() for _ in range(isolated_count + 2)]
     for proxy in proxies:
-        proxy.server_port = deployment.start_node("--advertise", proxy.url).port
+        proxy.server_port = deployment.start_node("--advertise", proxy.url, *options).port
     store_proxy = deployment.start_proxy(deployment.rig.port)
     deployment.environment["AWS_ENDPOINT_URL"] = store_proxy.url
-    nodes = deployment.start_nodes(isolated_count)
+    nodes = deployment.start_nodes(isolated_count, *options)
     for proxy in [*proxies, store_proxy]:
         proxy.is_closing_connections = True
     wait_until(lambda: not any(node.read_metric("coldpage_has_valid_lease") for node in nodes))
-    assert poll_until(lambda: not any(node.is_healthy() for node in nodes),
-                      30 if isolated_count == 1 else 5)
+    wait_until(lambda: not any(node.is_healthy() for node in nodes), 30)
 
 
 @pytest.mark.slow

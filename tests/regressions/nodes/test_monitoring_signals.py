@@ -1,6 +1,7 @@
 """Logs, audit records, metrics and /health report what happened, and no value of a tenant."""
 
 import re
+import threading
 import time
 from contextlib import closing
 from pathlib import Path
@@ -9,9 +10,12 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
-from support.node_limits import make_series, send_statement, start_statement
+from support.hrana import make_execute_request
+from support.http_mock import MockRequest, MockResponse, forward_request
+from support.node_limits import (count_running_requests, make_series, send_statement,
+                                 start_statement)
 from support.processes import poll_until, wait_until
-from support.sockets import encode_request, start_request
+from support.sockets import WebSocketStream, encode_request, start_request
 from support.streams import encode_pipeline
 
 ALERTS_PATH = Path(__file__).parents[3] / "packaging" / "alerts.yml"
@@ -37,7 +41,42 @@ def test_slow_log_has_failed_request(deployment: Deployment) -> None:
     node.create_database("acme", "CREATE TABLE notes(body)")
     node.call_admin("POST", "acme/settings?max_query_time_ms=300")
     node.open_stream("acme").run_each("BEGIN IMMEDIATE", ENDLESS_SQL)  # It gets an HTTP error.
-    assert poll_until(lambda: "series" in node.read_log(), 2)
+    assert "series" in node.read_log()
+    assert sum(node.read_metric(f'coldpage_query_duration_seconds_sum{{path="{path}"}}')
+               for path in ("warm", "store")) >= 0.3
+
+
+@pytest.mark.slow
+def test_slow_log_has_request_that_outage_refuses(deployment: Deployment) -> None:
+    node = deployment.start_node("--slow-query-time", "0ms")
+    node.create_database("acme", "CREATE TABLE notes(body)")
+    deployment.rig.add_fault("error", status=500)
+    wait_until(lambda: not node.read_metric("coldpage_has_valid_lease"))
+    earlier_count = node.read_log().count("slow query")
+    assert node.send_sql("acme", "SELECT body FROM notes").error_code == "UNAVAILABLE"
+    assert node.read_log().count("slow query") == earlier_count + 1
+
+
+def test_failed_request_counts_once_on_its_entry_node(deployment: Deployment) -> None:
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    assert entry_node.send_sql(name, "SELECT 1").status == 404
+    assert entry_node.send_request("POST", f"/db/{name}/v1/execute",
+                                   b'{"stmt": {"sql": "SELECT 1"}}').status == 404
+    with closing(WebSocketStream(entry_node, name, None)) as stream:
+        assert stream.run_request(make_execute_request("SELECT 1"))["type"] == "response_error"
+    for series in ('coldpage_http_errors_total{status="404"}',
+                   'coldpage_request_errors_total{code="NO_SUCH_DATABASE"}'):
+        assert (entry_node.read_metric(series), owner.read_metric(series)) == (3, 0)
+    assert sum(node.read_metric(f'coldpage_query_duration_seconds_count{{path="{path}"}}')
+               for node in (owner, entry_node) for path in ("warm", "store")) == 3
+
+
+def test_dump_counts_as_one_request(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE notes(body); CREATE TABLE files(body)")
+    node = deployment.start_node()
+    assert node.send_request("GET", "/db/acme/dump").status == 200
+    assert node.send_request("GET", "/admin/top").parse_json()["total"]["requests"] == 1
 
 
 @pytest.mark.slow
@@ -90,7 +129,8 @@ def test_missing_objects_raise_alert(deployment: Deployment) -> None:
             deployment.rig.send_request("DELETE", path)
     node = deployment.start_node()
     error_code = node.send_sql("acme", "SELECT count(*) FROM files").error_code
-    assert error_code != "CORRUPT_OBJECT" or read_alert_inputs(node, "ColdpageCorruptObject") > 0
+    assert error_code == "CORRUPT_OBJECT"
+    assert read_alert_inputs(node, "ColdpageCorruptObject") == 1
 
 
 def test_failed_health_check_is_no_overload(deployment: Deployment) -> None:
@@ -107,12 +147,14 @@ def test_top_counts_running_function(deployment: Deployment) -> None:
     sql = "SELECT instr(printf('%.*c', 8000000, 'a'), printf('%.*c', 2000000, 'a') || 'b')"
     with closing(start_statement(node, node, "acme", sql)):
         assert poll_until(lambda: node.send_request("GET", "/admin/top").parse_json()[
-            "total"]["cpu_ms"] > 250, 2)
+            "total"]["cpu_ms"] > 250, 10)
+        assert count_running_requests(node) == 1
 
 
 @pytest.mark.slow
 def test_shared_write_outage_fails_no_health_check(deployment: Deployment) -> None:
     """Only the last node has no write."""
+    deployment.import_database("idle", "CREATE TABLE notes AS SELECT 'first' AS body")
     nodes = deployment.start_nodes(3)
     names = [node.find_placed_name() for node in nodes[:-1]]
     for node, name in zip(nodes, names):
@@ -122,5 +164,29 @@ def test_shared_write_outage_fails_no_health_check(deployment: Deployment) -> No
     for node, name in zip(nodes, names):
         deployment.exit_stack.enter_context(
             closing(send_statement(node, name, "DELETE FROM items")))
-    time.sleep(8)
-    assert poll_until(lambda: all(node.is_healthy() for node in nodes), 5)
+    wait_until(lambda: not any(node.read_metric("coldpage_has_valid_lease") for node in nodes), 30)
+    wait_until(lambda: all(node.is_healthy() for node in nodes))
+    for node in nodes:
+        assert node.run_sql("idle", "SELECT body FROM notes") == [("first",)]
+
+
+@pytest.mark.slow
+def test_node_that_alone_cannot_write_fails_health_check(deployment: Deployment) -> None:
+    """Its idle peers prove with a renewal that the store accepts their writes."""
+    peers = deployment.start_nodes(2)
+    refuses_writes = threading.Event()
+
+    def handle_request(request: MockRequest) -> MockResponse:
+        if request.method == "PUT" and refuses_writes.is_set():
+            return MockResponse(500)
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(handle_request).url
+    node = deployment.start_node()
+    name = node.find_placed_name()
+    node.create_items_database(name)
+    refuses_writes.set()
+    with closing(send_statement(node, name, "DELETE FROM items")):
+        wait_until(lambda: not node.is_healthy())
+    wait_until(lambda: all(peer.read_metric("coldpage_has_valid_lease") for peer in peers))
+    assert not poll_until(node.is_healthy, 2)

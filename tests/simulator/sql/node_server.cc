@@ -157,7 +157,7 @@ class NodeServer {
       return {.status_code =
                   locator_.ProbeForPeer(engine_, exchange.GetHead().FindField(kNodeIdField))};
     }
-    return router_.MakeProbeResponse();
+    return router_.MakeProbeResponse(exchange.GetHead());
   }
 
   SimulationState& world_;
