@@ -142,6 +142,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A request's outcome was not final
 
+- [half-closed-request.md](half-closed-request.md): A half-closed request had an unknown outcome through another node
 - [bulk-command-skips-lost-database.md](bulk-command-skips-lost-database.md): Bulk commands skipped a lost database, or listed one twice
 - [gc-exit-code-after-expiry.md](gc-exit-code-after-expiry.md): `gc` exited with 4 after an irreversible expiry
 - [held-stream-gets-fenced.md](held-stream-gets-fenced.md): A held stream got `FENCED` instead of `STREAM_EXPIRED`
@@ -198,6 +199,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## An error was ignored or replaced
 
+- [failed-requests-miscounted.md](failed-requests-miscounted.md): Metrics, alerts, the slow log and `top` miscounted requests
 - [unfinished-finalization-exit-code.md](unfinished-finalization-exit-code.md): An unfinished finalization reported that nothing was saved
 - [allocation-failure-in-commit.md](allocation-failure-in-commit.md): A failed allocation during a commit
 - [bulk-command-omits-lost-database.md](bulk-command-omits-lost-database.md): Bulk commands hid a database whose manifest was lost
@@ -259,6 +261,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A token, limit or quota was not enforced
 
+- [function-exceeds-query-time.md](function-exceeds-query-time.md): A write exceeded `--max-query-time` inside one function
 - [access-outlasts-token.md](access-outlasts-token.md): Work that had begun outlasted its token
 - [audit-records-missing.md](audit-records-missing.md): The audit log omitted schema changes, dumps and exports
 - [bound-value-cpu-time.md](bound-value-cpu-time.md): A cold statement with a large bound value takes seconds of CPU time
@@ -328,6 +331,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A lease, lock or queue outlasted its purpose
 
+- [health-misjudges-shared-fault.md](health-misjudges-shared-fault.md): `/health` removed nodes in a shared fault, and kept an isolated minority
 - [new-node-fills-slowly.md](new-node-fills-slowly.md): A new node needed minutes for its share
 - [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script
 - [baton-waits-for-failed-link.md](baton-waits-for-failed-link.md): Each statement of a transaction waited for a failed link
