@@ -29,6 +29,10 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
       break;
     case SQLITE_FUNCTION:
       calls_count |= sqlite3_stricmp(second, "count") == 0;
+      if (sqlite3_stricmp(second, "last_insert_rowid") == 0 ||
+          sqlite3_stricmp(second, "changes") == 0) {
+        (trigger_name == nullptr ? reads_counters : reads_counters_indirectly) = true;
+      }
       break;
     case SQLITE_PRAGMA:
       defers_foreign_keys |= second != nullptr && sqlite3_stricmp(first, "defer_foreign_keys") == 0;

@@ -15,6 +15,9 @@ struct StatementActions {
   bool reads_table = false;
   bool reads_table_without_columns = false;
   bool calls_count = false;
+  // It calls last_insert_rowid() or changes() itself, or in a trigger or view.
+  bool reads_counters = false;
+  bool reads_counters_indirectly = false;
   bool checks_integrity = false;
   bool begins_transaction = false;
   bool begins_savepoint = false;

@@ -57,6 +57,8 @@ struct ClientProfile {
   Library library = Library::kOther;
   Protocol protocol = Protocol::kVersion3Pipeline;
   bool is_go_driver = false;  // See go_driver.h. Only the entry node knows it.
+  // The application's last write can have run on a stream that the client has closed since.
+  bool may_have_lost_counters = false;
 };
 
 }  // namespace coldpage

@@ -35,6 +35,8 @@ constexpr std::string_view kStaleBatonField = "Coldpage-Stale-Baton";
 // From a load balancer, which then gets it in the reply: a number for this node, and one for the
 // node that should get the database's next request. See haproxy.cfg.
 constexpr std::string_view kAffinityField = "Coldpage-Affinity";
+// From another node: see ClientProfile::may_have_lost_counters.
+constexpr std::string_view kLostCountersField = "Coldpage-Lost-Counters";
 
 std::optional<uint64_t> GetTokenIssueTime(const HttpHead& head, const Access& access) {
   if (!access.is_admin) return access.grant.issue_milliseconds;
@@ -325,6 +327,9 @@ class RoutedQuery {
     } else if (entry_process_name_.empty() && IsServerlessRequest(exchange_, pipeline)) {
       client.library = ClientProfile::Library::kServerless;
     }
+    client.may_have_lost_counters = is_forwarded_
+                                        ? !exchange_.GetHead().FindField(kLostCountersField).empty()
+                                        : client.IsNative() && !client.is_go_driver;
     if (IsTursoPush(pipeline)) client.library = ClientProfile::Library::kTursoSync;
     if (pipeline.is_cursor) {
       client.protocol = ClientProfile::Protocol::kCursor;
@@ -563,6 +568,7 @@ class RoutedQuery {
     if (!query_.context.permissions.allows_writes) copy.fields.Add(kReadOnlyField, "true");
     if (query_.pipeline.client.IsNativeCursor())
       copy.fields.Add(kClientVersionField, kNativeClientPrefix);
+    if (query_.pipeline.client.may_have_lost_counters) copy.fields.Add(kLostCountersField, "true");
     if (!entry_process_name_.empty()) copy.fields.Add(kEntryProcessField, entry_process_name_);
     if (request_.can_commit || request_.may_take_lock) {
       copy.fields.Add(kEntryNodeField, GetEntryNodeId());

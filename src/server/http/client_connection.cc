@@ -3,6 +3,7 @@
 #include "cluster/peer_protocol.h"
 #include "server/admission/limits.h"
 #include "server/api/api_error.h"
+#include "server/http/replica_errors.h"
 #include "server/http/serverless_client.h"
 #include "util/cancellation.h"
 #include "util/event_loop_pool.h"
@@ -284,6 +285,7 @@ std::optional<ClientConnection::Event> ClientConnection::FinishStreamedResponse(
 
 void ClientConnection::StartResponse(bool is_request_read) {
   if (response_.status_code >= 400 && !IsFromPeer(exchange_->GetHead())) {
+    ConvertErrorForLibsqlReplica(*exchange_, response_);
     ConvertErrorForServerlessClient(*exchange_, response_);
   }
   is_request_read_ = is_request_read;

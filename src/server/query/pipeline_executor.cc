@@ -196,6 +196,7 @@ class PipelineRun {
                        .client_detects_rollback = pipeline_.client.DetectsRollback(),
                        .client_detects_commit_rollback =
                            pipeline_.client.DetectsCommitRollback(pipeline_.baton.has_value()),
+                       .may_have_lost_counters = pipeline_.client.may_have_lost_counters,
                        .defers_commit = index < last_write_index_};
     call.reserve_bytes = [this](size_t size) { return ReserveResultBytes(result_bytes_ + size); };
     call.record_prepared_sql = [this, index](std::string_view remaining_sql) {

@@ -66,6 +66,23 @@ ApiError MakeClosedTransactionError() {
           "write or savepoint"};
 }
 
+// Triggers and RETURNING usually read the counters of the statement's own changes.
+bool ReadsEarlierCounters(const PreparedStatement& prepared) {
+  sqlite3_stmt* const statement = prepared.handle.get();
+  const StatementActions& actions = prepared.actions;
+  if (sqlite3_stmt_isexplain(statement) != 0) return false;
+  if (prepared.is_dml) return actions.reads_counters && sqlite3_column_count(statement) == 0;
+  return sqlite3_stmt_readonly(statement) != 0 &&
+         (actions.reads_counters || actions.reads_counters_indirectly);
+}
+
+ApiError MakeLostCountersError() {
+  return {"UNSUPPORTED",
+          "the statement did not run, because last_insert_rowid() and changes() are 0 after the "
+          "client has closed its stream; use the result of the write, or put the write before this "
+          "statement in the same transaction"};
+}
+
 }  // namespace
 
 SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
@@ -614,6 +631,10 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   if (has_undetected_rollback_ && prepared.actions.begins_savepoint && !is_explain) {
     return {MakeClosedTransactionError()};
   }
+  if (call.may_have_lost_counters && !has_own_counters_ && ReadsEarlierCounters(prepared)) {
+    return {MakeLostCountersError()};
+  }
+  has_own_counters_ |= prepared.is_dml;
   if (is_write) {
     if (auto refusal = CheckWriteIsAllowed()) return {std::move(refusal)};
     if (GetSqlLimits() != nullptr && !prepared.is_dml && !prepared.actions.begins_transaction &&
@@ -839,6 +860,7 @@ PortableStreamState SqlSession::GetPortableState() const {
 
 Status SqlSession::SetPortableState(const PortableStreamState& state) {
   SetChangeCounts(handle_, state.counts);
+  has_own_counters_ = state.counts.total_change_count != 0;
   foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
   last_foreign_keys_setting_ = state.foreign_keys_setting;
   sandbox_.SetJournalModeIndex(state.journal_mode_index);

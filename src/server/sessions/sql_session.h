@@ -38,6 +38,7 @@ struct StatementCall {
   bool client_detects_rollback = true;  // See ClientProfile.
   // If false, the client considers its transaction open after a failed COMMIT.
   bool client_detects_commit_rollback = true;
+  bool may_have_lost_counters = false;     // See ClientProfile.
   bool defers_commit = false;              // See Connection::SetDefersNextCommit.
   RowConsumer consume_row;                 // Optional.
   SizeReserver reserve_bytes;              // Optional. For the JSON of the columns.
@@ -231,6 +232,7 @@ class SqlSession {
   bool has_invalid_virtual_tables_ = false;
   // SQLite then keeps the page size, auto_vacuum and the encoding, also after a rollback.
   bool has_written_empty_database_ = false;
+  bool has_own_counters_ = false;  // The stream has run DML, which sets the change counters.
   bool may_have_outdated_statistics_ = false;
   std::optional<uint64_t> lineage_id_;  // Of the first version that `connection_` selected.
   // Of the last request that selected a version.

@@ -86,8 +86,40 @@ def test_native_script_error_ends_enclosing_transaction(deployment: Deployment) 
         console.log(database.inTransaction);""")
 
 
-def test_native_transaction_loses_earlier_rowid(deployment: Deployment) -> None:
+def test_native_transaction_refuses_earlier_counters(deployment: Deployment) -> None:
+    """One of the nodes forwards the requests."""
+    nodes = deployment.start_nodes(2)
+    nodes[0].create_database("acme", """CREATE TABLE users(id INTEGER PRIMARY KEY);
+        CREATE TABLE log(user_id); CREATE VIEW latest AS SELECT last_insert_rowid() AS id;
+        CREATE TRIGGER copy AFTER INSERT ON users
+        BEGIN INSERT INTO log VALUES (last_insert_rowid()); END""")
+    for node in nodes:
+        deployment.run_javascript(PRELUDE + """
+            const insertUser = "INSERT INTO users VALUES (NULL)";
+            for (const mode of ["deferred", "immediate"]) {
+              database.exec(insertUser);
+              assert.throws(() => selectValues("SELECT * FROM latest"), /UNSUPPORTED/);
+              database.transaction(() => {
+                for (const sql of ["SELECT changes()", "SELECT * FROM latest",
+                                   "INSERT INTO log VALUES (last_insert_rowid())"]) {
+                  assert.throws(() => database.prepare(sql).run(), /UNSUPPORTED/);
+                }
+                database.exec("DELETE FROM log WHERE user_id = 0");
+                assert.deepEqual(selectValues("SELECT changes()"), [0]);
+              })[mode]();
+              database.transaction(() => {
+                const ids = selectValues(`${insertUser} RETURNING last_insert_rowid()`);
+                assert.deepEqual(selectValues("SELECT * FROM latest"), ids);
+              })[mode]();
+            }""", f"{node.url}/db/acme/")
+    assert nodes[0].run_sql("acme", "SELECT * FROM log") == [(index,) for index in range(1, 9)]
+    assert nodes[1].run_sql("acme", "SELECT * FROM latest") == [(0,)]
+
+
+def test_native_trigger_loses_earlier_rowid(deployment: Deployment) -> None:
     assert run_program(deployment, """
+        database.exec(`CREATE TRIGGER log AFTER DELETE ON users
+                       BEGIN INSERT INTO changes VALUES (last_insert_rowid()); END`);
         database.exec("INSERT INTO users VALUES (3)");
-        const readRowid = database.transaction(() => selectValues("SELECT last_insert_rowid()"));
-        console.log(JSON.stringify(readRowid()));""") == [3]
+        database.exec("DELETE FROM users WHERE id = 1");
+        console.log(JSON.stringify(selectValues("SELECT * FROM changes")));""") == [3]

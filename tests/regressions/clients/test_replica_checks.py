@@ -204,6 +204,16 @@ def test_sync_error_does_not_deny_saved_write(deployment: Deployment) -> None:
         await checkPrimary("SELECT body FROM notes", [[1]])""")
 
 
+def test_refused_token_of_sync_does_not_deny_saved_write(deployment: Deployment) -> None:
+    run_replica_script(deployment, "CREATE TABLE notes(body)", """
+        const headers = { Authorization: "Bearer invalid" };
+        for (const [path, code] of [["/sync/1/1/129", "REPLICA_SYNC_FAILED"],
+                                    ["export/1", "REPLICA_SYNC_FAILED"], ["info", "UNAUTHORIZED"]]) {
+          const response = await fetch(url + path, { headers });
+          assert.deepEqual([response.status, (await response.json()).code], [401, code]);
+        }""")
+
+
 def test_failed_sync_leaves_transaction_open(deployment: Deployment) -> None:
     """The index makes the sync after BEGIN fail."""
     run_replica_script(deployment, ITEMS_SCHEMA, """
