@@ -208,7 +208,8 @@ def test_refused_token_of_sync_does_not_deny_saved_write(deployment: Deployment)
     run_replica_script(deployment, "CREATE TABLE notes(body)", """
         const headers = { Authorization: "Bearer invalid" };
         for (const [path, code] of [["/sync/1/1/129", "REPLICA_SYNC_FAILED"],
-                                    ["export/1", "REPLICA_SYNC_FAILED"], ["info", "UNAUTHORIZED"]]) {
+                                    ["export/1", "REPLICA_SYNC_FAILED"],
+                                    ["info", "UNAUTHORIZED"]]) {
           const response = await fetch(url + path, { headers });
           assert.deepEqual([response.status, (await response.json()).code], [401, code]);
         }""")

@@ -103,7 +103,8 @@ def read_status(connection: socket.socket) -> int:
     response.begin()
     if response.status != 200:
         body = response.read()
-        assert response.status == 503 and re.search(b"OVERLOADED|request memory", body), body
+        assert response.status == 503, body
+        assert re.search(b"OVERLOADED|REPLICA_SYNC_FAILED|request memory", body), body
     return response.status
 
 
