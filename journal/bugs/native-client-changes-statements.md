@@ -11,14 +11,17 @@
 **Fix:** on a stream without a transaction that has changed no row, this client's query or DML gets `UNSUPPORTED` if it calls `last_insert_rowid()`,
 `changes()` or `total_changes()` before `RETURNING`, and no write precedes it in the request.
 
-**Cost:** three safe programs are refused, and each works inside a transaction: one that expects the 0, one that reads `changes()` after a `get()` that changed
-no row, and an insert of several rows that refers to its own previous row.
+The entry node sees neither a held stream's counters nor the schema. So the session also refuses `last_insert_rowid()` and `changes()` for this client until
+its stream has run DML, in a transaction and in a query's view too. The entry node marks a forwarded request with a header, which 0.4.0 ignores.
 
-**Open:** the first statement of a transaction still reads 0 for a write before `BEGIN`, and so does a view or trigger that calls the function. The entry node
-sees neither a held stream's counters nor the schema, so that refusal belongs in the session, and was not built. `test_native_transaction_loses_earlier_rowid` is an
-expected failure.
+**Cost:** three safe programs are refused: one that expects the 0, one that reads `changes()` after a `get()` that changed no row, and an insert of several rows
+that refers to its own previous row. Each works in a transaction after any DML, even one that changes no row.
 
-**Test:** `test_native_refuses_counters_of_closed_stream`.
+**Open:** triggers and `RETURNING` usually read the counters of their own statement, so they are not refused, and neither is a write's view, which the authorizer
+reports like a trigger. `total_changes()` stays allowed in a transaction, where differences are right. An earlier rowid is also 0 after an `UPDATE` of a later
+transaction. `test_native_trigger_loses_earlier_rowid` is an expected failure.
+
+**Tests:** `test_native_refuses_counters_of_closed_stream`, `test_native_transaction_refuses_earlier_counters`.
 
 ## `LIMIT a, b` became `LIMIT a OFFSET b`
 

@@ -25,6 +25,6 @@ triggers would still name it. `analyze_stops_libsql_replica` does not expect the
 **Open.** `failed_sync_leaves_transaction_open`: if the sync after `BEGIN` fails, `transaction()` of the native package throws and sends no `ROLLBACK`. The node then
 sees `BEGIN`, writes and `close`, as from a program that abandons its transaction, and it may never have seen the sync. The test of that name is an expected failure.
 
-A sync that is refused before its handler, for its token or by a full queue of connections, keeps the code `UNAUTHORIZED` or `OVERLOADED`. That case has no test.
+A sync that is refused before its handler, for its token or by a full queue of connections, kept the code `UNAUTHORIZED` or `OVERLOADED`. A model that tested this entry noted that the path identifies it. `ConvertErrorForLibsqlReplica` now replaces the code where the connection sends any error, and keeps the HTTP status. The test covers a refused token, and no full queue.
 
 **Tests.** `tests/regressions/clients/test_replica_checks.py`.
