@@ -24,9 +24,8 @@ def test_starved_node_declares_long_revocation_delay(deployment: Deployment,
         assert LONG_REVOCATION_DELAY_BYTES not in lease
 
 
-@pytest.mark.parametrize("isolated_count", [1, 2, pytest.param(9, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("isolated_count", [1, 2])
 def test_isolated_minority_fails_health_check(deployment: Deployment, isolated_count: int) -> None:
-    """Each of nine nodes reaches more peers than it probes for their leases."""
     options = ["--threads", "1", "--cache-size", "32MiB"]
     proxies = [deployment.start_proxy() for _ in range(isolated_count + 2)]
     for proxy in proxies:
