@@ -51,14 +51,18 @@ Status RunBackup(Engine& engine, const BackupArguments& arguments) {
         keys->RewrapRings([&](const auto& name) { return shard.ContainsDatabase(name); }));
   }
   std::erase_if(names, [&](const auto& name) { return !shard.ContainsDatabase(name); });
-  return RunBulkJob(names, arguments.bulk, {"backup", "unchanged", &backup.GetCopiedBytes()},
-                    [&](const std::string& name) -> Result<ItemOutcome> {
-                      // The job's own progress counts finished databases.
-                      std::optional<TransferMeter> meter;
-                      if (names.size() == 1) meter.emplace("backup", engine.GetScheduler());
-                      ASSIGN_OR_RETURN(const bool is_copied, backup.CopyDatabase(name));
-                      return is_copied ? ItemOutcome::kDone : ItemOutcome::kSkipped;
-                    });
+  Status status =
+      RunBulkJob(names, arguments.bulk, {"backup", "unchanged", &backup.GetCopiedBytes()},
+                 [&](const std::string& name) -> Result<ItemOutcome> {
+                   // The job's own progress counts finished databases.
+                   std::optional<TransferMeter> meter;
+                   if (names.size() == 1) meter.emplace("backup", engine.GetScheduler());
+                   ASSIGN_OR_RETURN(const bool is_copied, backup.CopyDatabase(name));
+                   return is_copied ? ItemOutcome::kDone : ItemOutcome::kSkipped;
+                 });
+  if (!arguments.database_names.empty()) return status;
+  const Status reset_status = backup.ResetRecoveryTimeUnlessServed();
+  return status.ok() ? reset_status : status;
 }
 
 }  // namespace

@@ -84,6 +84,13 @@ Status ResetRecoveryTime(FetchScheduler& destination) {
                             });
 }
 
+Result<bool> IsRecoveryTimePending(FetchScheduler& destination) {
+  const Result<StoreResponse> stored =
+      destination.Execute({.key = kRecoveryTimeKey}, MakeStoreIdFetchOptions());
+  if (stored.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(stored);
+  return stored.ok() && stored->body.view() == kPendingRecoveryTime;
+}
+
 Result<uint64_t> ReadRecoveryTime(FetchScheduler& scheduler, uint64_t current_time) {
   uint64_t recovery_time = 0;
   RETURN_IF_ERROR(UpdateRecoveryTime(

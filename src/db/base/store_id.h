@@ -23,6 +23,8 @@ Result<bool> HasBeenBackup(FetchScheduler& scheduler, const std::shared_ptr<Obje
 //
 // Makes the next ReadRecoveryTime of the backup `destination` record its own time. Blocks.
 Status ResetRecoveryTime(FetchScheduler& destination);
+// Returns whether no node has started since the last ResetRecoveryTime. Blocks.
+Result<bool> IsRecoveryTimePending(FetchScheduler& destination);
 // Returns that time, or zero for a store that is no recovered backup. `current_time` and the result
 // are milliseconds since 1970, by the store's clock. Blocks.
 Result<uint64_t> ReadRecoveryTime(FetchScheduler& scheduler, uint64_t current_time);

@@ -4,6 +4,7 @@
 #include "db/commit/feed_collector.h"
 #include "db/commit/manifest_writer.h"
 #include "db/engine/exclusive_write.h"
+#include "db/lease/old_holders.h"
 #include "db/lifecycle/catalog.h"
 #include "db/lifecycle/key_rotation.h"
 #include "db/manifest/backup_exclusion.h"
@@ -272,7 +273,13 @@ Status Backup::Prepare() {
   RETURN_IF_ERROR(ProbeConditionalWrites(stores_.destination));
   RETURN_IF_ERROR(ProbeRacingWrites(stores_.destination));
   RETURN_IF_ERROR(CheckSourceIdentity());
-  RETURN_IF_ERROR(ResetRecoveryTime(stores_.destination));
+  ASSIGN_OR_RETURN(is_recovery_time_pending_, IsRecoveryTimePending(stores_.destination));
+  if (!is_recovery_time_pending_) {
+    // Each node leaves a lease object.
+    ASSIGN_OR_RETURN(const auto leases, ListLeases(stores_.destination, Priority::kLarge));
+    is_recovery_time_pending_ = leases.empty();
+    if (leases.empty()) RETURN_IF_ERROR(ResetRecoveryTime(stores_.destination));
+  }
   ASSIGN_OR_RETURN(const StoreFormat format,
                    CopyFormatObject(stores_.source.scheduler, stores_.destination));
   destination_features_ = GetStoreFeatures(format);
@@ -295,6 +302,18 @@ Status Backup::Prepare() {
                                [&](size_t index) { return stores_.CopyHint(page.objects[index]); });
         });
   });
+}
+
+Status Backup::ResetRecoveryTimeUnlessServed() {
+  if (is_recovery_time_pending_ || has_kept_used_copy_) return {};
+  TaskGroup tasks(stores_.source.runtime);
+  LeaseRevoker revoker(stores_.destination, tasks, stores_.source.shutdown);
+  const Status status = EndOldHolders(stores_.destination, revoker, SIZE_MAX,
+                                      [](const LeaseRecord&) { return true; });
+  tasks.WaitForTasks();
+  if (status.code() == StatusCode::kBusy) return {};
+  RETURN_IF_ERROR(status);
+  return ResetRecoveryTime(stores_.destination);
 }
 
 Result<std::vector<std::string>> Backup::ListDatabaseNames(const NameShard& shard) const {
@@ -354,6 +373,10 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
         CopyKeysOfManifest(*stores_.source.options.keys, *destination_keys_, database_name));
   }
   const Manifest& copy = previous->manifest;
+  const bool is_taken_over = copy.owner().id() != kBackupOwnerId;
+  if (is_taken_over && copy.state() != Manifest::ABSENT && !stores_.options.is_forced) {
+    has_kept_used_copy_ = true;
+  }
   if (copy.state() == Manifest::ABSENT && !previous->etag.empty() && !stores_.options.is_forced) {
     return MakeError(StatusCode::kCorrupt,
                      "the manifest of its copy is damaged; `--force --database {}` replaces it",
@@ -383,7 +406,6 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
       succession != Succession::kRefuted && ContinuesDatabase(copy, manifest);
   if (keeps_history) RETURN_IF_ERROR(InheritPreservedVersions(copy, manifest));
 
-  const bool is_taken_over = copy.owner().id() != kBackupOwnerId;
   const bool is_current = SerializeStoredState(manifest) == SerializeStoredState(copy) &&
                           (is_descendant || !stores_.options.is_forced);
   // An attempt that lost to another backup can have copied what that one had deleted.

@@ -40,6 +40,9 @@ class Backup {
   Result<std::vector<std::string>> ListDatabaseNames(const NameShard& shard) const;
   // Returns false if the destination was current.
   Result<bool> CopyDatabase(const std::string& database_name);
+  // Makes the destination's next node revoke all earlier tokens, unless a node runs there or
+  // CopyDatabase has kept a copy that one has used. Call it after all databases of the source.
+  Status ResetRecoveryTimeUnlessServed();
   const std::atomic<uint64_t>& GetCopiedBytes() const { return stores_.copied_bytes; }
 
  private:
@@ -53,7 +56,9 @@ class Backup {
 
   BackupStores stores_;
   KeyStore* const destination_keys_;
-  StoreFeatures destination_features_;  // Set by Prepare.
+  StoreFeatures destination_features_;     // Set by Prepare.
+  bool is_recovery_time_pending_ = false;  // Set by Prepare.
+  std::atomic<bool> has_kept_used_copy_ = false;
 };
 
 }  // namespace coldpage

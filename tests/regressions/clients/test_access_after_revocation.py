@@ -196,6 +196,41 @@ def check_recovery_keeps_token_revoked(deployment: Deployment, node: Node, token
     assert reply.error_code == "UNAUTHORIZED"
 
 
+@pytest.mark.parametrize("state", ["written", "written_and_stopped", "unused", "one_database"])
+def test_backup_run_into_served_store_keeps_tokens(deployment: Deployment, node: Node,
+                                                   state: str) -> None:
+    """The old source's scheduled run has not been stopped, or an operator copies one database."""
+    command = ["backup", BACKUP_URL, "--store", deployment.environment["COLDPAGE_STORE"]]
+    node.kill()
+    deployment.run_command(*command)
+    deployment.run_sql("acme", "CREATE TABLE later(x)")
+    deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
+    first_node = deployment.start_node()
+    token = sign_database_token("acme", iat=int(time.time()))
+    if state != "unused":
+        first_node.run_sql("acme", "CREATE TABLE recovered(x)", token=token)
+    if state in ("written_and_stopped", "one_database"):
+        first_node.terminate()
+    if state == "one_database":
+        command += ["--force", "--database", "acme"]
+    deployment.run_command(*command, exit_code=1 if state.startswith("written") else 0)
+    time.sleep(1)  # A new recovery time would follow the token's "iat".
+    deployment.start_node().run_sql("acme", QUERY, token=token)
+
+
+def test_recovery_after_killed_drill_ends_earlier_tokens(deployment: Deployment,
+                                                         node: Node) -> None:
+    command = ["backup", BACKUP_URL, "--store", deployment.environment["COLDPAGE_STORE"]]
+    node.kill()
+    deployment.run_command(*command)
+    deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
+    deployment.start_node().kill()
+    token = sign_database_token("acme", iat=int(time.time()))
+    deployment.run_command(*command)
+    time.sleep(1)
+    assert deployment.start_node().send_sql("acme", QUERY, token=token).error_code == "UNAUTHORIZED"
+
+
 def test_each_recovery_ends_only_earlier_tokens(deployment: Deployment, node: Node) -> None:
     """The second round is a recovery from a backup on which nodes have run in a drill."""
     source_environment = dict(deployment.environment)
