@@ -3,8 +3,11 @@
 #include <dlfcn.h>
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
+#include "execution/sql_limits.h"
+#include "execution/table_queries.h"
 #include "server/sessions/sqlite_account.h"
 #include "sqlite_guard/abandonable_call.h"
 #include "util/sqlite_api.h"
@@ -87,16 +90,33 @@ Result<ExtensionEntryPoint> FindEntryPoint(const std::string& argument) {
                    fmt::join(names, " or "));
 }
 
-Status LoadExtension(const std::string& argument) {
-  ASSIGN_OR_RETURN(const ExtensionEntryPoint entry_point, FindEntryPoint(argument));
-  GetExtensionEntryPoints().push_back(entry_point);
-  sqlite3_auto_extension(reinterpret_cast<void (*)()>(InitializeExtensions));
+// Returns the functions of a new connection, or the error of an extension's entry point.
+Result<std::set<std::string>> ListConnectionFunctions() {
   // The guard does not track this connection, so it never frees what the extension allocates once.
   sqlite3* raw_connection = nullptr;
   const int result_code = sqlite3_open(":memory:", &raw_connection);
   const SqliteHandle connection(raw_connection);
-  if (result_code == SQLITE_OK) return {};
-  return {StatusCode::kInvalidArgument, sqlite3_errmsg(raw_connection)};
+  if (result_code != SQLITE_OK) {
+    return Status(StatusCode::kInvalidArgument, sqlite3_errmsg(raw_connection));
+  }
+  std::set<std::string> names;
+  RETURN_IF_ERROR(VisitQueryRows(raw_connection, "PRAGMA function_list", [&](sqlite3_stmt* row) {
+    names.insert(GetColumnString(row, 0));
+    return Status();
+  }));
+  return names;
+}
+
+Status LoadExtension(const std::string& argument) {
+  ASSIGN_OR_RETURN(const ExtensionEntryPoint entry_point, FindEntryPoint(argument));
+  ASSIGN_OR_RETURN(const auto earlier_names, ListConnectionFunctions());
+  GetExtensionEntryPoints().push_back(entry_point);
+  sqlite3_auto_extension(reinterpret_cast<void (*)()>(InitializeExtensions));
+  ASSIGN_OR_RETURN(const auto names, ListConnectionFunctions());
+  for (const std::string& name : names) {
+    if (!earlier_names.contains(name)) AllowExtensionFunction(name);
+  }
+  return {};
 }
 
 }  // namespace

@@ -69,6 +69,12 @@ constexpr std::string_view kAllowedModuleFunctions[] = {"bm25",
                                                         "coldpage_version",
                                                         "coldpage_version_time"};
 
+// Never destroyed, since a thread can check a statement while the process exits.
+std::set<std::string>& GetExtensionFunctionNames() {
+  static auto* const names = new std::set<std::string>;
+  return *names;
+}
+
 // EXPLAIN also lists the programs of triggers and foreign key actions, after the main program.
 Result<TableUses> ListTableUses(sqlite3* connection, std::string_view sql) {
   enum { kAddress = 0, kOpcode = 1, kP1 = 2, kP2 = 3, kP3 = 4, kP4 = 5, kP5 = 6 };
@@ -110,7 +116,8 @@ Result<TableUses> ListTableUses(sqlite3* connection, std::string_view sql) {
 
 Status CheckFunctions(sqlite3* connection, std::set<std::string> names) {
   std::erase_if(names, [](const std::string& name) {
-    return std::ranges::count(kAllowedModuleFunctions, name) != 0;
+    return std::ranges::count(kAllowedModuleFunctions, name) != 0 ||
+           GetExtensionFunctionNames().contains(name);
   });
   if (names.empty()) return {};
   RETURN_IF_ERROR(VisitQueryRows(connection, "PRAGMA function_list", [&](sqlite3_stmt* row) {
@@ -165,6 +172,10 @@ Status CheckTables(const StatementTables& used, const std::map<std::string, bool
 }
 
 }  // namespace
+
+void AllowExtensionFunction(std::string_view name) {
+  GetExtensionFunctionNames().insert(ConvertToLowerCase(name));
+}
 
 int TableLimitChecker::GetSchemaGeneration() const {
   return sqlite3_stmt_status(schema_probe_.get(), SQLITE_STMTSTATUS_REPREPARE, 0);

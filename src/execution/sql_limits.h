@@ -17,6 +17,10 @@ struct SqlLimits {
   std::optional<std::map<std::string, bool>> tables;
 };
 
+// Lets tokens with SqlLimits::tables call a function of an extension that the operator has loaded.
+// Call it before any other thread starts.
+void AllowExtensionFunction(std::string_view name);
+
 // The result of TableLimitChecker for one prepared statement, which is the same for all tokens.
 struct StatementTables {
   int schema_generation = -1;          // Negative before the first result.

@@ -6,6 +6,7 @@ import pytest
 
 from support.cluster import Node
 from support.deployment import Deployment
+from support.javascript import find_vector_extension, needs_npm_packages
 from support.node_limits import make_series
 from support.tokens import TOKEN_ENVIRONMENT, sign_token
 
@@ -24,6 +25,20 @@ def test_query_plan_hides_values_of_unlisted_table(deployment: Deployment) -> No
         node.send_sql("acme", f"EXPLAIN QUERY PLAN SELECT * FROM salaries WHERE amount < {bound}",
                       token=sign_tables_token(notes="ro")) for bound in (0, 1000))
     assert low_reply.error or low_reply.get_rows() == high_reply.get_rows()
+
+
+@needs_npm_packages
+def test_functions_of_loaded_extension_are_allowed(deployment: Deployment) -> None:
+    deployment.environment |= TOKEN_ENVIRONMENT
+    node = deployment.start_node("--load-extension", find_vector_extension())
+    node.create_database("acme", """CREATE TABLE points(position CHECK (vec_length(position) = 2));
+        CREATE VIRTUAL TABLE places USING rtree(id, low, high)""")
+    token = sign_tables_token(points="rw")
+    node.run_sql("acme", "INSERT INTO points VALUES ('[3,4]')", token=token)
+    query = "SELECT vec_distance_L2(position, '[0,0]') FROM points"
+    assert node.run_sql("acme", query, token=token) == [(5.0,)]
+    reply = node.send_sql("acme", "SELECT rtreecheck('places')", token=token)
+    assert reply.error_code == "SQLITE_AUTH"
 
 
 def test_optimize_function_keeps_read_only_table(deployment: Deployment) -> None:
