@@ -65,7 +65,7 @@ Status PrintPlannedRestores(Engine& engine, const JobArguments& job,
                             std::span<const std::string> names, uint64_t run_id) {
   const auto print_plan = [&](const std::string& name) -> Result<ItemOutcome> {
     ASSIGN_OR_RETURN(const auto plan, PlanRestore(engine, name, job.spec.restore, run_id));
-    if (!plan || plan->is_applied) return ItemOutcome::kSkipped;
+    if (!plan || plan->is_applied || plan->is_superseded) return ItemOutcome::kSkipped;
     ASSIGN_OR_RETURN(const uint64_t count, CountLaterCommits(engine, name, plan->source.version));
     PrintLine("{}: would undo {} commit{}, back to {}", name, count, count == 1 ? "" : "s",
               FormatVersion(plan->source.version, plan->source.time));

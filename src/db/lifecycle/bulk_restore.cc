@@ -56,6 +56,30 @@ Result<const RestoreRecord*> LookUpRestoreRecord(const Manifest& manifest, uint6
                    FormatWallTime(GetRunStartTime(run_id)));
 }
 
+Result<uint64_t> ReadLineageId(ArchiveReader& archive, const Manifest& manifest,
+                               const FoundVersion& found) {
+  if (!found.leaf && !found.retained.has_manifest_copy()) return manifest.lineage_id();
+  ASSIGN_OR_RETURN(const auto copy,
+                   found.leaf ? archive.ReadNode(manifest, *found.leaf)
+                              : archive.ReadCopy(manifest, found.retained.manifest_copy()));
+  return copy->lineage_id();
+}
+
+// Returns whether a restore or an import has replaced the pages since the start of `run_id`.
+Result<bool> IsReplacedSinceRunStart(Engine& engine, const Manifest& manifest,
+                                     const RestoreTarget& target, uint64_t run_id) {
+  // The undone run preceded this one, even if its clock was ahead.
+  if (const Result<uint64_t> undone_run_id = ParseRunId(target.undone_run_id); undone_run_id.ok()) {
+    const RestoreRecord* const record = FindRestoreRecord(manifest, *undone_run_id);
+    if (record != nullptr && record->lineage_id() == manifest.lineage_id()) return false;
+  }
+  ArchiveReader archive = CreateRestoreArchiveReader(engine);
+  ASSIGN_OR_RETURN(const FoundVersion found,
+                   FindVersion(archive, manifest, FormatWallTime(GetRunStartTime(run_id))));
+  ASSIGN_OR_RETURN(const uint64_t lineage_id, ReadLineageId(archive, manifest, found));
+  return lineage_id != manifest.lineage_id();
+}
+
 Result<std::optional<PlannedRestore>> PlanManifestRestore(Engine& engine,
                                                           const ManifestPointer& stored,
                                                           const RestoreTarget& target) {
@@ -178,12 +202,17 @@ Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::str
   if (record != nullptr) {
     return PlannedRestore{.source = {.version = record->source_version()}, .is_applied = true};
   }
-  return PlanManifestRestore(engine, stored, target);
+  ASSIGN_OR_RETURN(std::optional<PlannedRestore> plan, PlanManifestRestore(engine, stored, target));
+  if (plan) {
+    ASSIGN_OR_RETURN(plan->is_superseded,
+                     IsReplacedSinceRunStart(engine, manifest, target, run_id));
+  }
+  return plan;
 }
 
 Result<uint64_t> ApplyRestore(Engine& engine, const std::string& database_name,
                               const PlannedRestore& plan, uint64_t run_id) {
-  if (plan.is_applied) return uint64_t{0};
+  if (plan.is_applied || plan.is_superseded) return uint64_t{0};
   const Result<RestoreReport> report =
       RestoreDatabase(engine, database_name, std::to_string(plan.source.version), run_id);
   if (report.status().code() == StatusCode::kAlreadyExists) return uint64_t{0};

@@ -5,6 +5,7 @@
 // A restore saves the id of its run in the manifest that publishes it. So a run restores a database
 // at most once, however often it is repeated, and an undo finds the version that was replaced.
 // A run selects its databases once, before its first restore, so its repetition restores no other.
+// It also leaves a database that another restore or an import has replaced since the run's start.
 
 #include "db/lifecycle/lifecycle.h"
 
@@ -47,14 +48,15 @@ Result<RestoreSelection> SelectRestoredDatabases(
 
 struct PlannedRestore {
   VersionInfo source;
-  bool is_applied = false;  // The run has already restored it.
+  bool is_applied = false;     // The run has already restored it.
+  bool is_superseded = false;  // Another restore or an import has followed the run's start.
 };
 
 // Returns nullopt if the database needs no restore: it has the pages of the target, was created
 // after it, or is not part of the undone run. Writes nothing.
 Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::string& database_name,
                                                   const RestoreTarget& target, uint64_t run_id);
-// Returns the number of the version that it publishes, or zero if the run has done so before.
+// Returns the number of the version that it publishes, or zero if `plan` is applied or superseded.
 Result<uint64_t> ApplyRestore(Engine& engine, const std::string& database_name,
                               const PlannedRestore& plan, uint64_t run_id);
 // Returns the number of commits, restores and imports that followed `version`.

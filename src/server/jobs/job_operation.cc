@@ -150,6 +150,14 @@ Result<ItemOutcome> JobOperation::Restore(const MigrationContext& context,
   ASSIGN_OR_RETURN(const auto plan,
                    PlanRestore(context.engine, database_name, spec_.restore, run_id_));
   if (!plan) return ItemOutcome::kSkipped;
+  if (plan->is_superseded) {
+    context.report_warning(
+        database_name,
+        fmt::format("skipped, because a restore, import or undelete has followed the run's start; "
+                    "`coldpage restore {} {}` restores it nevertheless",
+                    database_name, plan->source.version));
+    return ItemOutcome::kSkipped;
+  }
   if (context.check_commit) RETURN_IF_ERROR(context.check_commit());
   ASSIGN_OR_RETURN(const uint64_t version,
                    ApplyRestore(context.engine, database_name, *plan, run_id_));

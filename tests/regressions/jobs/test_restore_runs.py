@@ -7,6 +7,7 @@ import pytest
 
 from support.deployment import Deployment
 from support.encryption import MASTER_KEY
+from support.processes import wait_until
 from support.programs import Programs
 
 NAMES = ("acme", "globex", "initech")
@@ -144,3 +145,32 @@ def test_printed_undo_of_unfinalized_store(deployment: Deployment,
     for arguments in re.findall("`coldpage (restore [^`]*)`", restore.stderr):
         deployment.run_command(*arguments.split())
     assert read_notes(deployment) == ["old,bad", "old,bad", "old,new"]
+
+
+@pytest.mark.parametrize("replacement", ["restore", "restore_all", "import"])
+@pytest.mark.parametrize("runs_on_nodes", [False, True])
+def test_resume_keeps_database_that_was_replaced(deployment: Deployment, replacement: str,
+                                                 runs_on_nodes: bool) -> None:
+    time = create_tenants(deployment)
+    command = ["restore", "--all", "--at", time]
+    if runs_on_nodes:
+        deployment.start_node()
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*/objects/*"):
+        run = deployment.run_command(*command, *["--on-nodes"] * runs_on_nodes, exit_code=1)
+    path = deployment.create_file("globex.db", "CREATE TABLE notes AS SELECT 'old' AS body")
+    deployment.run_command(*{"restore": ["restore", "globex", time],
+                             "restore_all": [*command, "--match", "globex"],
+                             "import": ["import", path, "globex", "--force"]}[replacement])
+    deployment.run_sql("globex", "INSERT INTO notes VALUES ('new')")
+    deployment.run_sql("acme", "INSERT INTO notes VALUES ('bad')")
+    deployment.run_command("compact", "acme")  # Archives its version of the run's start.
+    run_id = run.stdout.strip()
+    if runs_on_nodes:
+        deployment.run_command("jobs", "resume", run_id)
+        wait_until(lambda: deployment.query_json("jobs", "show", run_id)["state"] == "done")
+    else:
+        assert "globex" not in deployment.run_command(*command, "--resume", run_id,
+                                                      "--dry-run").stdout
+        warnings = deployment.run_command(*command, "--resume", run_id).stderr
+    assert read_notes(deployment) == ["old", "old,new", "old"]
+    assert runs_on_nodes or "`coldpage restore globex " in warnings
