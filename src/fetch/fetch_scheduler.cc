@@ -63,6 +63,22 @@ Status FetchScheduler::ListAll(StoreRequest request, const FetchOptions& options
   return {};
 }
 
+Result<StoreResponse> FetchScheduler::ListFirstEntries(StoreRequest request,
+                                                       const FetchOptions& options,
+                                                       size_t min_entry_count) {
+  request.method = StoreMethod::kList;
+  StoreResponse result;
+  do {
+    ASSIGN_OR_RETURN(StoreResponse page, Execute(request, options));
+    std::ranges::move(page.objects, std::back_inserter(result.objects));
+    std::ranges::move(page.common_prefixes, std::back_inserter(result.common_prefixes));
+    request.continuation_token = std::move(page.continuation_token);
+  } while (!request.continuation_token.empty() &&
+           result.objects.size() + result.common_prefixes.size() < min_entry_count);
+  result.continuation_token = std::move(request.continuation_token);
+  return result;
+}
+
 int FetchScheduler::ChooseCopyCount(const RoundDescription& round) const {
   return dispatcher_->ChooseCopyCount(round);
 }

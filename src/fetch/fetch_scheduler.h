@@ -135,6 +135,11 @@ class FetchScheduler {
   Status ListAll(StoreRequest request, const FetchOptions& options,
                  const std::function<Status(const StoreResponse&)>& visit_page);
 
+  // Returns the start of the listing `request` as one page, which has a continuation token only if
+  // it has `min_entry_count` entries. A store can end any page early, also an empty one. Blocks.
+  Result<StoreResponse> ListFirstEntries(StoreRequest request, const FetchOptions& options,
+                                         size_t min_entry_count);
+
   bool CanCopyInStore() const { return store_->GetTraits().can_copy; }
   // See ObjectStore::OpenConnections.
   void OpenConnections(size_t request_count) { store_->OpenConnections(request_count); }

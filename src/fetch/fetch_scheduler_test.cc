@@ -344,6 +344,15 @@ TEST_F(FetchSchedulerTest, ListsAllPages) {
   EXPECT_EQ(page_count, 2);
 }
 
+TEST_F(FetchSchedulerTest, ListsFirstEntriesAcrossShortPages) {
+  for (const size_t min_entry_count : {1, 2, 3}) {
+    const StoreResponse page =
+        GetValueOrThrow(scheduler_.ListFirstEntries({.max_key_count = 1}, {}, min_entry_count));
+    EXPECT_EQ(page.objects.size(), std::min<size_t>(min_entry_count, 2));
+    EXPECT_EQ(page.continuation_token.empty(), min_entry_count > 1);
+  }
+}
+
 TEST_F(FetchSchedulerTest, ProbeToleratesLostRepliesAndRemovesItsObject) {
   InjectFaults({StoreFault::LoseReply(), {}, {}, {}, {}, StoreFault::LoseReply()});
   EXPECT_OK(ProbeConditionalWrites(scheduler_));

@@ -13,6 +13,13 @@ constexpr int kMaxKeyServerAttemptCount = 5;
 constexpr Backoff kKeyServerBackoff{std::chrono::milliseconds(200), std::chrono::seconds(2)};
 constexpr size_t kMaxErrorDetailBytes = 300;
 
+// The request has a token and a key, so it must not lose the protection of TLS.
+bool IsSafeRedirect(std::string_view request_url, std::string_view location) {
+  const Result<Url> target = ParseUrl(std::string(location));
+  return target.ok() && target->IsConfidential() &&
+         (target->UsesTls() || !request_url.starts_with("https:"));
+}
+
 // An unwrapped key has no checksum, and whatever a damaged one wraps is lost.
 Result<nlohmann::json> SendConfirmedRequest(const HttpClientRequest& request,
                                             const HttpClientOptions& options,
@@ -35,7 +42,13 @@ Result<nlohmann::json> SendConfirmedRequest(const HttpClientRequest& request,
 Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
                                             const HttpClientOptions& options) {
   request.timeout = kKeyServerTimeout;
-  const Result<HttpClientResponse> response = ExecuteHttpRequest(request, options);
+  Result<HttpClientResponse> response = ExecuteHttpRequest(request, options);
+  // A standby Vault that cannot forward a request redirects it to the active one.
+  if (response.ok() && response->status_code == 307 &&
+      IsSafeRedirect(request.url, response->GetHeader("location"))) {
+    request.url = response->GetHeader("location");
+    response = ExecuteHttpRequest(request, options);
+  }
   if (!response.ok()) return response.status().AddContext(request.url);
   auto reply = nlohmann::json::parse(response->body.view(), nullptr, /*allow_exceptions=*/false);
   const int code = response->status_code;
@@ -45,9 +58,10 @@ Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
   for (const char* pointer : {"/__type", "/message", "/Message", "/errors/0"}) {
     if (const auto text = GetReplyField(reply, pointer); text.ok()) details += " " + *text;
   }
-  // KMS reports throttling with status 400. A Vault node that lacks replicated data sends 412.
-  const bool is_transient = code >= 500 || code == 408 || code == 412 || code == 429 ||
-                            details.find("ThrottlingException") != std::string::npos;
+  // KMS reports throttling with status 400. A Vault node that lacks replicated data sends 412,
+  // and a second redirect occurs during an election.
+  const bool is_transient = code >= 500 || code == 307 || code == 408 || code == 412 ||
+                            code == 429 || details.find("ThrottlingException") != std::string::npos;
   return MakeError(is_transient ? StatusCode::kUnavailable : StatusCode::kPermissionDenied,
                    "{} replied with HTTP {}: {:?}", request.url, code,
                    TrimWhitespace(details).substr(0, kMaxErrorDetailBytes));

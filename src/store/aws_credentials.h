@@ -7,6 +7,8 @@ namespace coldpage {
 
 struct AwsCredentials {
   static constexpr std::string_view kProviderName = "AWS";
+  // Instance roles offer new credentials at least five minutes before the old ones expire.
+  static constexpr Duration kMaxRefreshLeadTime = std::chrono::minutes(4);
 
   std::string access_key_id;  // Empty: requests are not signed.
   std::string secret_access_key;

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/azure_credentials.h"
 #include "store/credential_cache.h"
 #include "store/s3_config.h"
 #include "tests/support/manual_runtime.h"
@@ -161,6 +162,20 @@ TEST(CredentialCacheTest, KeepsExpiredInstanceRoleCredentials) {
       CredentialCache<AwsCredentials>::Create(runtime, [&] { return credentials; }));
   runtime.SleepFor(2h);
   EXPECT_OK(cache->GetCredentials());
+}
+
+TEST(CredentialCacheTest, AzureTokenOutlastsOutageAtEndOfItsLifetime) {
+  ManualRuntime runtime;
+  const WallTime outage_time = runtime.GetWallTime() + 35min;
+  const auto cache = GetValueOrThrow(
+      CredentialCache<AzureCredentials>::Create(runtime, [&]() -> Result<AzureCredentials> {
+        if (runtime.GetWallTime() > outage_time) return Status(StatusCode::kUnavailable, "outage");
+        return AzureCredentials{"token", runtime.GetWallTime() + 1h};
+      }));
+  for (int minute_count = 0; minute_count < 85; ++minute_count) {
+    runtime.SleepFor(1min);
+    ASSERT_OK(cache->GetCredentials());
+  }
 }
 
 TEST(CredentialCacheTest, RefreshesEarlyAndKeepsValidCredentialsThroughFailures) {

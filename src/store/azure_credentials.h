@@ -14,6 +14,8 @@ struct WorkloadIdentity {
 
 struct AzureCredentials {
   static constexpr std::string_view kProviderName = "Azure";
+  // Each request gets a new token, so one is renewed after half of its lifetime.
+  static constexpr Duration kMaxRefreshLeadTime = Duration::max();
 
   std::string bearer_token;
   WallTime expiration_time;

@@ -7,6 +7,7 @@
 #include "store/credential_cache.h"
 #include "store/http_store.h"
 #include "util/process_limits.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -82,14 +83,35 @@ class AzureService final : public StoreService {
   std::optional<SharedKeySigner> signer_;
 };
 
-Result<AzureCredentials> FetchBearerToken(const WorkloadIdentity& identity,
-                                          const HttpClientOptions& client_options) {
-  ASSIGN_OR_RETURN(const HttpClientRequest request, BuildTokenRequest(identity));
-  const WallTime send_time = GetSystemRuntime().GetWallTime();
-  const Result<HttpClientResponse> response = ExecuteHttpRequest(request, client_options);
-  if (!response.ok()) return response.status().AddContext(request.url);
-  return ParseTokenResponse(*response, send_time);
-}
+// The loader of a TokenCache, which makes one call at a time.
+struct BearerTokenLoader {
+  static constexpr uint64_t kMaxRetryAfterSeconds = 60;
+
+  Result<AzureCredentials> operator()() {
+    Runtime& runtime = GetSystemRuntime();
+    if (runtime.GetTime() < retry_time) return last_error;
+    ASSIGN_OR_RETURN(const HttpClientRequest request, BuildTokenRequest(identity));
+    const WallTime send_time = runtime.GetWallTime();
+    const Result<HttpClientResponse> response = ExecuteHttpRequest(request, client_options);
+    if (!response.ok()) return response.status().AddContext(request.url);
+    Result<AzureCredentials> credentials = ParseTokenResponse(*response, send_time);
+    // A starting process has only a few attempts, within a second.
+    if (!credentials.ok() && has_loaded_token) {
+      const uint64_t delay_seconds = ParseUnsigned(response->GetHeader("retry-after")).value_or(0);
+      retry_time =
+          runtime.GetTime() + std::chrono::seconds(std::min(delay_seconds, kMaxRetryAfterSeconds));
+      last_error = credentials.status();
+    }
+    has_loaded_token |= credentials.ok();
+    return credentials;
+  }
+
+  WorkloadIdentity identity;
+  HttpClientOptions client_options;
+  bool has_loaded_token = false;
+  TimePoint retry_time = TimePoint::min();
+  Status last_error;
+};
 
 }  // namespace
 
@@ -102,9 +124,8 @@ Result<std::shared_ptr<ObjectStore>> OpenAzureStore(const std::string& url,
   GrowDescriptorTable();
   std::shared_ptr<TokenCache> token_cache;
   if (config.workload_identity) {
-    const auto load_token = [identity = *config.workload_identity, client_options] {
-      return FetchBearerToken(identity, client_options);
-    };
+    const BearerTokenLoader load_token{.identity = *config.workload_identity,
+                                       .client_options = client_options};
     ASSIGN_OR_RETURN(token_cache, TokenCache::Create(GetSystemRuntime(), load_token));
   }
   return OpenHttpStore(std::make_unique<AzureService>(std::move(config), std::move(token_cache)),

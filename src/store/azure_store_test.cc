@@ -278,6 +278,18 @@ TEST_F(AzureStoreTest, ExchangesTheRotatedTokenFileAfterStatus401) {
   EXPECT_THAT(authority_.GetRequests().at(2), testing::EndsWith("=assertion2"));
 }
 
+TEST_F(AzureStoreTest, ObeysRetryAfterOfTheTokenService) {
+  authority_.AddReply(200, "", R"({"access_token": "first", "expires_in": 1})");
+  authority_.AddReply(429, "retry-after: 60\r\n");
+  const auto store = GetValueOrThrow(OpenWithWorkloadIdentity());
+  for (int count = 0; count < 35; ++count) {
+    server_.AddReply(500);
+    EXPECT_STATUS(ExecuteRequest(*store, kCopyRequest), kUnavailable);
+    GetSystemRuntime().SleepFor(100ms);
+  }
+  EXPECT_LE(authority_.GetRequests().size(), 2);
+}
+
 TEST_F(AzureStoreTest, ReportsARefusalOfTheTokenService) {
   authority_.AddReply(401, "", R"({"error": "invalid_client", "error_description": "no match"})");
   const auto store = OpenWithWorkloadIdentity();

@@ -11,8 +11,6 @@
 namespace coldpage {
 namespace {
 
-// Instance roles offer new credentials at least five minutes before the old ones expire.
-constexpr Duration kRefreshLeadTime = std::chrono::minutes(4);
 constexpr Duration kMinRefreshInterval = std::chrono::seconds(1);
 constexpr Duration kRefreshStopTimeout = std::chrono::seconds(2);
 constexpr int kMaxInitialAttemptCount = 3;
@@ -84,8 +82,8 @@ Status CredentialCache<Credentials>::RefreshCredentials() {
   refresh_ended_->NotifyAll();
   RETURN_IF_ERROR(loaded);
   const Duration lifetime = loaded->expiration_time - runtime_.GetWallTime();
-  refresh_time_ =
-      loaded->expiration_time - std::clamp(lifetime / 2, Duration::zero(), kRefreshLeadTime);
+  refresh_time_ = loaded->expiration_time -
+                  std::clamp(lifetime / 2, Duration::zero(), Credentials::kMaxRefreshLeadTime);
   credentials_ = std::make_shared<const Credentials>(*std::move(loaded));
   return {};
 }

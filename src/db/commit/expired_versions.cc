@@ -1,17 +1,34 @@
 #include "db/commit/expired_versions.h"
 
+#include "db/lease/old_holders.h"
 #include "db/manifest/manifest_times.h"
 
 namespace coldpage {
+namespace {
 
-bool MayHaveExpired(const EngineContext& engine, const Manifest& manifest, uint64_t replaced_time) {
+bool IsBeforeRestoreWindow(const EngineContext& engine, const Manifest& manifest, uint64_t time) {
   Manifest recorded;
   recorded.set_extended_restore_window(manifest.extended_restore_window());
   engine.store_format.ExtendRestoreWindow(recorded);
   const uint64_t window = GetRestoreWindow(recorded, engine.options.retention);
-  return manifest.owner().id() != kBackupOwnerId &&
-         replaced_time <=
-             GetExpiryCutoff(manifest, window, ReadClocks(engine.scheduler).GetEarliest());
+  return time <= GetExpiryCutoff(manifest, window, ReadClocks(engine.scheduler).GetEarliest());
+}
+
+bool MayBeUnservedBackupCopy(const EngineContext& engine, const Manifest& manifest) {
+  return manifest.owner().id() == kBackupOwnerId && !engine.IsNode();
+}
+
+}  // namespace
+
+Result<bool> IsUnservedBackupCopy(EngineContext& engine, const Manifest& manifest) {
+  if (!MayBeUnservedBackupCopy(engine, manifest)) return false;
+  ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(engine.scheduler, SIZE_MAX));
+  return leases.empty();
+}
+
+bool MayHaveExpired(const EngineContext& engine, const Manifest& manifest, uint64_t replaced_time) {
+  return !MayBeUnservedBackupCopy(engine, manifest) &&
+         IsBeforeRestoreWindow(engine, manifest, replaced_time);
 }
 
 Result<ManifestPointer> OmitExpiredVersions(EngineContext& engine, ManifestPointer stored) {
@@ -23,7 +40,9 @@ Result<ManifestPointer> OmitExpiredVersions(EngineContext& engine, ManifestPoint
   for (const ArchiveEntry& entry : manifest.archive()) {
     if (!HasExpired(manifest, entry)) oldest_time = std::min(oldest_time, entry.min_time());
   }
-  if (!MayHaveExpired(engine, manifest, oldest_time)) return stored;
+  if (!IsBeforeRestoreWindow(engine, manifest, oldest_time)) return stored;
+  ASSIGN_OR_RETURN(const bool is_backup, IsUnservedBackupCopy(engine, manifest));
+  if (is_backup) return stored;
 
   // The nodes can have got a longer window since the last write, which can have been saved late.
   if (!engine.IsNode()) RETURN_IF_ERROR(engine.store_format.RefreshRestoreWindow());

@@ -5,15 +5,19 @@
 //
 // Invariants:
 //  1. The result is never stored or used as the base of a write, so no object is deleted for it.
-//  2. The source of a backup decides which versions its copy retains.
+//  2. The source of a backup decides which versions its copy retains, until nodes serve it.
 
 #include "db/commit/engine_context.h"
 #include "db/manifest/manifest_store.h"
 
 namespace coldpage {
 
-// Returns false if no version of `manifest` that was replaced at `replaced_time` has expired. Does
-// not block.
+// Returns whether `manifest` is a backup's copy in a store that no node serves, so that its source
+// still decides about its commits, versions and keys. Can block.
+Result<bool> IsUnservedBackupCopy(EngineContext& engine, const Manifest& manifest);
+
+// Returns false if no version of `manifest` that was replaced at `replaced_time` has expired, and
+// for a backup's copy outside a node. Does not block.
 bool MayHaveExpired(const EngineContext& engine, const Manifest& manifest, uint64_t replaced_time);
 
 // Returns `stored` without its expired versions. Can block.

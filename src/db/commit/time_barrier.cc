@@ -3,7 +3,6 @@
 #include "db/base/store_id.h"
 #include "db/commit/expired_versions.h"
 #include "db/commit/manifest_writer.h"
-#include "db/lease/old_holders.h"
 #include "db/manifest/history_identity.h"
 #include "db/manifest/manifest_times.h"
 #include "db/manifest/version_selector.h"
@@ -17,14 +16,6 @@ constexpr uint64_t kMaxFutureMilliseconds = 1000;
 // No barrier replaces a younger manifest, so a writer has this long to repeat its refused write.
 constexpr uint64_t kMinManifestAgeMilliseconds = 1000;
 constexpr Duration kSettlementPollInterval = std::chrono::milliseconds(100);
-
-// The source of a backup decides what was committed when, until nodes serve the backup instead.
-Status CheckIsNoBackup(FetchScheduler& scheduler, const Manifest& manifest) {
-  if (manifest.owner().id() != kBackupOwnerId) return {};
-  ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(scheduler, SIZE_MAX));
-  if (!leases.empty()) return {};
-  return {StatusCode::kNotFound, "the store is a backup, whose source can have later commits"};
-}
 
 }  // namespace
 
@@ -43,7 +34,11 @@ Result<ManifestPointer> RecoverBackupCopy(EngineContext& engine, const StoredMan
 
 Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest& base,
                                      bool restarts_replicas) {
-  RETURN_IF_ERROR(CheckIsNoBackup(engine.scheduler, base.manifest));
+  ASSIGN_OR_RETURN(const bool is_backup, IsUnservedBackupCopy(engine, base.manifest));
+  if (is_backup) {
+    return Status(StatusCode::kNotFound,
+                  "the store is a backup, whose source can have later commits");
+  }
   RETURN_IF_ERROR(engine.probe.WaitForResult());
   RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
   ASSIGN_OR_RETURN(const ManifestPointer recovered, RecoverBackupCopy(engine, base));

@@ -76,9 +76,8 @@ bool HasNodeUrl(const EngineOptions& options) {
 Result<FormatObject> InferFormatObject(FetchScheduler& scheduler) {
   ASSIGN_OR_RETURN(
       const StoreResponse page,
-      scheduler.Execute(
-          {.method = StoreMethod::kList, .delimiter = "/", .max_key_count = kRootListingKeyCount},
-          MakeFormatFetchOptions()));
+      scheduler.ListFirstEntries({.delimiter = "/", .max_key_count = kRootListingKeyCount},
+                                 MakeFormatFetchOptions(), kRootListingKeyCount));
   if (!page.continuation_token.empty() ||
       std::ranges::count(page.common_prefixes, kLeasePrefix) > 0) {
     return FormatObject();

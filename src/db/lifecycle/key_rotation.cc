@@ -9,6 +9,7 @@
 
 #include <algorithm>
 
+#include "db/commit/expired_versions.h"
 #include "db/commit/key_creation.h"
 #include "db/commit/time_barrier.h"
 #include "db/engine/exclusive_write.h"
@@ -327,7 +328,8 @@ Status RotateDatabaseKey(Engine& engine, const std::string& database_name, bool 
   ASSIGN_OR_RETURN(const ManifestPointer stored,
                    ReadManifest(context.scheduler, database_name, Priority::kLarge));
   if (stored->manifest.state() == Manifest::ABSENT) return CheckIsLive(stored->manifest);
-  if (stored->manifest.owner().id() == kBackupOwnerId) {
+  ASSIGN_OR_RETURN(const bool is_backup, IsUnservedBackupCopy(context, stored->manifest));
+  if (is_backup) {
     return {StatusCode::kInvalidArgument,
             "the store is a backup; rotate the keys of its source, and run the backup again"};
   }

@@ -315,7 +315,14 @@ Result<HttpResponse> DescribeCurrentGeneration(HistoryRequest& request, uint64_t
                                                : CheckVersionIsReadable(request, version);
   };
   // The client hides an error of /info, and /export reports the same one.
-  if (IsUnreadableVersion(request, GetCurrentGeneration(request.GetManifest()), check_base()) &&
+  const Status status = check_base();
+  // Within the restore window, only a `gc` with a shorter one removes the base.
+  const RetentionOptions& retention = request.GetDatabase()->GetEngine().options.retention;
+  const bool is_erased =
+      status.code() == StatusCode::kSnapshotExpired &&
+      GetRestoreWindow(request.GetManifest(), retention) > kReplicaIntervalMilliseconds;
+  if ((is_erased ||
+       IsUnreadableVersion(request, GetCurrentGeneration(request.GetManifest()), status)) &&
       CanSkipPastVersions(request)) {
     RETURN_IF_ERROR(StartNewHistory(request, settled_time));
   }
@@ -379,11 +386,16 @@ Result<HttpResponse> HandleLibsqlReplication(HistoryRequest& request, std::strin
                                              FramePositionCache& positions,
                                              const Task& record_export) {
   Result<HttpResponse> result = AnswerLibsqlRequest(request, endpoint, positions, record_export);
-  if (result.ok() || endpoint == "/info" || request.GetExchange().IsResponseStreamed())
-    return result;
+  if (result.ok() || request.GetExchange().IsResponseStreamed()) return result;
+  HttpResponse response = MakeQueryErrorResponse(result.status());
+  if (endpoint == "/info") {
+    // After any status but 200 and 401, the client selects an older protocol, whose files block
+    // every later connection. A body without a generation fails only this sync.
+    if (response.status_code != 401) response.status_code = 200;
+    return response;
+  }
   // The client syncs after each write, and reports this error instead of the write's result. Most
   // other codes promise that nothing was saved.
-  HttpResponse response = MakeQueryErrorResponse(result.status());
   const std::string message = ToApiError(result.status()).message +
                               "; a statement that preceded this sync can have been saved";
   response.body = MakeErrorResponse(response.status_code, {"REPLICA_SYNC_FAILED", message}).body;

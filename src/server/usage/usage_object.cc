@@ -192,9 +192,9 @@ Result<UsageTotals> ReadUsageTotals(FetchScheduler& scheduler, const std::string
 }
 
 Status DeleteExpiredUsage(FetchScheduler& scheduler) {
-  ASSIGN_OR_RETURN(const StoreResponse page, scheduler.Execute({.method = StoreMethod::kList,
-                                                                .key = std::string(kUsagePrefix)},
-                                                               MakeUsageWriteOptions()));
+  ASSIGN_OR_RETURN(const StoreResponse page,
+                   scheduler.ListFirstEntries({.key = std::string(kUsagePrefix)},
+                                              MakeUsageWriteOptions(), kMaxExpiredUsageCount));
   // One clock that is ahead must not expire anything.
   const std::string end_key = GetUsageDayPrefix(
       std::min(scheduler.GetRuntime().GetWallTime(), scheduler.GetClock().GetTime()) -
