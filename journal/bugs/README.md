@@ -53,6 +53,10 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [backup-as-a-store.md](backup-as-a-store.md): A backup did not behave as a complete store
 - [backup-deletion-races.md](backup-deletion-races.md): Objects in a backup were deleted while they were needed
 - [backup-of-damaged-history.md](backup-of-damaged-history.md): Damaged history stopped all backups of a database
+- [backup-run-revokes-tokens.md](backup-run-revokes-tokens.md): A backup run into a served store made restarted nodes refuse all tokens
+- [documented-recoveries.md](documented-recoveries.md): Documented recoveries and commands failed after an ordinary event
+- [recovered-store-counts-as-backup.md](recovered-store-counts-as-backup.md): The idle databases of a recovered store counted as a backup's
+- [resume-repeats-separate-restore.md](resume-repeats-separate-restore.md): A resumed restore rolled back a database that had been restored separately
 - [backup-trusts-names.md](backup-trusts-names.md): A backup trusted keys, times and single replies
 - [forced-backup-refuses-new-objects.md](forced-backup-refuses-new-objects.md): A forced backup refused objects that its destination never had
 - [lost-name-without-objects.md](lost-name-without-objects.md): A lost name without objects cannot be told from an unused one
@@ -283,6 +287,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [planner-pins-frames.md](planner-pins-frames.md): The planner kept the frames of a large index in memory
 - [false-overrun-widens-wakes.md](false-overrun-widens-wakes.md): One plan made the fleet request all parts for a week
 - [stored-sql-bypasses-rate-limit.md](stored-sql-bypasses-rate-limit.md): Requests without statements evaded the rate limit
+- [tables-token-refuses-extension-functions.md](tables-token-refuses-extension-functions.md): A `tables` token could call no function of a loaded extension
 - [tables-token-exceeds-claim.md](tables-token-exceeds-claim.md): A `tables` token read and wrote tables outside its claim
 - [unpredicted-root-leaf.md](unpredicted-root-leaf.md): A join took a round for each small table that no row reached
 - [round-for-each-miss.md](round-for-each-miss.md): A statement without a prediction took a round for each page
