@@ -64,11 +64,14 @@ The client does not mark the rows of triggers, and a program can make the same w
 which knows its tables, can resolve it with `transform`.
 
 `ListTriggerConflicts` finds the statements of triggers that are not idempotent and write what the push writes: a plain insert, or a column that is computed from itself. That analysis is lexical, and is repeated after each DDL statement.
-`TriggerConflictDetector` learns from `sqlite3_trace_v2` whether SQLite runs one of them, so a trigger whose `WHEN` is false refuses nothing.
+`TriggerConflictDetector` learns from `sqlite3_trace_v2` whether SQLite runs one of them, so a trigger whose `WHEN` is false refuses nothing. Nor does a pushed change [without an effect](bugs/push-refuses-ordinary-programs.md).
 
 `REPLACE`, an upsert that assigns an integer key, and `DELETE` followed by `INSERT` fire three different sets of triggers, and are the same batch. The node fires those of the last, as 0.4.0 did, and `ReplacementGuard` refuses the push if a trigger
-[writes in one reading and not in another](bugs/push-runs-effects-that-replica-lacks.md). The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`, unless only the `DELETE`s for the table's other unique keys lie between.
+[writes in one reading and not in another](bugs/push-runs-effects-that-replica-lacks.md), unless a trial of each reading leaves the same rows. The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`, unless only the `DELETE`s for the table's other unique keys lie between.
 Treating the pair as one update lost the `DELETE` trigger's row whenever a new row reused the rowid.
+
+The batches are equal only for the schema as it is. With triggers that make four marker writes each, a tester got five different batches for an insert, both upserts, `REPLACE`, and `DELETE` with `INSERT`.
+A pull already serves altered pages, so it could serve such triggers. That is possible, and not built.
 
 ## Schema changes
 

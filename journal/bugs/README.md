@@ -449,6 +449,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [pull-moved-value-of-dropped-column.md](pull-moved-value-of-dropped-column.md): A pull moved the value of a dropped column into an added one
 - [pull-overtook-timed-out-push.md](pull-overtook-timed-out-push.md): A pull overtook a push that had timed out
 - [push-misreads-changed-schema.md](push-misreads-changed-schema.md): A push discarded changes after a key was renamed, and other losses of pushes
+- [push-refuses-ordinary-programs.md](push-refuses-ordinary-programs.md): The advice for a refused push lost rows, and ordinary programs were refused
 - [push-remedies-lose-rows.md](push-remedies-lose-rows.md): The remedies for a refused push lost rows, and its guard guessed
 - [push-runs-effects-that-replica-lacks.md](push-runs-effects-that-replica-lacks.md): A push ran actions and triggers that its replica had not run
 - [push-takes-reused-rowid-for-replace.md](push-takes-reused-rowid-for-replace.md): A push took a reused rowid for a REPLACE

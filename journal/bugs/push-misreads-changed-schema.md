@@ -24,7 +24,7 @@ replica did run the action, because it sends the same batch.
 | Case | Why it is open |
 |---|---|
 | `divided_push` | The part with the parent's `DELETE` is a whole valid push, and commits before the node sees the next. |
-| `update_or_replace` | The batch equals that of `SET id = id`. |
+| `update_or_replace` | With further columns, the batch equals that of a program which saves all columns. An `UPDATE` of only the key is [refused now](push-refuses-ordinary-programs.md). |
 | `update_action` | With foreign keys on, the client can omit an action's rows too. The guard observes only `ON DELETE`. Observing `ON UPDATE` could refuse this case, and is not built. |
 | `delete_by_update_trigger` | The guard attributes actions only to a pushed `DELETE`. During other statements, its triggers cannot tell `ON DELETE` from `ON UPDATE` or a direct write. A node could recognize the case, with more than a small check. |
 | `nocase_replacement` | `IsReplacement` compares bytes. It would need the collations of the key's index, which is not built. |

@@ -19,7 +19,7 @@ Random pushes found the third row during this fix, and a model that read the gua
 Every direct change is in the push, so each pushed row of the trigger is such a fixed point too. That needs a change which assigns the column, and no other indirect write, which could fire it for another row.
 Inserts and updates of a table that the push then drops are skipped, if nothing else can read it. Other values without a column get the remedy instead of a syntax error.
 
-**Cost.** A valid program sends the same batch as each refused one. The widest case is `REPLACE`, or a reused rowid directly after its `DELETE`, on a table with an `INTEGER PRIMARY KEY` and an `INSERT` or `UPDATE` trigger that writes.
+**Cost.** Many refused pushes had only one result, and are [accepted now](push-refuses-ordinary-programs.md). The widest case was `REPLACE`, or a reused rowid directly after its `DELETE`, on a table with an `INTEGER PRIMARY KEY` and an `INSERT` or `UPDATE` trigger that writes.
 Every push now lists the foreign keys. With a chain of 50 tables that have actions, the median of 200 one-row pushes to a local node rose from 12.9, 9.4 and 7.6 ms to 15.0, 11.1 and 9.7 ms, in alternating runs on a loaded machine.
 With keys that reference a column other than the primary key, it rose from 10.4, 12.0 and 7.6 ms to 17.3, 12.8 and 10.3 ms.
 
@@ -27,7 +27,7 @@ With keys that reference a column other than the primary key, it rose from 10.4,
 
 | Test | Why no rule is right |
 |---|---|
-| `test_push_overwrites_row_with_same_automatic_id` | An `INSERT` and an upsert of an existing row have the same text. Only the replica's version tells them apart, and neither a push nor a pull connects that with a client. |
+| `test_push_overwrites_row_with_same_automatic_id` | An `INSERT` and an upsert of an existing row have the same text. Only the replica's version tells them apart. A push does not name it, but an unchanged `pull_gen` shows that the replica has not pulled since its last push, and so lacks each later row. That would cover some collisions, and is not built. |
 | Repeated pushes after a purge | The batch equals the first of a replica that has pulled and never pushed, and a purge must leave no record of the client. |
 | `test_push_saves_cascade_to_primary_key` | Without foreign keys, a program moves child (c, 1) to (b, 1), renames parent a to b, moves (a, 1) to (d, 1), and renames c to d. Two cascades send the same batch, with the rows' other columns swapped. |
 | `test_push_saves_cascade_in_table_without_key` | The rowid of a cascaded row in the database can be that of a directly deleted row on the replica, after an insert without a pull, or a `VACUUM`. |

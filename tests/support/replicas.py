@@ -35,6 +35,7 @@ async function callAdmin(method, path = "", body = undefined) {
 
 # Runs each list of statements on the replica, pushes it, and compares all tables. If
 # `allows_refusal` is set, a push that is refused as ambiguous must leave the tables unchanged.
+# Any two timestamps are equal.
 COMPARISON_SOURCE = """
     let batch = [], replicaCount = 0, savedCount = 0;
     const recordBatch = (target, options) => {
@@ -57,7 +58,7 @@ COMPARISON_SOURCE = """
           WHERE type = 'table' AND name NOT LIKE '%turso%' AND name NOT LIKE 'sqlite%'`)) {
         rows.push(name);
         for (const row of await query(`SELECT * FROM ${name}`)) {
-          rows.push(name + JSON.stringify(row));
+          rows.push(name + JSON.stringify(row).replace(/"20\\d\\d-[-\\d]{5} [\\d:.]+"/g, "TIME"));
         }
       }
       return rows;

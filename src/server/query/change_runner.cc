@@ -45,32 +45,37 @@ std::optional<ApiError> PushedChangeRunner::PrepareChange(size_t index,
     if (error) return error;
   }
   child_guard_.BeginChange(index);
+  if (!change && !is_ddl) conflict_detector_.RecordUnknownWrite();
   if (!change) return std::nullopt;
-  const bool is_insert = change->kind == PushedChange::Kind::kInsert;
-  if (is_insert ? !conflict_detector_.HasConflicts() : !replacement_guard_.WatchesChange(*change)) {
-    return std::nullopt;
+  if (change->kind != PushedChange::Kind::kDelete) {
+    if (!conflict_detector_.WatchesChange(*change)) return std::nullopt;
+    return session_.RunInternalTask(
+        [&](sqlite3* connection) { return conflict_detector_.BeginWrite(connection, *change); });
   }
-  return session_.RunInternalTask([&](sqlite3* connection) {
-    return is_insert ? conflict_detector_.CheckInsertedKey(connection, *change)
-                     : replacement_guard_.BeginDelete(connection, *change, index);
+  if (!replacement_guard_.WatchesChange(*change)) return std::nullopt;
+  // The triggers and actions of the guard's trial are rolled back.
+  child_guard_.SetPaused(true);
+  auto error = session_.RunInternalTask([&](sqlite3* connection) {
+    return replacement_guard_.BeginDelete(connection, *change, index);
   });
+  child_guard_.SetPaused(false);
+  conflict_detector_.ClearFiredStatements();
+  return error;
 }
 
 std::optional<ApiError> PushedChangeRunner::CheckChange(size_t index, const PushedChange& change,
                                                         int64_t direct_row_count,
                                                         int64_t indirect_row_count) {
   if (conflict_detector_.HasFiredTrigger()) {
-    return session_.RunInternalTask([&](sqlite3* connection) {
+    auto error = session_.RunInternalTask([&](sqlite3* connection) {
       return conflict_detector_.AcceptNormalization(connection, change, indirect_row_count);
     });
+    if (error) return error;
   }
-  Status status;
-  if (direct_row_count == 0 && change.kind != PushedChange::Kind::kInsert) {
-    status = conflict_detector_.CheckMissingRow(change);
-  }
-  if (status.ok() && replacement_guard_.WatchesChange(change)) {
-    status = replacement_guard_.CheckChange(change, index, direct_row_count, indirect_row_count);
-  }
+  conflict_detector_.EndChange(change, direct_row_count, indirect_row_count);
+  if (!replacement_guard_.WatchesChange(change)) return std::nullopt;
+  const Status status =
+      replacement_guard_.CheckChange(change, index, direct_row_count, indirect_row_count);
   return status.ok() ? std::nullopt : std::optional(ToApiError(status));
 }
 
@@ -88,7 +93,7 @@ StatementResult PushedChangeRunner::RunChange(const StatementCall& call,
                                row_count - summary.affected_row_count);
   }
   // A repeated write can also violate a constraint, whose error would not name the cause.
-  const Status status = conflict_detector_.CheckFiredTriggers();
+  const Status status = conflict_detector_.CheckConflicts();
   if (!status.ok() && !session_.IsInterrupted()) result.error = ToApiError(status);
   if (!result.error && index + 1 == statements_.size()) {
     result.error = session_.RunInternalTask(

@@ -11,7 +11,7 @@ namespace coldpage {
 // a transaction that defers foreign keys. Not thread-safe. See journal/turso-push.md.
 //
 // The client also sends some writes of its own triggers, and marks none. So a change fails if it
-// fires a trigger whose write is not idempotent, and can be in the push too. The two guards
+// fires a trigger whose write is not idempotent, and the push makes that write too. The two guards
 // refuse a push whose result depends on a trigger or action that the replica may not have run.
 //
 // The session must write no row once this object is destroyed.

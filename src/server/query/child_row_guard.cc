@@ -10,18 +10,6 @@
 namespace coldpage {
 namespace {
 
-SqlValue CopyFunctionArgument(sqlite3_value* value) {
-  const int type = sqlite3_value_type(value);
-  if (type == SQLITE_NULL) return {};
-  if (type == SQLITE_INTEGER) return int64_t{sqlite3_value_int64(value)};
-  if (type == SQLITE_FLOAT) return sqlite3_value_double(value);
-  const void* const data =
-      type == SQLITE_TEXT ? sqlite3_value_text(value) : sqlite3_value_blob(value);
-  std::string bytes;
-  if (data != nullptr) bytes.assign(static_cast<const char*>(data), sqlite3_value_bytes(value));
-  return type == SQLITE_TEXT ? SqlValue(std::move(bytes)) : SqlValue(Blob{std::move(bytes)});
-}
-
 uint64_t HashRow(const std::string& table_name, std::span<const SqlValue> values) {
   uint64_t hash = HashPushedValue(table_name, 0);
   for (const SqlValue& value : values) hash = HashPushedValue(value, hash);
@@ -295,9 +283,9 @@ void ChildRowGuard::EvaluateChild(sqlite3_context* context, int argument_count,
                                  : static_cast<size_t>(sqlite3_value_int64(arguments[0]));
     std::vector<SqlValue> values;
     for (int index = 1; index < argument_count; ++index) {
-      values.push_back(CopyFunctionArgument(arguments[index]));
+      values.push_back(CopySqliteValue(arguments[index]));
     }
-    if (key_index < self.keys_.size()) self.HandleAction(key_index, values);
+    if (key_index < self.keys_.size() && !self.is_paused_) self.HandleAction(key_index, values);
     return Status();
   });
   if (!status.ok()) sqlite3_result_error_nomem(context);

@@ -28,6 +28,8 @@ class ChildRowGuard {
   bool HasTriggers() const { return trigger_count_ > 0; }
   // Call it before the statement with that index runs.
   void BeginChange(size_t index) { running_index_ = index; }
+  // While it is paused, it ignores all actions.
+  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
 
  private:
   // An action whose effect on a child row no later change of the push overwrites.
@@ -77,6 +79,7 @@ class ChildRowGuard {
   std::map<uint64_t, UnconfirmedAction> unconfirmed_actions_;      // By a hash of their fields.
   size_t trigger_count_ = 0;
   size_t running_index_ = 0;
+  bool is_paused_ = false;
 };
 
 }  // namespace coldpage

@@ -66,9 +66,10 @@ bool CanUpdateTable(const PushedWrites& writes, const std::string& table_name) {
 }
 
 bool CanFireTrigger(const PushedWrites& writes, const TriggerDefinition& trigger) {
-  return trigger.event == PushedChange::Kind::kDelete
-             ? writes.deleted_tables.contains(trigger.table_name)
-             : CanUpdateTable(writes, trigger.table_name);
+  if (trigger.event == PushedChange::Kind::kUpdate)
+    return CanUpdateTable(writes, trigger.table_name);
+  const bool is_insert = trigger.event == PushedChange::Kind::kInsert;
+  return (is_insert ? writes.inserted_tables : writes.deleted_tables).contains(trigger.table_name);
 }
 
 bool CanDeleteChild(const DeclaredForeignKey& declared, const PushedWrites& writes) {
@@ -108,22 +109,27 @@ void AddIndirectWrites(std::span<const TriggerDefinition> triggers,
   }
 }
 
+Result<std::vector<std::string>> ListInsertedColumns(sqlite3* connection,
+                                                     const WriteStatement& insert) {
+  if (!insert.inserted_columns.empty()) return insert.inserted_columns;
+  return QueryFirstColumn(
+      connection, FormatSql("SELECT lower(name) FROM pragma_table_info(%Q, 'main') ORDER BY cid",
+                            insert.table_name.c_str()));
+}
+
 // Returns whether `insert` has no further effect if its row has been inserted already.
 Result<bool> IsInsertIdempotent(sqlite3* connection, const WriteStatement& insert) {
   const bool overwrites_row = insert.replaces_row || !insert.assigned_columns.empty();
   if (!insert.resolves_conflict || (insert.accumulates_value && overwrites_row)) return false;
-  std::vector<std::string> columns = insert.inserted_columns;
-  if (columns.empty()) {
-    ASSIGN_OR_RETURN(
-        columns, QueryFirstColumn(connection, FormatSql("SELECT lower(name) FROM pragma_table_info("
-                                                        "%Q, 'main') ORDER BY cid",
-                                                        insert.table_name.c_str())));
-  }
+  ASSIGN_OR_RETURN(const auto columns, ListInsertedColumns(connection, insert));
   const auto has_fixed_value = [&](const UniqueKeyColumn& column) {
     const size_t index = std::ranges::find(columns, column.name) - columns.begin();
     return column.name.empty() ||
            (index < columns.size() && !insert.varying_value_indexes.contains(index));
   };
+  // Each REPLACE would give the row another automatic id. An empty name counts as fixed.
+  ASSIGN_OR_RETURN(const std::string rowid_column, FindRowidColumn(connection, insert.table_name));
+  if (insert.replaces_row && !has_fixed_value({rowid_column})) return false;
   ASSIGN_OR_RETURN(const auto keys, ListUniqueKeys(connection, insert.table_name));
   return std::ranges::any_of(
       keys, [&](const UniqueKey& key) { return std::ranges::all_of(key, has_fixed_value); });
@@ -200,10 +206,7 @@ Result<std::vector<TriggerConflict>> ListTriggerConflicts(
       if (inserts_too) {
         ASSIGN_OR_RETURN(const bool is_idempotent, IsInsertIdempotent(connection, write));
         if (!is_idempotent) {
-          if (CanFireTrigger(pushed, trigger)) {
-            ASSIGN_OR_RETURN(conflict.inserted_key_columns,
-                             ListPrimaryKeyColumns(connection, write.table_name));
-          }
+          conflict.has_pushed_cause = CanFireTrigger(pushed, trigger);
           conflicts.push_back(std::move(conflict));
           continue;
         }
@@ -248,6 +251,34 @@ Result<std::vector<std::string>> ListPrimaryKeyColumns(sqlite3* connection,
       connection,
       FormatSql("SELECT lower(name) FROM pragma_table_info(%Q, 'main') WHERE pk ORDER BY pk",
                 table_name.c_str()));
+}
+
+Result<std::set<std::string>> ListTimestampColumns(sqlite3* connection,
+                                                   std::span<const TriggerDefinition> triggers,
+                                                   const std::string& table_name) {
+  std::set<std::string> names;
+  bool has_insert = false;
+  for (const TriggerDefinition& trigger : triggers) {
+    for (const WriteStatement& write : trigger.writes) {
+      if (write.table_name != table_name) continue;
+      names.insert(write.timestamp_columns.begin(), write.timestamp_columns.end());
+      has_insert |= write.kind == PushedChange::Kind::kInsert;
+      if (write.timestamp_value_indexes.empty()) continue;
+      ASSIGN_OR_RETURN(const auto columns, ListInsertedColumns(connection, write));
+      for (const size_t index : write.timestamp_value_indexes) {
+        if (index < columns.size()) names.insert(columns[index]);
+      }
+    }
+  }
+  if (!has_insert) return names;
+  const std::string sql = FormatSql(
+      "SELECT lower(name), dflt_value FROM pragma_table_info(%Q, 'main') WHERE dflt_value NOTNULL",
+      table_name.c_str());
+  RETURN_IF_ERROR(VisitQueryRows(connection, sql, [&](sqlite3_stmt* row) {
+    if (IsClockExpression(GetColumnString(row, 1))) names.insert(GetColumnString(row, 0));
+    return Status();
+  }));
+  return names;
 }
 
 Result<std::string> FindRowidColumn(sqlite3* connection, const std::string& table_name) {

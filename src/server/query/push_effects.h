@@ -24,8 +24,7 @@ struct TriggerConflict {
   const WriteStatement* write = nullptr;
   std::vector<std::string> column_names;  // Accumulated ones. Empty for an insert.
   bool writes_own_row = false;            // It updates only the row that has fired the trigger.
-  // For an insert, the primary key of its table, if the push changes the trigger's table too.
-  std::vector<std::string> inserted_key_columns;
+  bool has_pushed_cause = false;  // It is an insert, and the push has its trigger's event too.
 };
 
 // A foreign key whose action deletes or updates child rows.
@@ -65,6 +64,10 @@ Result<std::vector<KeyWithAction>> ListKeysWithActions(sqlite3* connection,
                                                        const PushedWrites& pushed);
 Result<std::vector<std::string>> ListPrimaryKeyColumns(sqlite3* connection,
                                                        const std::string& table_name);
+// Returns the columns to which a trigger assigns the current time, also through a default.
+Result<std::set<std::string>> ListTimestampColumns(sqlite3* connection,
+                                                   std::span<const TriggerDefinition> triggers,
+                                                   const std::string& table_name);
 // Returns the name of the table's INTEGER PRIMARY KEY, or an empty text.
 Result<std::string> FindRowidColumn(sqlite3* connection, const std::string& table_name);
 // Includes the primary key and partial indexes.

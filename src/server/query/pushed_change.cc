@@ -145,11 +145,21 @@ void RowQuery::AppendEqualities(const PushedChange::ColumnValues& columns) {
   for (const auto& [name, value] : columns) AppendEquality(name, *value);
 }
 
+void RowQuery::AppendIdentity(const std::string& column_name, const SqlValue& value) {
+  sql += fmt::format(" AND {}.{} IS ? COLLATE BINARY", alias_, QuoteIdentifier(column_name));
+  arguments_.push_back(&value);
+}
+
 Result<bool> RowQuery::HasRow(sqlite3* connection) const {
+  return StepBoundSql(connection, sql, arguments_);
+}
+
+Result<bool> StepBoundSql(sqlite3* connection, const std::string& sql,
+                          std::span<const SqlValue* const> arguments) {
   sqlite3_stmt* statement = nullptr;
   int result_code = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
   const StatementHandle handle(statement);
-  for (int index = 0; const SqlValue* const value : arguments_) {
+  for (int index = 0; const SqlValue* const value : arguments) {
     if (result_code != SQLITE_OK) break;
     result_code = BindValue(statement, ++index, *value, SQLITE_STATIC);
   }
@@ -168,6 +178,12 @@ bool PushedChange::AssignsKey() const {
     const auto assigned = values.find(entry.first);
     return assigned != values.end() && *assigned->second == *entry.second;
   });
+}
+
+bool PushedChange::AssignsOnlyKey() const {
+  return AssignsKey() && values.size() == key.size() &&
+         std::ranges::all_of(key,
+                             [this](const auto& entry) { return values.contains(entry.first); });
 }
 
 std::optional<PushedChange> ParsePushedChange(const BoundStatement& statement) {
@@ -220,6 +236,18 @@ Status MakeAmbiguousChangeError(const PushedChange& change, std::string_view eff
       is_delete ? "reuses a deleted key or a child row, as REPLACE does too"
                 : "reuses a removed parent key or its child row",
       effect, kCopyRowsRemedy);
+}
+
+SqlValue CopySqliteValue(sqlite3_value* value) {
+  const int type = sqlite3_value_type(value);
+  if (type == SQLITE_NULL) return {};
+  if (type == SQLITE_INTEGER) return int64_t{sqlite3_value_int64(value)};
+  if (type == SQLITE_FLOAT) return sqlite3_value_double(value);
+  const void* const data =
+      type == SQLITE_TEXT ? sqlite3_value_text(value) : sqlite3_value_blob(value);
+  std::string bytes;
+  if (data != nullptr) bytes.assign(static_cast<const char*>(data), sqlite3_value_bytes(value));
+  return type == SQLITE_TEXT ? SqlValue(std::move(bytes)) : SqlValue(Blob{std::move(bytes)});
 }
 
 uint64_t HashPushedValue(const SqlValue& value, uint64_t seed) {

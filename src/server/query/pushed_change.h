@@ -21,6 +21,7 @@ struct PushedChange {
   bool HasNullKey() const;
   // The client selects a row by the key that it has after the update, which can be a new one.
   bool AssignsKey() const;
+  bool AssignsOnlyKey() const;
 
   Kind kind = Kind::kInsert;
   std::string table_name;  // In lower case.
@@ -42,6 +43,8 @@ class RowQuery {
   // These append conditions to `sql`, each after AND.
   void AppendEquality(const std::string& column_name, const SqlValue& value);
   void AppendEqualities(const PushedChange::ColumnValues& columns);
+  // Unlike an equality, it matches NULL, and ignores the column's collation.
+  void AppendIdentity(const std::string& column_name, const SqlValue& value);
   // kIoError means that `connection` holds the error of a SQLite call.
   Result<bool> HasRow(sqlite3* connection) const;
 
@@ -52,10 +55,15 @@ class RowQuery {
   std::vector<const SqlValue*> arguments_;
 };
 
+// Runs `sql` up to its first row, and returns whether it has one. kIoError means that `connection`
+// holds the error of a SQLite call.
+Result<bool> StepBoundSql(sqlite3* connection, const std::string& sql,
+                          std::span<const SqlValue* const> arguments);
+
 // The resolution of a refused push that depends on no interpretation of its changes.
 inline constexpr std::string_view kCopyRowsRemedy =
     "keep the replica's files and do not call pull(), copy its changed rows with a remote client "
-    "in one transaction without foreign keys and triggers, and then create a new replica; "
+    "in one transaction, compare the result, and then create a new replica; "
     "see docs/guides/replicas.md";
 
 // Returns nullopt for any other statement.
@@ -75,6 +83,7 @@ bool IsReplacement(std::span<const BoundStatement> statements, size_t index,
 // The refusal of a push that does not show whether `change` has had `effect` on the replica.
 Status MakeAmbiguousChangeError(const PushedChange& change, std::string_view effect);
 
+SqlValue CopySqliteValue(sqlite3_value* value);
 // An integer and the equal real number have the same hash.
 uint64_t HashPushedValue(const SqlValue& value, uint64_t seed);
 

@@ -30,6 +30,7 @@ Status ReplacementGuard::AnalyzeTables(sqlite3* connection,
                                        std::span<const TriggerDefinition> triggers,
                                        const PushedWrites& pushed) {
   tables_.clear();
+  trial_.emplace(connection, triggers);
   for (const TriggerDefinition& trigger : triggers) {
     if (!trigger.writes.empty() && pushed.deleted_tables.contains(trigger.table_name) &&
         pushed.inserted_tables.contains(trigger.table_name)) {
@@ -44,20 +45,44 @@ Status ReplacementGuard::AnalyzeTables(sqlite3* connection,
   return {};
 }
 
-Status ReplacementGuard::BeginDelete(sqlite3* connection, const PushedChange& change,
-                                     size_t index) {
-  can_be_replaced_ = false;
+Result<bool> ReplacementGuard::CanBeReplaced(sqlite3* connection, const PushedChange& change,
+                                             size_t index) const {
   const WatchedTable& table = tables_.at(change.table_name);
-  if (!table.trigger_events.contains(PushedChange::Kind::kDelete)) return {};
+  if (!table.trigger_events.contains(PushedChange::Kind::kDelete)) return false;
   const size_t key_count = table.unique_keys.size();
   const std::optional<size_t> insert_index = FindAdjacentInsert(statements_, index, key_count);
-  if (!insert_index) return {};
+  if (!insert_index) return false;
   // Another client can have changed the values by which the row conflicted on the replica.
-  can_be_replaced_ = IsReplacement(statements_, index, key_count);
+  if (IsReplacement(statements_, index, key_count)) return true;
   const std::optional<PushedChange> insert = ParsePushedChange(statements_[*insert_index]);
-  if (can_be_replaced_ || !insert) return {};
-  ASSIGN_OR_RETURN(can_be_replaced_,
-                   ConflictsWithInsert(connection, change, *insert, table.unique_keys));
+  if (!insert) return false;
+  return ConflictsWithInsert(connection, change, *insert, table.unique_keys);
+}
+
+bool ReplacementGuard::CanBeUpsert(const WatchedTable& table, size_t index) const {
+  return table.has_rowid_key && IsReplacement(statements_, index, /*unique_key_count=*/1);
+}
+
+Status ReplacementGuard::BeginDelete(sqlite3* connection, const PushedChange& change,
+                                     size_t index) {
+  has_equal_readings_ = false;
+  ASSIGN_OR_RETURN(can_be_replaced_, CanBeReplaced(connection, change, index));
+  const WatchedTable& table = tables_.at(change.table_name);
+  const bool can_be_upsert = CanBeUpsert(table, index);
+  if (!can_be_replaced_ && !can_be_upsert) return {};
+  const size_t insert_index =
+      FindAdjacentInsert(statements_, index, table.unique_keys.size()).value_or(index);
+  std::vector<PushedChange> changes;
+  for (const BoundStatement& statement : statements_.subspan(index, insert_index + 1 - index)) {
+    std::optional<PushedChange> next = ParsePushedChange(statement);
+    // Such a change fails, or is discarded, when its turn comes.
+    if (!next || (next->key.empty() && next->values.empty())) return {};
+    changes.push_back(std::move(*next));
+  }
+  ASSIGN_OR_RETURN(has_equal_readings_, trial_->CompareReadings(changes, can_be_upsert));
+  if (sqlite3_get_autocommit(connection)) {
+    return MakeAmbiguousChangeError(change, "the table's triggers");
+  }
   return {};
 }
 
@@ -68,14 +93,12 @@ Status ReplacementGuard::CheckChange(const PushedChange& change, size_t index,
     const std::optional<PushedChange> deletion = ParsePushedChange(statements_[index - 1]);
     return MakeAmbiguousChangeError(deletion.value_or(change), "the table's INSERT triggers");
   }
+  if (has_equal_readings_) return {};
   if (can_be_replaced_ && indirect_row_count > 0) {
     return MakeAmbiguousChangeError(change, "the table's DELETE triggers");
   }
   const WatchedTable& table = tables_.at(change.table_name);
-  if (direct_row_count == 0 || !table.has_rowid_key ||
-      !IsReplacement(statements_, index, /*unique_key_count=*/1)) {
-    return {};
-  }
+  if (direct_row_count == 0 || !CanBeUpsert(table, index)) return {};
   upsert_index_ = index + 1;
   if (!table.trigger_events.contains(PushedChange::Kind::kUpdate)) return {};
   return MakeAmbiguousChangeError(change, "the table's UPDATE triggers");

@@ -37,8 +37,8 @@ Status CheckKeyColumns(sqlite3* connection, const PushedChange& change) {
     return MakeError(StatusCode::kUnsupported,
                      "the push cannot identify a row of table {:?}: it has no primary key, or the "
                      "replica has dropped it, and the replica's rowid can be another row's; "
-                     "rewrite or skip that change with the client's option transform if the push "
-                     "has no schema change (skip the rows of a foreign key action, which the "
+                     "if the push has no schema change, rewrite that change with the client's "
+                     "option transform (only skip the rows of a foreign key action, which the "
                      "database runs), or {}",
                      change.table_name, kCopyRowsRemedy);
   }

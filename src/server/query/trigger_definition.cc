@@ -25,6 +25,47 @@ bool IsIdempotentToken(const SqlToken& token, const SqlToken& next) {
   return token.text.find_first_of("+-*/%|&~<>=!") != 0;
 }
 
+// `tokenizer` is behind `token`. A date function without a time value reads the clock too.
+bool IsClockToken(const SqlToken& token, SqlTokenizer tokenizer) {
+  if (token.MatchesAny(
+          {"CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP", "'now'", "'subsec'"})) {
+    return true;
+  }
+  if (!token.MatchesAny({"DATE", "TIME", "DATETIME", "JULIANDAY", "UNIXEPOCH", "STRFTIME"}) ||
+      !tokenizer.SkipToken("(")) {
+    return false;
+  }
+  if (token.Matches("STRFTIME")) tokenizer.ReadToken();
+  return tokenizer.SkipToken(")");
+}
+
+bool IsRandomFunction(const SqlToken& token, const SqlToken& next) {
+  return token.MatchesAny({"RANDOM", "RANDOMBLOB"}) && next.Matches("(");
+}
+
+// Returns whether the expression `sql` either keeps the value of `column_name`, or replaces it
+// without reading it: coalesce(column, ...), or a CASE that has the column only as a whole branch.
+bool KeepsOrReplacesColumn(std::string_view sql, const std::string& column_name) {
+  SqlTokenizer tokenizer(sql);
+  SqlToken previous = tokenizer.ReadToken();
+  const bool is_case = previous.Matches("CASE");
+  if (!is_case) {
+    if (!previous.MatchesAny({"COALESCE", "IFNULL"}) || !tokenizer.SkipToken("(") ||
+        GetLowerCaseName(tokenizer.ReadToken()) != column_name || !tokenizer.SkipToken(",")) {
+      return false;
+    }
+  }
+  for (int depth = 1; depth > 0 && tokenizer.PeekToken();) {
+    const SqlToken token = tokenizer.ReadToken();
+    depth += int{token.MatchesAny({"(", "CASE"})} - int{token.MatchesAny({")", "END"})};
+    const bool is_branch = is_case && depth == 1 && previous.MatchesAny({"THEN", "ELSE"}) &&
+                           tokenizer.PeekToken().MatchesAny({"WHEN", "ELSE", "END"});
+    if (token.IsName() && GetLowerCaseName(token) == column_name && !is_branch) return false;
+    previous = token;
+  }
+  return !tokenizer.PeekToken();
+}
+
 // Reads the expression that is assigned to `columns`. NEW and OLD are rows of `row_table_name`.
 void ReadAssignedValue(SqlTokenizer& tokenizer, const std::set<std::string>& columns,
                        const std::string& row_table_name, WriteStatement& write) {
@@ -42,6 +83,7 @@ void ReadAssignedValue(SqlTokenizer& tokenizer, const std::set<std::string>& col
     tokenizer.ReadToken();
     depth += int{token.Matches("(")} - int{token.Matches(")")};
     is_idempotent &= IsIdempotentToken(token, tokenizer.PeekToken());
+    write.assigns_random_value |= IsRandomFunction(token, tokenizer.PeekToken());
     has_subquery |= token.Matches("SELECT");
     needs_trigger_context |= token.MatchesAny({"FROM", "RAISE"});
     if (!token.IsName()) continue;
@@ -63,10 +105,14 @@ void ReadAssignedValue(SqlTokenizer& tokenizer, const std::set<std::string>& col
       has_ambiguous_column |= table_name != "excluded";
     }
   }
+  const std::string_view expression = GetTextBefore(text, tokenizer);
+  if (IsClockExpression(expression)) write.timestamp_columns.insert(columns.begin(), columns.end());
+  is_idempotent |= columns.size() == 1 && !has_subquery && !write.assigns_random_value &&
+                   KeepsOrReplacesColumn(expression, *columns.begin());
   if (is_idempotent || !(reads_column || (has_ambiguous_column && names_table))) return;
   const bool is_row_function = columns.size() == 1 && !has_subquery && !needs_trigger_context;
   for (const std::string& name : columns) {
-    write.accumulated_columns[name] = is_row_function ? GetTextBefore(text, tokenizer) : "";
+    write.accumulated_columns[name] = is_row_function ? expression : "";
   }
 }
 
@@ -102,9 +148,10 @@ std::string ReadOwnRowColumn(SqlTokenizer tokenizer) {
   return name;
 }
 
-bool IsVolatileToken(const SqlToken& token, const SqlToken& next) {
-  return token.MatchesAny({"CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP", "'now'"}) ||
-         (token.MatchesAny({"RANDOM", "RANDOMBLOB", "UNIXEPOCH"}) && next.Matches("("));
+bool SelectsByRowValue(SqlTokenizer tokenizer) {
+  return tokenizer.SkipToken("WHERE") && tokenizer.ReadToken().IsName() &&
+         tokenizer.SkipToken("=") && tokenizer.ReadToken().MatchesAny({"NEW", "OLD"}) &&
+         tokenizer.SkipToken(".") && tokenizer.ReadToken().IsName() && tokenizer.SkipToken(";");
 }
 
 // Returns whether `table_name` occurs before the first WHERE or upsert clause of a SELECT.
@@ -126,18 +173,22 @@ void ReadInsertedRow(SqlTokenizer& tokenizer, bool selects_from_table, WriteStat
     bool is_idempotent = true;
     bool is_varying = tokenizer.PeekToken().Matches("NULL");
     int depth = 0;
+    const std::string_view text = tokenizer.GetRemainingText();
     while (const SqlToken token = tokenizer.PeekToken()) {
       if (depth == 0 && token.MatchesAny({",", ")", ";", "FROM", "WHERE"})) break;
       tokenizer.ReadToken();
       depth += int{token.Matches("(")} - int{token.Matches(")")};
       is_idempotent &= IsIdempotentToken(token, tokenizer.PeekToken());
-      is_varying |= IsVolatileToken(token, tokenizer.PeekToken());
+      is_varying |=
+          IsClockToken(token, tokenizer) || IsRandomFunction(token, tokenizer.PeekToken());
       reads_table |=
           token.MatchesAny({"FROM", "JOIN"}) && ReadWrittenName(tokenizer) == write.table_name;
     }
     const bool accumulates = reads_table && !is_idempotent;
     write.accumulates_value |= accumulates;
     if (is_varying || accumulates) write.varying_value_indexes.insert(index);
+    if (IsClockExpression(GetTextBefore(text, tokenizer)))
+      write.timestamp_value_indexes.insert(index);
     ++index;
   } while (tokenizer.SkipToken(","));
 }
@@ -185,6 +236,7 @@ WriteStatement ReadWriteStatement(SqlTokenizer& tokenizer, const std::string& ro
     } else if (token.Matches("DELETE") && tokenizer.SkipToken("FROM")) {
       write.kind = PushedChange::Kind::kDelete;
       write.table_name = ReadWrittenName(tokenizer);
+      write.deletes_by_row_value = SelectsByRowValue(tokenizer);
     } else if (token.Matches("UPDATE")) {
       if (tokenizer.SkipToken("OR")) tokenizer.ReadToken();
       write.table_name = ReadWrittenName(tokenizer);
@@ -247,6 +299,13 @@ TriggerDefinition ParseTrigger(std::string name, std::string table_name, std::st
     const bool has_fixed_row =
         trigger.event == PushedChange::Kind::kInsert && first.Matches("UPDATE");
     WriteStatement write = ReadWriteStatement(tokenizer, has_fixed_row ? "" : trigger.table_name);
+    // After the DELETE of its row, an insert with a fixed key is a REPLACE.
+    if (write.kind == PushedChange::Kind::kInsert && !write.resolves_conflict &&
+        std::ranges::any_of(trigger.writes, [&](const WriteStatement& earlier) {
+          return earlier.deletes_by_row_value && earlier.table_name == write.table_name;
+        })) {
+      write.resolves_conflict = write.replaces_row = true;
+    }
     if (tokenizer.ReadToken() && !write.table_name.empty()) {
       trigger.writes.push_back(std::move(write));
     }
@@ -269,6 +328,25 @@ bool TriggerDefinition::MatchesChange(const PushedChange& change) const {
   const bool is_delete = change.kind == PushedChange::Kind::kDelete;
   return change.table_name == table_name &&
          MatchesEvent(is_delete ? change.kind : PushedChange::Kind::kUpdate, assigned_columns);
+}
+
+bool IsClockExpression(std::string_view sql) {
+  bool reads_clock = false;
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    const SqlToken next = tokenizer.PeekToken();
+    if (IsClockToken(token, tokenizer)) {
+      reads_clock = true;
+    } else if (token.Matches("AS")) {
+      tokenizer.ReadToken();
+    } else if (token.text.starts_with("'")) {
+      // A modifier such as '+30 days' makes a deadline.
+      if (token.text.starts_with("'+") || token.text.starts_with("'-")) return false;
+    } else if (token.IsName() && (!next.Matches("(") || IsRandomFunction(token, next))) {
+      return false;
+    }
+  }
+  return reads_clock;
 }
 
 std::string ReadWrittenName(SqlTokenizer& tokenizer) {

@@ -31,9 +31,9 @@ bool SavesPushPosition(const BoundStatement& statement) {
 ApiError MakeRowKeyError(const PushedChange& change, std::string_view cause) {
   return ToApiError(MakeError(
       StatusCode::kUnsupported,
-      "the push cannot identify a row of table {:?}: {}; rewrite or skip that change with the "
-      "client's option transform, or discard it with a pull() after the database's next commit",
-      change.table_name, cause));
+      "the push cannot identify a row of table {:?}: {}; rewrite that change with the client's "
+      "option transform, which has the old row, or {}",
+      change.table_name, cause, kCopyRowsRemedy));
 }
 
 }  // namespace
@@ -176,13 +176,14 @@ StatementResult TursoPush::ApplyChange(PushedChangeRunner& runner, const Stateme
   }
   if (change->HasNullKey()) return {MakeRowKeyError(*change, "its primary key is NULL")};
   StatementResult result = runner.RunChange(call, change, summary);
-  if (!result.error && change->AssignsKey() && summary.affected_row_count == 0) {
+  // UPDATE OR REPLACE can have moved a row to the key of another one, which then matches.
+  if (!result.error && change->AssignsKey() &&
+      (summary.affected_row_count == 0 || change->AssignsOnlyKey())) {
     result.error = MakeRowKeyError(
         *change,
         "an UPDATE assigns its primary key, and the client does not send the old value (change a "
         "key with DELETE and INSERT; if ON UPDATE CASCADE has made the change, skip it, because "
-        "the "
-        "database runs that action)");
+        "the database runs that action)");
   }
   return result;
 }

@@ -155,7 +155,7 @@ def test_refused_push_succeeds_with_transform(deployment: Deployment) -> None:
         let replica = await openTurso();
         await replica.exec("INSERT INTO notes VALUES (1, 'a')");
         await primary.execute("INSERT INTO notes VALUES (2, 'b')");
-        await assert.rejects(replica.push(), /totals.*count_note.*transform/);
+        await assert.rejects(replica.push(), /log.*count_note.*transform/);
         await replica.close();
         replica = await openTurso({ transform: ({ tableName }) =>
           tableName === "notes" ? null : { operation: "skip" } });

@@ -194,7 +194,7 @@ def test_push_refuses_repeated_trigger(deployment: Deployment, body: str) -> Non
         CREATE TRIGGER count_note AFTER INSERT ON notes BEGIN {body}; END""", """
         const replica = await openTurso();
         await replica.exec("INSERT INTO notes VALUES ('n')");
-        await assert.rejects(replica.push(), /totals.*count_note.*transform.*idempotent.*remote/);
+        await assert.rejects(replica.push(), /totals.*count_note.*never.*transform.*copy/);
         await checkPrimary("SELECT * FROM notes", []);
         await checkPrimary("SELECT * FROM totals", [["a", 0]])""")
 

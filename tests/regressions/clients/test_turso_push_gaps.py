@@ -111,7 +111,7 @@ MISREAD_CASES = {
     "divided_push": (CASCADE_SCHEMA, f"{DELETE_SQL}; {MOVE_SQL}", 1),
     "update_or_replace": ("""CREATE TABLE children(id TEXT PRIMARY KEY, body);
         INSERT INTO children VALUES ('a', 1), ('b', 2)""",
-                          "UPDATE OR REPLACE children SET id = 'b' WHERE id = 'a'", None),
+                          "UPDATE OR REPLACE children SET id = 'b', body = 3 WHERE id = 'a'", None),
 }
 
 
