@@ -16,4 +16,5 @@ until the transaction has a snapshot. In the two minimized seeds, the earlier re
   then had its valid `INSERT` rejected by a pooled connection's schema, where SQLite succeeds. That is worse. Telling the two streams apart needs the
   schema version of each one's last read, which a stateless baton cannot carry during an upgrade, and a connection with that schema.
 
-**Tests:** the two seeds and `test_schema_before_first_read_matches_sqlite[SELECT * FROM notes]` are expected failures. Its other case fails on the trial build.
+**Tests:** seed 1401, `test_describe_before_first_read_keeps_schema` and `test_schema_before_first_read_matches_sqlite[SELECT * FROM notes]` are expected failures.
+The last one's other case fails on the trial build. Seed 1040691 no longer reaches this difference.

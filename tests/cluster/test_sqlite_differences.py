@@ -181,6 +181,18 @@ def test_schema_before_first_read_matches_sqlite(node: Node, client: HranaClient
     assert stream.send_sql(write_sql, CLOSE_REQUEST).error_code == expected_error_code
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a stream does not keep an outdated schema")
+def test_describe_before_first_read_keeps_schema(node: Node, client: HranaClient) -> None:
+    client.execute("CREATE TABLE notes(body)")
+    stream = node.open_stream(client.database_name)
+    stream.run_each("SELECT * FROM notes", "BEGIN")
+    client.execute("ALTER TABLE notes ADD COLUMN author")
+    reply = stream.send_sql({"type": "describe", "sql": "SELECT * FROM notes"}, CLOSE_REQUEST)
+    columns = reply.body["results"][0]["response"]["result"]["cols"]
+    assert [column["name"] for column in columns] == ["body"]
+
+
 @pytest.mark.parametrize("mode", ["WAL", "MEMORY", "OFF", "TRUNCATE"])
 @pytest.mark.parametrize("first_sql", [
     "BEGIN IMMEDIATE", "BEGIN; CREATE TABLE notes(body)",

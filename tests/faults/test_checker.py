@@ -219,6 +219,18 @@ def test_availability_targets(history: History, kind: str, write_seconds: float,
     assert [violation.promise for violation in violations] == expected_promises
 
 
+@pytest.mark.parametrize("kind, target_seconds", [
+    ("kill_on_slow_store", 10), ("hung_writes_end", 10), ("kill_on_slow_store_mixed", 60),
+    ("hung_writes_end_mixed", 60)])
+def test_targets_of_partial_faults(history: History, kind: str, target_seconds: float) -> None:
+    fault = Fault(kind, start_time=0, end_time=100)
+    history.add("read", 0, target_seconds - 0.1).fault_id = fault.id
+    history.add("write", 0, target_seconds + 0.1).fault_id = fault.id
+    recoveries = availability.measure_recoveries(history.operations, [fault])
+    [violation] = availability.find_missed_targets(history.operations, recoveries)
+    assert "the first write" in violation.message
+
+
 def test_records_merge_and_an_interrupted_write_is_unknown(tmp_path: Path) -> None:
     with Recorder(tmp_path / "first").record_operation(Operation("finished", "write", ["a"])):
         pass

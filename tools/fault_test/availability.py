@@ -5,7 +5,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from fault_test.observations import Violation
-from fault_test.record import OK, STORE_RECOVERY_SUFFIX, Fault, Operation, describe_operation
+from fault_test.record import (OK, SLOW_STORE_KILL_KIND, STORE_RECOVERY_SUFFIX, Fault, Operation,
+                               describe_operation)
 
 TARGET_SECONDS_BY_KIND = {"read": 1.0, "write": 6.0}
 OVERLAPPING_TARGET_SECONDS = 60.0
@@ -53,7 +54,7 @@ def is_error_allowed(operation: Operation, fault: Fault) -> bool:
 def get_target_seconds(fault: Fault, probe_kind: str) -> float:
     if fault.is_isolated:
         return TARGET_SECONDS_BY_KIND[probe_kind]
-    if fault.kind.endswith(STORE_RECOVERY_SUFFIX):
+    if fault.kind.endswith(STORE_RECOVERY_SUFFIX) or fault.kind == SLOW_STORE_KILL_KIND:
         return STORE_RECOVERY_TARGET_SECONDS
     return OVERLAPPING_TARGET_SECONDS
 

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Callable, ContextManager, Iterator
 
-from fault_test.peer_network import Partition
+from fault_test.peer_network import LinkFailure, Partition
 from fault_test.testbed import Node, Testbed
 from support.hrana import Json
 
@@ -103,6 +103,16 @@ def partition_node(testbed: Testbed, node: Node, holds_sent: bool = True,
                                                      holds_received)
     yield
     del testbed.network.partitions[node.url]
+
+
+@contextlib.contextmanager
+def fail_link(testbed: Testbed, node: Node, peer: Node) -> Iterator[list[LinkFailure]]:
+    """`node` and `peer` reach everything but each other."""
+    failures = [LinkFailure(source.server.process.pid, destination.url)
+                for source, destination in [(node, peer), (peer, node)]]
+    testbed.network.partitions.update({item.destination_url: item for item in failures})
+    yield failures
+    del testbed.network.partitions[node.url], testbed.network.partitions[peer.url]
 
 
 @contextlib.contextmanager

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Callable, ContextManager, Iterator, TypeVar
+from typing import Callable, ContextManager, Iterator, Sequence, TypeVar
 
 from fault_test.faults import (LASTING_STORE_RULES, NODE_FAULTS, STORE_FAULTS, kill_all_nodes,
                                pause_process, terminate_node)
@@ -97,10 +97,10 @@ class Injector:
                and time.time() < fault.start_time + PROBE_TIMEOUT_SECONDS):
             time.sleep(PROBE_RETRY_SECONDS)
 
-    def run_fault(self, fault: Fault, cause: ContextManager[None], duration_seconds: float,
+    def run_fault(self, fault: Fault, cause: ContextManager[object], duration_seconds: float,
                   release_target: Callable[[], None] = lambda: None,
-                  settle_seconds: float = 0) -> None:
-        tenants = self.select_probed_tenants(fault)
+                  settle_seconds: float = 0, further_tenants: Sequence[str] = ()) -> None:
+        tenants = {*self.select_probed_tenants(fault), *further_tenants}
         fault.start_time = time.time()
         with ThreadPoolExecutor(2 * len(tenants)) as executor:
             with cause:

@@ -21,6 +21,7 @@ from fault_test.local_clients import CliClient
 from fault_test.migrations import run_migrations
 from fault_test.observations import Violation
 from fault_test.overload import run_burst
+from fault_test.partial_faults import PartialFaults
 from fault_test.record import Recorder, RequestError
 from fault_test.savepoint_workload import run_savepoint_clients
 from fault_test.schema import Tenants
@@ -87,16 +88,22 @@ class LocalRun:
         self.cli.run_command("upgrade", "--finalize")
         self.print_phase("finalized")
 
-    def run_upgrade_from_0_4_0(self, injector: Injector, extensions: list[LoadProcess]) -> None:
+    def run_upgrade_from_0_4_0(self, injector: Injector,
+                               extensions: list[LoadProcess]) -> list[Violation]:
         """The previous release's CLI and extension keep running until the load stops."""
+        violations = []
         for role in ("local", "extension"):
             self.start_load("--role", role, build_directory=self.arguments.previous_build_directory)
         self.run_upgrade_and_rollback(injector)
         injector.replace_nodes(self.testbed.nodes[::2], self.cli.executable)
         self.print_phase("overlapping faults on nodes of both releases")
         injector.run_overlapping_faults(self.arguments.faults, extensions)
+        if self.arguments.isolated_rounds:
+            self.print_phase("partial faults on nodes of both releases")
+            violations = PartialFaults(injector, has_previous_release=True).run_faults()
         injector.replace_nodes(self.testbed.nodes[1::2], self.cli.executable)
         self.print_phase("upgraded")
+        return violations
 
     def start_roles(self, *roles: str) -> None:
         for role in roles:
@@ -110,7 +117,7 @@ class LocalRun:
         self.start_load("--role", "scripts", "--clients", str(arguments.script_clients))
         injector = Injector(self.testbed, self.recorder, self.tenants, arguments.seed)
         self.start_roles("autocommit", "queued")
-        handover_violations = []
+        phase_violations = []
         if arguments.isolated_rounds:
             time.sleep(WARM_UP_SECONDS)
             self.print_phase("isolated faults and rolling restarts")
@@ -121,7 +128,10 @@ class LocalRun:
             injector.run_lasting_store_faults()
             if not self.starts_on_0_3_0:  # That release has no handovers.
                 self.print_phase("a slow node, and handovers")
-                handover_violations = run_handovers(injector)
+                phase_violations += run_handovers(injector)
+            if not arguments.previous_build_directory:
+                self.print_phase("partial faults")
+                phase_violations += PartialFaults(injector, has_previous_release=False).run_faults()
         self.print_phase("overlapping faults")
         injector.restart_behind_proxies()
         self.start_load("--role", "lifecycle", f"--retention={' '.join(RETENTION_ARGUMENTS)}")
@@ -139,11 +149,11 @@ class LocalRun:
                     self.run_upgrade_from_0_3_0(injector)
                 self.start_roles("keyed")
                 if arguments.previous_build_directory and not self.starts_on_0_3_0:
-                    self.run_upgrade_from_0_4_0(injector, extensions)
+                    phase_violations += self.run_upgrade_from_0_4_0(injector, extensions)
                 injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
-        return handover_violations + violations
+        return phase_violations + violations
 
     def prepare_idle_phase(self) -> IdlePhase:
         phase = IdlePhase(self.testbed, self.cli, self.recorder, self.tenants.get_idle(),

@@ -14,6 +14,7 @@ OK = "ok"
 FAILED = "failed"
 UNKNOWN = "unknown"
 STORE_RECOVERY_SUFFIX = "_end"  # Of the kind of a fault that starts when a store fault ends.
+SLOW_STORE_KILL_KIND = "kill_on_slow_store"
 
 UNKNOWN_OUTCOME_CODE = "COMMIT_OUTCOME_UNKNOWN"
 PARTIALLY_SAVED_CODE = "PARTIALLY_SAVED"
