@@ -742,6 +742,51 @@ for at most 0.03 s, and had 737,848 commits, 331 faults and no violation.
 One violation of the first run had another cause, and remains a known issue: a deferred transaction read on a node while the database had no owner, and another node then took it over.
 That cause is from reading the code. Avoiding it needs a published takeover before a read that may never write.
 
+## Review of the test changes since 0.4.0
+
+A model that wrote none of them read each change. The known bugs had listed four losses of strictness: no keyed clients in an upgrade, no backup with default options, a
+session reference that copies the product's refusals, and tests that assert a wrong result.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 0978e52d | An upgrade from 0.4.0 has the keyed clients, the handovers and the whole check of the feed | Stricter. It restores the keyed clients, which start before the first node is replaced. The run from 0.3.0 is unchanged. |
+| 1801ceb4 | Overlapping faults on nodes of both releases, with both CLIs and extensions | Stricter. The isolated faults and handovers of an upgrade still run only on 0.4.0. |
+| 4cad2fef | The guarantees report the 44 violations beside 0.3.0 | Correct. No check changed. |
+| 72ace492 | The session reference has the new rules for kept rows, and seed 1040691 is removed | It still compares every outcome, in both directions. **Looser:** that seed was the only expected failure for `describe` after a bare `BEGIN`. `test_describe_before_first_read_keeps_schema` restores it. |
+| 40da7448 | The reference also searches at the first insert, and seed 1040691 passes | As strict. The seed passes because it takes another path, and not because of a fix. |
+| bd2eb266 | A table that is made after the drop is no backup, unless there was one before | As strict: the reference allows a commit that the product now allows, and three tests with literal rows check that rule. Its two changed regression tests are stricter. |
+| 99cc949c | `test_failover_on_slow_store` allows 60 s instead of 12 s, and requires the log line of a confirmed failure | **Looser** in time. The kill on a slow store, below, restores a limit: 10 s, at 750 ms a request instead of 1 s. |
+| 65e07e0a | `test_transaction_avoids_failed_link` allows 4 of 10 statements on the failed link, instead of 1.5 s for one, and raises the idle timeout to 60 s | Stricter for the commit and a relay of 0.4.0. **Looser** for single statements, and no stream can expire. The failed link, below, allows no error at default settings. |
+| 5bb79857 | `test_paused_entry_node_blocks_no_write` allows 18 s instead of 6 s | **Looser:** 8 of its 12 transactions may keep the lock. The paused entry node, below, restores 6 s. Two nodes and deferred transactions are new cases, with only the loose limits. |
+
+The last three tests run on busy machines, so their time limits are restored in the fault test, and not in them.
+
+Two of the four losses remain. The three commits of the session test copy the product's rules line by line, so only the tests with literal rows can find those rules wrong. Every
+backup of the fault test still has `--accept-unproven-history`; `test_backup_proof.py` and the simulator test the default. None of these commits concerns the fourth.
+
+## Partial faults
+
+Testers found five ordinary faults that this test lacked. They are [a phase of their own](../tools/fault_test/README.md#partial-faults), because a further kind of overlapping fault would change
+the order of every seed, and its limit of 60 s would hide all five bugs. Each has an existing limit, which was chosen before the first run. The kill on a slow store has the 10 s
+of the lasting store faults, since the manual gives that failover 2.5 s and five store requests, which exceeds the 6 s of an isolated kill.
+
+The phase alone, on 6 nodes with 30 tenants, 24 clients and 4 script clients, at load averages of 190 to 210 on 32 CPUs. Times are those of the slowest first write.
+
+| Fault | Limit | 0.4.0 | b455e639 | 77ed42b4 |
+|---|---|---|---|---|
+| Paused entry node | 6 s | **20.6 s, and 26 failed requests** | 2.4 s | 2.3 s |
+| Failed link, after 5 s | No error | **9 failed requests** | None | None |
+| Kill on a slow store | 10 s | **15.8 s** | 6.8 s | 7.7 s |
+| Hung writes, from their end | 10 s | **13.7 s** | 2.1 s | 2.2 s |
+| Refused writes, from their end | 10 s | 1.1 s | 1.8 s | 1.4 s |
+| Nodes that fail `/health` meanwhile | 0 | 0 | **5** | 0 |
+
+The bug of `/health` needs a node that has not tried a write, so this fault shows it only in some runs. 77ed42b4 has its fix.
+
+A first run of the phase, with the default load on 6 CPUs at a load average of 170 to 190, was stopped before its check. Every node suspected every other before the first fault. During the failed link, the
+proxies stalled for up to 3.8 s, and a first write took 66 s. The proxies then listed a node's descriptors for each new connection, and now do that once for all that are waiting.
+They identify a connection through `sock_diag`, because reading the 104,000 rows of `/proc/net/tcp` took 0.22 s on that machine.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and

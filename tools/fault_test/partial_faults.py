@@ -130,10 +130,11 @@ class PartialFaults:
     def run_store_fault(self, kind: str, cause: ContextManager[None],
                         duration_seconds: float) -> None:
         """Probes from the start of the fault, and again from its end."""
-        self.injector.run_fault(
-            Fault(kind), cause, duration_seconds,
-            lambda: self.run_fault(Fault(kind + STORE_RECOVERY_SUFFIX), contextlib.nullcontext(), 0),
-            SETTLE_SECONDS)
+        def probe_after_end() -> None:
+            self.run_fault(Fault(kind + STORE_RECOVERY_SUFFIX), contextlib.nullcontext(), 0)
+
+        self.injector.run_fault(Fault(kind), cause, duration_seconds, probe_after_end,
+                                SETTLE_SECONDS)
 
     @contextlib.contextmanager
     def refuse_writes(self) -> Iterator[None]:
