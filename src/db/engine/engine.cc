@@ -16,6 +16,7 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
+constexpr Duration kFeedRecordInterval = std::chrono::seconds(1);
 // As many as a node keeps open by default.
 constexpr size_t kPooledConnectionCount = 256;
 // The other descriptors belong to the extension's host.
@@ -213,9 +214,14 @@ Status Engine::Start() {
     RunDueCleanups(/*is_background=*/true);
     return context_.store_format.RefreshFormat();
   });
+  // No other work may delay a record, and Shutdown can compact for minutes before the last one.
+  context_.tasks.Spawn([this] {
+    while (context_.destruction.SleepFor(kFeedRecordInterval)) {
+      LogExceptions([this] { context_.change_recorder.StoreIfDue(); });
+    }
+  });
   const ProtocolLimits& limits = context_.options.limits;
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
-    context_.change_recorder.StoreIfDue();
     if (preloader_) preloader_->StartPassesIfDue();
     if (context_.options.expects_later_commit) {
       for (const auto& database : registry_.ListDatabases()) {
