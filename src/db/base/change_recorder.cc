@@ -112,6 +112,14 @@ void ChangeRecorder::CloseDatabase(const std::string& database_name) {
   if (name != open_names_.end()) name->second.expiry_time = TimePoint::min();
 }
 
+void ChangeRecorder::CloseAbsentDatabase(const std::string& database_name) {
+  const MutexLock lock(mutex_);
+  const auto name = open_names_.find(database_name);
+  if (name == open_names_.end()) return;
+  name->second.expiry_time = TimePoint::min();
+  has_absent_name_ = true;
+}
+
 void ChangeRecorder::StoreIfDue() {
   const uint64_t now = GetStoreTime();
   MutexLock lock(mutex_);
@@ -127,7 +135,7 @@ void ChangeRecorder::StoreIfDue() {
   }
   if (next_result_ || (!queued_changes_.empty() && runtime_.GetTime() >= relay_end_time_) ||
       (!is_storing_ &&
-       (!unstored_names_.empty() ||
+       (!unstored_names_.empty() || has_absent_name_ ||
         (may_have_open_record_ && deadline_ < now + kRenewalFraction * record_lifetime_)))) {
     StartRecord(lock);
   }
@@ -166,7 +174,7 @@ std::shared_ptr<ChangeRecorder::Upload> ChangeRecorder::PrepareRecord() {
   auto upload = std::make_shared<Upload>();
   FeedRecord& record = upload->record;
   // A deadline that is further away stems from a wrong clock.
-  const bool is_complete = is_closed_ ||
+  const bool is_complete = is_closed_ || has_absent_name_ ||
                            deadline_ < now + kEarlyRenewalFraction * record_lifetime_ ||
                            deadline_ > now + record_lifetime_ || deadline_ <= max_write_time_;
   record.deadline = deadline_;
@@ -191,6 +199,7 @@ std::shared_ptr<ChangeRecorder::Upload> ChangeRecorder::PrepareRecord() {
   }
   // Nothing below allocates.
   if (is_complete) std::erase_if(open_names_, is_expired);
+  has_absent_name_ = false;
   upload->key = {writer_id_, ++sequence_, record.deadline, false, is_complete};
   if (has_changes) upload->changes.swap(queued_changes_);
   upload->result.swap(next_result_);

@@ -61,6 +61,9 @@ class ChangeRecorder {
   // Spares a later write the wait for its record.
   void OpenDatabase(const std::string& database_name, RecordStart start);
   void CloseDatabase(const std::string& database_name);
+  // Also makes the next record complete and due. After a crash, collectors would poll a name
+  // without a manifest for the feed's whole retention.
+  void CloseAbsentDatabase(const std::string& database_name);
   // Starts a record if there are new names or changes, or the deadline is near. Call it each
   // second.
   void StoreIfDue();
@@ -122,6 +125,7 @@ class ChangeRecorder {
   uint64_t failure_count_ GUARDED_BY(mutex_) = 0;
   Status last_error_ GUARDED_BY(mutex_);
   bool may_have_open_record_ GUARDED_BY(mutex_) = false;
+  bool has_absent_name_ GUARDED_BY(mutex_) = false;  // Closed since the last complete record.
   bool is_storing_ GUARDED_BY(mutex_) = false;
   bool is_record_requested_ GUARDED_BY(mutex_) = false;
   bool is_closed_ GUARDED_BY(mutex_) = false;

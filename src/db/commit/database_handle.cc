@@ -50,7 +50,8 @@ DatabaseHandle::DatabaseHandle(EngineContext& engine, std::string database_name)
 Result<DatabaseVersion> DatabaseHandle::BeginRead(const ReadOptions& options) {
   // A write often follows a read, and must not wait for the feed's record then.
   if (engine_.IsNode() && engine_.runtime.GetTime() >= next_open_time_.load() &&
-      (options.expects_commit || engine_.IsPlacementNode(name_) || reader_->ReadUnderLease())) {
+      (options.expects_commit || (!was_absent_ && engine_.IsPlacementNode(name_)) ||
+       reader_->ReadUnderLease())) {
     const RecordStart read_start =
         engine_.scheduler.AllowsOptionalWork() ? RecordStart::kNext : RecordStart::kWhenDue;
     OpenForChanges(options.expects_commit ? RecordStart::kConcurrent : read_start);
@@ -85,6 +86,11 @@ Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& op
   }
   Result<DatabaseVersion> version =
       reader_->ReadValidated(options, std::move(on_manifest), on_preload);
+  was_absent_ = version.status().code() == StatusCode::kNoSuchDatabase;
+  if (was_absent_ && engine_.IsNode()) {
+    engine_.change_recorder.CloseAbsentDatabase(name_);
+    next_open_time_ = TimePoint::min();
+  }
   if (version.ok() && !has_been_read_.exchange(true) && engine_.IsPlacementNode(name_)) {
     has_idle_work_ = true;
   }

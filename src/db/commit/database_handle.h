@@ -104,6 +104,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   const std::shared_ptr<TaskGroup> tasks_;
   std::atomic<TimePoint> last_use_time_;
   std::atomic<bool> has_been_read_ = false;
+  std::atomic<bool> was_absent_ = false;  // At the last read of the manifest for a transaction.
   // Shared with a store callback, which must not become the last owner of this handle.
   const std::shared_ptr<std::atomic<bool>> has_failed_owner_validation_ =
       std::make_shared<std::atomic<bool>>(false);
