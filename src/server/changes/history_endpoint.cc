@@ -37,15 +37,24 @@ Result<std::optional<TableNames>> SelectTables(const HttpExchange& exchange, con
 }
 
 // The response ends normally between two versions, and the client then connects again.
-Status FollowRowFeed(HistoryRequest& request, const std::function<Status()>& write_changes,
+Status FollowRowFeed(HistoryRequest& request,
+                     const std::function<Status(const BodyConsumer&)>& write_changes,
                      const BodyConsumer& write) {
+  Runtime& runtime = GetSystemRuntime();
+  // A commit to other tables has no line, so only a write postpones the next space.
+  TimePoint keep_alive_time = runtime.GetTime() + kKeepAliveInterval;
+  const BodyConsumer write_bytes = [&](std::string_view bytes) {
+    if (!bytes.empty()) keep_alive_time = runtime.GetTime() + kKeepAliveInterval;
+    return write(bytes);
+  };
   for (;;) {
     RETURN_IF_ERROR(write({}));
     const uint64_t version = request.GetManifest().state_version();
-    if (!request.WaitForChange(GetSystemRuntime().GetTime() + kKeepAliveInterval)) return {};
+    if (!request.WaitForChange(keep_alive_time)) return {};
+    if (request.GetManifest().state_version() != version)
+      RETURN_IF_ERROR(write_changes(write_bytes));
     // JSON allows white space before the next line's value.
-    RETURN_IF_ERROR(request.GetManifest().state_version() == version ? write(" ")
-                                                                     : write_changes());
+    if (runtime.GetTime() >= keep_alive_time) RETURN_IF_ERROR(write_bytes(" "));
   }
 }
 
@@ -71,15 +80,15 @@ Status StreamRowFeed(HistoryRequest& request, std::optional<TableNames> table_na
   HttpFields fields;
   fields.Add("Coldpage-Version", std::to_string(version));
   fields.Add("Cache-Control", "no-store");
+  const auto write_changes = [&](const BodyConsumer& write) -> Status {
+    RETURN_IF_ERROR(
+        request.RunAdmitted([&] { return feed.WriteChanges(request.GetManifest(), write); },
+                            feed.GetReadAheadBytes(request.GetManifest())));
+    exchange.ReleaseMemory(/*kept_bytes=*/feed.ShrinkCaches());
+    return {};
+  };
   const auto write_body = [&](const BodyConsumer& write) -> Status {
-    const auto write_changes = [&] {
-      RETURN_IF_ERROR(
-          request.RunAdmitted([&] { return feed.WriteChanges(request.GetManifest(), write); },
-                              feed.GetReadAheadBytes(request.GetManifest())));
-      exchange.ReleaseMemory(/*kept_bytes=*/feed.ShrinkCaches());
-      return Status();
-    };
-    RETURN_IF_ERROR(write_changes());
+    RETURN_IF_ERROR(write_changes(write));
     return follows ? FollowRowFeed(request, write_changes, write) : Status();
   };
   return request.StreamResponse("application/x-ndjson", write_body, fields);
