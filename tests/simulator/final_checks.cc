@@ -99,8 +99,11 @@ void CheckChangeFeed(SimulationState& world, Process& tool) {
   world.runtime.SleepFor(55s);
   const Status status = RunInProcess(world, tool, [&]() -> Status {
     EngineContext& engine = tool.GetEngine().GetContext();
-    ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
-    return CollectChanges(engine, std::move(stored)).status();
+    for (const TimePoint deadline = world.runtime.GetTime() + 5s;;) {
+      ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
+      ASSIGN_OR_RETURN(const CollectedFeed feed, CollectChanges(engine, std::move(stored)));
+      if (!feed.has_more || world.runtime.GetTime() >= deadline) return {};
+    }
   });
   if (!status.ok() || world.checker.GetFeedChecker().HasUnreportedChange()) {
     world.recorder.ReportViolation("change feed", "a change is unreported a minute later: {}",

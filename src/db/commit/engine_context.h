@@ -15,6 +15,7 @@
 #include "snapshot/tiered_cache.h"
 #include "util/fifo_semaphore.h"
 #include "util/permit_queue.h"
+#include "util/single_flight_task.h"
 
 namespace coldpage {
 
@@ -106,6 +107,11 @@ struct EngineContext {
       scheduler, options.limits.feed_record_lifetime,
       options.lease ? options.limits.idle_timeout : kUnleasedOpenNameTimeout,
       [this] { return store_format.GetFeatures().has_change_feed; }};
+  // The work of the feed's collectors that can outlast a reader's request.
+  SingleFlightTask<Result<bool>> feed_reporting{runtime, tasks};
+  SingleFlightTask<Result<bool>> feed_settlement{runtime, tasks};
+  SingleFlightTask<Status> feed_deletion{runtime, tasks};
+  SingleFlightTask<Status> feed_maintenance{runtime, tasks};
   LeaseRevoker revoker{scheduler, tasks, shutdown};
   StoreProbe probe{scheduler, store_format, revoker, tasks,
                    [this] { change_recorder.StoreIfDue(); }};

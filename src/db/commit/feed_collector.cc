@@ -10,6 +10,7 @@
 #include "db/manifest/retention.h"
 #include "fetch/conditional_object.h"
 #include "fetch/confirmed_read.h"
+#include "fetch/retry_policy.h"
 #include "util/checksum.h"
 #include "util/log.h"
 
@@ -18,8 +19,11 @@ namespace {
 
 constexpr int kMaxCollectionAttemptCount = 4;
 constexpr int kMaxSettlementAttemptCount = 3;
-// A node can have 10,000 open names. Their recovery must not delay a reader's other entries.
-constexpr Duration kMaxRecoveryDuration = std::chrono::milliseconds(1500);
+// After this time, a collection waits for no background task, and repeats no conflicting write.
+constexpr Duration kMaxCollectionWait = std::chrono::milliseconds(1500);
+// A manifest that takes longer is left to the settlement, so it delays no other name's entry.
+constexpr Duration kReportingReadTimeout = std::chrono::seconds(3);
+constexpr Duration kFirstHeadWriteTimeout = std::chrono::seconds(1);
 constexpr size_t kRecoveryConcurrency = 2 * kFeedRequestConcurrency;
 // A backlog of records must not empty the bucket of a store that limits requests. At the lowest
 // rate of Priority::kDeferrable, a retry behind this many requests is still within its timeout.
@@ -60,12 +64,34 @@ Result<Object> ReadFeedObject(FetchScheduler& scheduler, const std::string& key,
   return MakeError(StatusCode::kCorrupt, "the object {:?} is damaged", key);
 }
 
+// A store that limits the writes to a key throttles a collector whose write another one has made
+// obsolete, instead of reporting that conflict. So the retries pause for a read of the head.
 Status WriteFeedHead(FetchScheduler& scheduler, StoredFeedHead& stored) {
-  const ConditionalObject object(scheduler, std::string(kFeedHeadKey), MakeFeedFetchOptions());
-  ASSIGN_OR_RETURN(stored.etag,
-                   object.WriteObject(stored.etag, Bytes(EncodeFeedHead(stored.head))));
-  stored.is_stored = true;
-  return {};
+  const std::string key(kFeedHeadKey);
+  const Bytes body(EncodeFeedHead(stored.head));
+  const FetchOptions read_options = MakeFeedFetchOptions();
+  FetchOptions options = read_options;
+  for (options.timeout = kFirstHeadWriteTimeout;; options.timeout *= 2) {
+    Result<std::string> etag =
+        ConditionalObject(scheduler, key, options).WriteObject(stored.etag, body);
+    const StatusCode code = etag.status().code();
+    // An earlier attempt can have applied after its timeout.
+    const bool is_repeated = options.timeout > kFirstHeadWriteTimeout;
+    if (IsTransientError(code) || (is_repeated && code == StatusCode::kPreconditionFailed)) {
+      ASSIGN_OR_RETURN(const StoreResponse current,
+                       ConditionalObject(scheduler, key, read_options).ReadObject());
+      if (current.body.view() == body.view()) {
+        etag = current.etag;
+      } else if (current.etag != stored.etag) {
+        return MakeError(StatusCode::kPreconditionFailed, "another collector has replaced {}", key);
+      } else if (2 * options.timeout < read_options.timeout) {
+        continue;
+      }
+    }
+    ASSIGN_OR_RETURN(stored.etag, std::move(etag));
+    stored.is_stored = true;
+    return {};
+  }
 }
 
 FetchOptions MakeCollectionFetchOptions(bool is_deferrable) {
@@ -169,12 +195,19 @@ Status AppendRecords(EngineContext& engine, StoredFeedHead& stored,
   return WriteFeedHead(engine.scheduler, stored);
 }
 
+// A crashed zone leaves tens of thousands of names, and their barriers take several times as long
+// as their reads. So each name is first only reported.
+enum class RecoveryStage {
+  kReporting,   // Of a writer's records.
+  kSettlement,  // Of a collector's records, which have the sequence zero.
+};
+
 struct RecoveredName {
   std::string database_name;
   uint64_t deadline = 0;
   std::optional<DatabaseChange> change;
+  std::optional<DatabaseChange> reported_change;  // It is in the log.
   bool is_settled = false;
-  bool is_deferred = false;
   Status read_status;  // Of its manifest.
 };
 
@@ -184,10 +217,12 @@ bool IsRefusedName(const RecoveredName& name) {
   return code == StatusCode::kUnsupported || code == StatusCode::kPermissionDenied;
 }
 
-void RecoverName(EngineContext& engine, RecoveredName& name) {
+void RecoverName(EngineContext& engine, RecoveredName& name, RecoveryStage stage) {
+  const bool is_reporting = stage == RecoveryStage::kReporting;
   for (int attempt_count = 0; attempt_count < kMaxSettlementAttemptCount; ++attempt_count) {
     Result<ManifestPointer> stored =
-        ReadManifest(engine.scheduler, name.database_name, Priority::kLarge);
+        ReadManifest(engine.scheduler, name.database_name, Priority::kLarge,
+                     is_reporting ? kReportingReadTimeout : MakeFeedFetchOptions().timeout);
     name.read_status = stored.status();
     // Nothing can refuse the write that creates a manifest.
     if (!stored.ok() || (*stored)->manifest.state() == Manifest::ABSENT) return;
@@ -198,7 +233,7 @@ void RecoverName(EngineContext& engine, RecoveredName& name) {
     const ClockReadings clocks = ReadClocks(engine.scheduler);
     if (GetClosedTimestamp(manifest) < name.deadline ||
         clocks.IsImplausible(GetClosedTimestamp(manifest))) {
-      if (clocks.store_time < name.deadline) return;
+      if (is_reporting || clocks.store_time < name.deadline) return;
       stored = WriteBarrier(engine, **stored);
     }
     name.is_settled = stored.ok() && GetClosedTimestamp((*stored)->manifest) >= name.deadline;
@@ -213,13 +248,12 @@ bool IsRecoveryDue(const EngineContext& engine, const ListedFeedRecord& record, 
                          record.save_time + GetRecordLifetime(engine) + kMaxClockDifference);
 }
 
-// Stores records that replace the open names of those with `keys`. Returns false if it has stored
-// none, because it was refused every manifest.
-Result<bool> RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
-                            const std::vector<std::string>& keys) {
+// Returns the open names of the records with `keys`. Sets `damage` if one of those is damaged.
+Result<std::vector<RecoveredName>> ReadOpenNames(EngineContext& engine,
+                                                 const std::vector<std::string>& keys,
+                                                 Status& damage) {
   Mutex mutex;
-  std::map<std::string, uint64_t> deadlines;
-  Status damage;
+  std::map<std::string, RecoveredName> names;
   RETURN_IF_ERROR(
       RunInParallel(engine.runtime, keys.size(), kFeedRequestConcurrency, [&](size_t index) {
         const Result<FeedRecord> record = ReadFeedRecord(engine.scheduler, keys[index]);
@@ -228,24 +262,71 @@ Result<bool> RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
         if (code == StatusCode::kCorrupt) damage = record.status();
         if (code == StatusCode::kCorrupt || code == StatusCode::kNotFound) return Status();
         RETURN_IF_ERROR(record);
-        for (const std::string& name : record->open_names) {
-          deadlines[name] = std::max(deadlines[name], record->deadline);
+        for (const std::string& database_name : record->open_names) {
+          RecoveredName& name = names[database_name];
+          name.database_name = database_name;
+          name.deadline = std::max(name.deadline, record->deadline);
+        }
+        for (const DatabaseChange& change : record->changes) {
+          const auto name = names.find(change.database_name);
+          if (name != names.end()) name->second.reported_change = change;
         }
         return Status();
       }));
+  std::vector<RecoveredName> result;
+  result.reserve(names.size());
+  for (auto& entry : names) result.push_back(std::move(entry.second));
+  return result;
+}
+
+// Stores the changes of `names`, and those of them that stay open.
+Status StoreRecoveredNames(EngineContext& engine, std::vector<RecoveredName> names,
+                           RecoveryStage stage) {
+  const ClockReadings clocks = ReadClocks(engine.scheduler);
+  const uint64_t retry_time = clocks.store_time + GetRecordLifetime(engine) / 2;
+  const uint64_t retention = GetFeedRetention(engine);
+  std::map<std::pair<uint64_t, uint64_t>, FeedRecord> records;  // By deadline and recovery time.
+  for (RecoveredName& name : names) {
+    const bool is_absent = name.read_status.ok() && !name.change;
+    const bool is_due = IsRefusedName(name) ||
+                        (stage == RecoveryStage::kReporting && !name.is_settled && !is_absent);
+    const bool stays_open = is_due || !name.read_status.ok() ||
+                            (!name.is_settled && clocks.GetEarliest() < name.deadline + retention);
+    const bool has_entry = name.change && name.change != name.reported_change;
+    if (!stays_open && !has_entry) continue;
+    FeedRecord& record = stays_open
+                             ? records[{name.deadline, is_due ? clocks.store_time : retry_time}]
+                             : records[{}];
+    if (has_entry) record.changes.push_back(*std::move(name.change));
+    if (stays_open) record.open_names.push_back(std::move(name.database_name));
+  }
+  std::vector<StoreRequest> requests;
+  for (auto& [times, record] : records) {
+    record.deadline = times.first;
+    requests.push_back(MakeFeedRecordRequest(
+        {.writer_id = engine.runtime.GenerateRandom(), .recovery_time = times.second}, record));
+  }
+  return RunInParallel(engine.runtime, requests.size(), kFeedRequestConcurrency, [&](size_t index) {
+    return engine.scheduler.Execute(requests[index], MakeFeedFetchOptions()).status();
+  });
+}
+
+// Replaces the records with `keys`, whose changes must be in the log. Returns false if it has kept
+// them, because it was refused every manifest.
+Result<bool> RecoverRecords(EngineContext& engine, const std::vector<std::string>& keys,
+                            RecoveryStage stage) {
+  Status damage;
+  ASSIGN_OR_RETURN(std::vector<RecoveredName> names, ReadOpenNames(engine, keys, damage));
   if (!damage.ok()) {
+    ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
     RecordFeedGap(engine, stored.head, damage);
     RETURN_IF_ERROR(WriteFeedHead(engine.scheduler, stored));
   }
-  std::vector<RecoveredName> names;
-  names.reserve(deadlines.size());
-  for (const auto& [name, deadline] : deadlines) names.push_back({name, deadline});
-  const TimePoint end_time = engine.runtime.GetTime() + kMaxRecoveryDuration;
   RETURN_IF_ERROR(
       RunInParallel(engine.runtime, names.size(), kRecoveryConcurrency, [&](size_t index) {
-        names[index].is_deferred = index > 0 && engine.runtime.GetTime() >= end_time;
-        if (!names[index].is_deferred) RecoverName(engine, names[index]);
-        return Status();
+        RecoverName(engine, names[index], stage);
+        return engine.destruction.IsSet() ? Status(StatusCode::kCancelled, "the engine has ended")
+                                          : Status();
       }));
   if (damage.ok() && !names.empty() && std::ranges::all_of(names, IsRefusedName)) {
     // A process with a key continues, so that one database without its key stops no feed.
@@ -254,52 +335,75 @@ Result<bool> RecoverRecords(EngineContext& engine, StoredFeedHead& stored,
     return refusal.AddContext(
         "the change feed needs the manifests that a crashed process had open");
   }
-  const ClockReadings clocks = ReadClocks(engine.scheduler);
-  const uint64_t retry_time = clocks.store_time + GetRecordLifetime(engine) / 2;
-  std::map<std::pair<uint64_t, uint64_t>, FeedRecord> records;  // By deadline and recovery time.
-  for (RecoveredName& name : names) {
-    if (name.change) records[{}].changes.push_back(*std::move(name.change));
-    if (name.is_deferred || !name.read_status.ok() ||
-        (!name.is_settled && clocks.GetEarliest() < name.deadline + GetFeedRetention(engine))) {
-      const bool is_due = name.is_deferred || IsRefusedName(name);
-      records[{name.deadline, is_due ? clocks.store_time : retry_time}].open_names.push_back(
-          std::move(name.database_name));
-    }
-  }
-  for (auto& [times, record] : records) {
-    record.deadline = times.first;
-    const FeedRecordKey key{.writer_id = engine.runtime.GenerateRandom(),
-                            .recovery_time = times.second};
-    RETURN_IF_ERROR(
-        engine.scheduler.Execute(MakeFeedRecordRequest(key, record), MakeFeedFetchOptions()));
-  }
+  RETURN_IF_ERROR(StoreRecoveredNames(engine, std::move(names), stage));
+  RETURN_IF_ERROR(DeleteFeedObjects(engine, keys));
   return true;
 }
 
-// Returns whether any record was due, except those that only another process can recover. With
-// `should_recover`, it has then stored records that are not collected yet.
-Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored,
-                                  bool should_recover, bool is_deferrable) {
-  ASSIGN_OR_RETURN(const auto records, ListFeedRecords(engine.scheduler));
-  // Writers renew their records while a backlog is read, so only this time tells which are due.
-  const uint64_t now = engine.GetUnixMilliseconds();
-  RETURN_IF_ERROR(AppendRecords(engine, stored, records, is_deferrable));
+using RecoveryResults = std::vector<Future<Result<bool>>>;
+
+// A stage that is running in this process leaves further records to a later call.
+RecoveryResults StartDueRecoveries(EngineContext& engine,
+                                   const std::vector<ListedFeedRecord>& records, uint64_t now) {
+  std::map<RecoveryStage, std::vector<std::string>> due_keys;
+  for (const ListedFeedRecord& record : records) {
+    if (!IsRecoveryDue(engine, record, now)) continue;
+    due_keys[record.key.sequence == 0 ? RecoveryStage::kSettlement : RecoveryStage::kReporting]
+        .push_back(record.text);
+  }
+  RecoveryResults results;
+  for (auto& [stage, keys] : due_keys) {
+    auto& task =
+        stage == RecoveryStage::kReporting ? engine.feed_reporting : engine.feed_settlement;
+    results.push_back(task.StartOrJoin(
+        std::bind_front(RecoverRecords, std::ref(engine), std::move(keys), stage)));
+  }
+  return results;
+}
+
+// Returns whether one of the recoveries has replaced its records, or still runs at `end_time`.
+Result<bool> WaitForRecoveries(const RecoveryResults& results, TimePoint end_time) {
+  bool has_more = false;
+  for (const Future<Result<bool>>& result : results) {
+    ASSIGN_OR_RETURN(const bool is_incomplete,
+                     result.WaitUntil(end_time) ? result.WaitForValue() : Result<bool>(true));
+    has_more |= is_incomplete;
+  }
+  return has_more;
+}
+
+// The changes of `records` must be in the log.
+Status DeleteClosedRecords(EngineContext& engine, const std::vector<ListedFeedRecord>& records,
+                           CollectorKind kind, TimePoint end_time) {
   std::vector<std::string> unneeded_keys;
   std::vector<std::string> final_keys;
-  std::vector<std::string> due_keys;
   for (const ListedFeedRecord& record : records) {
-    if (IsRecoveryDue(engine, record, now)) due_keys.push_back(record.text);
     if (record.has_open_names) continue;
     const bool is_final = record.key.is_complete && record.key.recovery_time == 0;
     (is_final ? final_keys : unneeded_keys).push_back(record.text);
   }
-  // In the other order, the next collector would recover the names that a final record has closed.
-  RETURN_IF_ERROR(DeleteFeedObjects(engine, unneeded_keys, is_deferrable));
-  RETURN_IF_ERROR(DeleteFeedObjects(engine, final_keys, is_deferrable));
-  if (due_keys.empty() || !should_recover) return !due_keys.empty();
-  ASSIGN_OR_RETURN(const bool are_replaced, RecoverRecords(engine, stored, due_keys));
-  if (are_replaced) RETURN_IF_ERROR(DeleteFeedObjects(engine, due_keys));
-  return are_replaced;
+  if (unneeded_keys.empty() && final_keys.empty()) return {};
+  const auto delete_records = [&engine, unneeded_keys, final_keys,
+                               is_deferrable = kind == CollectorKind::kNode]() -> Status {
+    // In the other order, the next collector would recover the names that a final record closes.
+    RETURN_IF_ERROR(DeleteFeedObjects(engine, unneeded_keys, is_deferrable));
+    return DeleteFeedObjects(engine, final_keys, is_deferrable);
+  };
+  if (kind != CollectorKind::kReader) return delete_records();
+  const Future<Status> result = engine.feed_deletion.StartOrJoin(delete_records);
+  return result.WaitUntil(end_time) ? result.WaitForValue() : Status();
+}
+
+// Returns whether a recovery has stored records that are not collected yet, or can still do so.
+Result<bool> CollectListedRecords(EngineContext& engine, StoredFeedHead& stored, CollectorKind kind,
+                                  TimePoint end_time) {
+  ASSIGN_OR_RETURN(const auto records, ListFeedRecords(engine.scheduler));
+  // Writers renew their records while a backlog is read, so only this time tells which are due.
+  const uint64_t now = engine.GetUnixMilliseconds();
+  RETURN_IF_ERROR(AppendRecords(engine, stored, records, kind == CollectorKind::kNode));
+  const RecoveryResults recoveries = StartDueRecoveries(engine, records, now);
+  RETURN_IF_ERROR(DeleteClosedRecords(engine, records, kind, end_time));
+  return WaitForRecoveries(recoveries, end_time);
 }
 
 // Raises `first_position`. Later calls continue after a batch, or after a conflict.
@@ -435,30 +539,41 @@ Result<FeedSegment> ReadFeedSegment(FetchScheduler& scheduler, uint64_t feed_id,
 }
 
 Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored,
-                                     bool is_deferrable) {
-  bool has_recovered = false;
+                                     CollectorKind kind) {
+  const TimePoint end_time = engine.runtime.GetTime() + kMaxCollectionWait;
   for (int attempt_count = 1;; ++attempt_count) {
-    const Result<bool> has_due_records =
-        CollectListedRecords(engine, stored, !has_recovered, is_deferrable);
-    if (has_due_records.status().code() == StatusCode::kPreconditionFailed) {
-      ASSIGN_OR_RETURN(stored, ReadFeedHead(engine));
-    } else {
-      RETURN_IF_ERROR(has_due_records);
-      if (!*has_due_records || std::exchange(has_recovered, true)) {
-        return CollectedFeed{std::move(stored.head), *has_due_records};
+    const bool has_started_late = engine.runtime.GetTime() >= end_time;
+    const Result<bool> has_more = CollectListedRecords(engine, stored, kind, end_time);
+    const bool is_last_attempt = attempt_count == kMaxCollectionAttemptCount;
+    const bool has_conflict = has_more.status().code() == StatusCode::kPreconditionFailed;
+    if (!has_conflict) {
+      RETURN_IF_ERROR(has_more);
+      // Otherwise another attempt appends the records that were stored during the wait.
+      if (!*has_more || has_started_late || is_last_attempt) {
+        return CollectedFeed{std::move(stored.head), *has_more};
       }
     }
-    if (attempt_count < kMaxCollectionAttemptCount) continue;
-    if (stored.is_stored) return CollectedFeed{std::move(stored.head), has_recovered};
-    return MakeError(StatusCode::kUnavailable, "cannot replace the object {:?}", kFeedHeadKey);
+    ASSIGN_OR_RETURN(stored, ReadFeedHead(engine));
+    if (has_conflict && stored.is_stored &&
+        (is_last_attempt || engine.runtime.GetTime() >= end_time)) {
+      return CollectedFeed{std::move(stored.head), true};
+    }
+    if (is_last_attempt) {
+      return MakeError(StatusCode::kUnavailable, "cannot replace the object {:?}", kFeedHeadKey);
+    }
   }
 }
 
 Status MaintainChangeFeed(EngineContext& engine, bool is_deferrable) {
   if (!engine.store_format.GetFeatures().has_change_feed) return {};
-  ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
-  ASSIGN_OR_RETURN(const CollectedFeed feed,
-                   CollectChanges(engine, std::move(stored), is_deferrable));
+  CollectedFeed feed;
+  do {
+    RETURN_IF_ERROR(CheckForShutdown(engine, is_deferrable));
+    ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
+    ASSIGN_OR_RETURN(
+        feed, CollectChanges(engine, std::move(stored),
+                             is_deferrable ? CollectorKind::kNode : CollectorKind::kProgram));
+  } while (feed.has_more && is_deferrable);
   if (feed.head.first_position == feed.head.tail.start_position) return {};
   const Status status = ExpireFeedEntries(engine);
   return status.code() == StatusCode::kPreconditionFailed ? Status() : status;

@@ -13,6 +13,7 @@
 //  3. A segment has only entries of a stored head, so every writer of it stores the same ones.
 //  4. Entries are lost only by raising `first_position` or changing `feed_id`, which readers
 //  detect.
+//  5. No collector waits for a request to a tenant's prefix. Recoveries run in the background.
 
 #include "db/commit/engine_context.h"
 
@@ -28,7 +29,15 @@ struct StoredFeedHead {
 
 struct CollectedFeed {
   FeedHead head;
-  bool has_due_names = false;  // The next call continues their recovery.
+  bool has_more = false;  // A recovery is running, or other collectors kept replacing the head.
+};
+
+enum class CollectorKind {
+  kReader,   // Its deletions can continue in the background.
+  kProgram,  // It is about to exit.
+  // Its reads and deletions of records leave the store's request limit and full CPUs to queries,
+  // and a shutdown ends them with kCancelled.
+  kNode,
 };
 
 struct ListedFeedRecord {
@@ -45,13 +54,12 @@ Result<FeedRecord> ReadFeedRecord(FetchScheduler& scheduler, const std::string& 
 Result<FeedSegment> ReadFeedSegment(FetchScheduler& scheduler, uint64_t feed_id,
                                     uint64_t start_position);
 
-// Returns a stored head. Unless other collectors kept replacing it, it has the changes of every
-// record that was stored before `stored` was read. With `is_deferrable`, its reads and deletions of
-// records leave the store's request limit and full CPUs to queries, and a shutdown ends them with
-// kCancelled.
+// Returns a stored head. Unless the result has `has_more`, that has the changes of every record
+// that was stored before `stored` was read, and of the due names that this process can read.
 Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored,
-                                     bool is_deferrable = false);
-// Collects, and deletes the entries that are older than the restore window and than 7 days.
+                                     CollectorKind kind = CollectorKind::kReader);
+// Collects, and deletes the entries that are older than the restore window and than 7 days. With
+// `is_deferrable`, it is a CollectorKind::kNode, and continues until its recoveries have ended.
 Status MaintainChangeFeed(EngineContext& engine, bool is_deferrable = false);
 // The same for a store without nodes or readers. Sends one request unless many records are overdue.
 // Of the processes that then call it, one a minute collects.

@@ -124,10 +124,12 @@ Result<FleetChanges> ReadFleetChanges(Engine& engine, std::string_view cursor_te
         "this store has no change feed, since an earlier release or a backup can write to it "
         "unreported. Upgrade every process, and run `coldpage upgrade --finalize`");
   }
-  // A reader that is behind needs no newer entries.
+  // A reader that is behind needs no newer entries. After a recovery, the tail has many pages.
+  const uint64_t start_position = cursor ? cursor->position : stored.head.first_position;
   const bool is_behind =
       stored.is_stored && cursor_text != kLatestFeedCursor &&
-      (cursor ? cursor->position : stored.head.first_position) < stored.head.tail.start_position;
+      (start_position < stored.head.tail.start_position ||
+       start_position + FeedHead::kSegmentEntryCount < stored.head.tail.GetEndPosition());
   ASSIGN_OR_RETURN(CollectedFeed feed,
                    is_behind ? Result<CollectedFeed>(CollectedFeed{std::move(stored.head)})
                              : CollectChanges(context, std::move(stored)));
@@ -164,7 +166,7 @@ Result<FleetChanges> ReadFleetChanges(Engine& engine, std::string_view cursor_te
       {changes.begin(), changes.end()},
       FormatFeedCursor({head.feed_id, page_end,
                         changes.empty() ? previous_hash : HashPreviousEntry(*segment, page_end)}),
-      /*has_more=*/!is_in_tail || page_end < end_position || feed.has_due_names};
+      /*has_more=*/!is_in_tail || page_end < end_position || feed.has_more};
 }
 
 Result<std::optional<std::set<std::string>>> ListDatabasesChangedSince(Engine& engine,

@@ -62,6 +62,27 @@ class FleetFeedTest : public EngineFixture {
       return IsManifestWrite(request) ? manifest_fault : StoreFault();
     });
   }
+  // Stores the record of a writer whose deadline has just passed.
+  void StoreCrashedRecord(std::vector<std::string> open_names, uint64_t age_milliseconds = 0) {
+    const FeedRecord record{
+        ToWholeMilliseconds(runtime_.GetWallTime().time_since_epoch()) - age_milliseconds,
+        std::move(open_names)};
+    ASSERT_OK(store_.ApplyRequest(MakeFeedRecordRequest(
+        {.writer_id = runtime_.GenerateRandom(), .sequence = 1, .recovery_time = record.deadline},
+        record)));
+  }
+  // Reads as the guide says, until an entry names `database_name`. Returns the elapsed time.
+  Duration MeasureEntryDelay(const std::string& database_name) {
+    const TimePoint start_time = runtime_.GetTime();
+    while (runtime_.GetTime() < start_time + 2min) {
+      const FleetChanges page = GetValueOrThrow(ReadFleetChanges(*reader_.engine, cursor_));
+      cursor_ = page.cursor;
+      if (std::ranges::count(page.changes, database_name, &DatabaseChange::database_name) > 0)
+        break;
+      if (!page.has_more) runtime_.SleepFor(1s);
+    }
+    return runtime_.GetTime() - start_time;
+  }
   size_t CountRecords() { return store_.ListKeys(std::string(kFeedRecordPrefix)).size(); }
 
   TestProcess& reader_;
@@ -424,6 +445,121 @@ TEST_F(FleetFeedTest, RecoveryOfManyNamesDelaysNoOtherEntry) {
   EXPECT_EQ(page.changes.size(), 1);
   EXPECT_TRUE(page.has_more);
   EXPECT_THAT(ReadEntries(), ElementsAre("other0 commit 1", DescribeState("unknown")));
+}
+
+TEST_F(FleetFeedTest, NamesOfALostZoneAreReportedBeforeTheirBarriers) {
+  constexpr size_t kWriterCount = 60;
+  constexpr size_t kNameCount = 1200;
+  std::vector<std::vector<std::string>> names(kWriterCount);
+  for (size_t index = 0; index < kNameCount; ++index) {
+    const std::string& name =
+        names[index % kWriterCount].emplace_back(fmt::format("d{:04}", index));
+    ASSERT_OK(CreateDatabase(*tool_->engine, name));
+  }
+  runtime_.SleepFor(2s);
+  ReadEntries();
+  for (size_t index = 0; index < kWriterCount; ++index) StoreCrashedRecord(names[index], index);
+  reader_.store->SetFaultHook([](const StoreRequest& request) {
+    return IsManifestWrite(request) ? StoreFault::HoldRequest() : StoreFault();
+  });
+  EXPECT_LT(MeasureEntryDelay(fmt::format("d{:04}", kNameCount - 1)), 3s);
+  reader_.store->SetFaultHook(nullptr);
+  reader_.store->ReleaseHeldRequests();
+  EXPECT_THAT(ReadEntries(), IsEmpty());
+  EXPECT_EQ(reader_.CountRequests(StoreMethod::kPut, "/manifest"), kNameCount);
+}
+
+TEST_F(FleetFeedTest, WriteBetweenTheReportAndTheBarrierIsReported) {
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Increment());
+  LoseRecords(writer, StoreFault::HoldRequest());
+  const auto commit = StartTask([&] { return writer.Increment(); });
+  runtime_.SleepFor(45s);
+  reader_.store->SetFaultHook([](const StoreRequest& request) {
+    return IsManifestWrite(request) ? StoreFault::HoldRequest() : StoreFault();
+  });
+  EXPECT_LT(MeasureEntryDelay(kTenant), 3s);
+  writer.store->ReleaseHeldRequests();
+  runtime_.SleepFor(1s);
+  ASSERT_EQ(ReadCold(), 2);
+  reader_.store->SetFaultHook(nullptr);
+  reader_.store->ReleaseHeldRequests();
+  EXPECT_THAT(ReadEntries(), ElementsAre(DescribeState("unknown")));
+}
+
+TEST_F(FleetFeedTest, UnresponsivePrefixOfARecoveredNameDelaysNoOtherEntry) {
+  ASSERT_OK(CreateDatabase(*tool_->engine, "slow"));
+  runtime_.SleepFor(2s);
+  ReadEntries();
+  reader_.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key == GetManifestKey("slow") ? StoreFault::HoldRequest() : StoreFault();
+  });
+  for (int round_index = 0; round_index < 10; ++round_index) {
+    StoreCrashedRecord({"slow", kTenant});
+    EXPECT_LT(MeasureEntryDelay(kTenant), 5s);
+    StoreChanges("other", 1);
+    EXPECT_LT(MeasureEntryDelay("other0"), 2500ms);
+  }
+  reader_.store->SetFaultHook(nullptr);
+  EXPECT_LT(MeasureEntryDelay("slow"), 40s);
+}
+
+TEST_F(FleetFeedTest, PollsOfAbsentNamesDelayNoRecovery) {
+  std::vector<std::string> names(20'000);
+  for (size_t index = 0; index < names.size(); ++index) names[index] = std::to_string(index);
+  StoreCrashedRecord(names);
+  ReadEntries();
+  runtime_.SleepFor(21s);
+  StoreCrashedRecord({kTenant});
+  EXPECT_LT(MeasureEntryDelay(kTenant), 2500ms);
+}
+
+TEST_F(FleetFeedTest, QueriedAbsentNamesAreClosedWithinASecond) {
+  TestProcess& node = StartNode("a");
+  ASSERT_OK(node.Increment());
+  EXPECT_EQ(node.Read("read").status().code(), StatusCode::kNoSuchDatabase);
+  EXPECT_EQ(node.Increment(0, "written").status().code(), StatusCode::kNoSuchDatabase);
+  runtime_.SleepFor(1500ms);
+  EXPECT_EQ(ListChangedNames(runtime_.GetWallTime()), std::set{kTenant});
+  node.store->ResetCounters();
+  EXPECT_EQ(node.Read("read").status().code(), StatusCode::kNoSuchDatabase);
+  runtime_.SleepFor(2s);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kPut, kFeedRecordPrefix), 0);
+}
+
+TEST_F(FleetFeedTest, SlowDeletionsDelayNoReader) {
+  for (int index = 0; index < 200; ++index) StoreChanges(fmt::format("{}-", index), 1);
+  reader_.store->SetFaultHook([](const StoreRequest& request) {
+    return request.method == StoreMethod::kDelete ? StoreFault::HoldRequest() : StoreFault();
+  });
+  EXPECT_LT(MeasureEntryDelay("199-0"), 2s);
+  reader_.store->SetFaultHook(nullptr);
+  reader_.store->ReleaseHeldRequests();
+  runtime_.SleepFor(10s);
+  EXPECT_EQ(CountRecords(), 0);
+}
+
+TEST_F(FleetFeedTest, ThrottledReaderReturnsTheHeadOfAnotherCollector) {
+  StoreChanges("other", 1);
+  reader_.store->SetFaultHook([](const StoreRequest& request) {
+    return request.method == StoreMethod::kPut && request.key == kFeedHeadKey
+               ? StoreFault::Fail(StatusCode::kThrottled)
+               : StoreFault();
+  });
+  const auto delay = StartTask([&] { return MeasureEntryDelay("other0"); });
+  runtime_.SleepFor(500ms);
+  ASSERT_OK(ReadFleetChanges(*tool_->engine, ""));
+  EXPECT_LT(delay.WaitForValue(), 2s);
+  StoreChanges("uncollected", 1);
+  EXPECT_EQ(GetReadCode(cursor_), StatusCode::kUnavailable);
+}
+
+TEST_F(FleetFeedTest, CollectorContinuesAfterSlowWritesOfTheHead) {
+  reader_.store->SetDelay(2500ms);
+  StoreChanges("other", 1);
+  EXPECT_THAT(ReadEntries(), ElementsAre("other0 commit 1"));
+  runtime_.SleepFor(10s);
+  EXPECT_EQ(CountRecords(), 0);
 }
 
 TEST_F(FleetFeedTest, StoppedFeedIsRefusedUntilTheNextFinalization) {

@@ -90,9 +90,10 @@ void FetchManifest(FetchScheduler& scheduler, const std::string& database_name,
 }
 
 Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::string& database_name,
-                                     Priority priority) {
+                                     Priority priority, Duration timeout) {
   const Future<Result<ManifestPointer>> result(scheduler.GetRuntime());
-  FetchManifest(scheduler, database_name, nullptr, {.context = {.priority = priority}},
+  FetchManifest(scheduler, database_name, nullptr,
+                {.context = {.priority = priority}, .timeout = timeout},
                 [result](Result<ManifestPointer> stored) { result.SetValue(std::move(stored)); });
   // A read that resolves the outcome of a write has another priority, and must not be cancelled.
   if (priority == Priority::kInteractive) {

@@ -32,7 +32,7 @@ void FetchManifest(FetchScheduler& scheduler, const std::string& database_name,
                    const ManifestPointer& known, FetchOptions options, ManifestCallback callback);
 // The blocking form of FetchManifest.
 Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::string& database_name,
-                                     Priority priority);
+                                     Priority priority, Duration timeout = FetchOptions().timeout);
 
 // As ReadManifest, for a caller that replaces the manifest. One that is damaged in the store, and
 // not only in replies, or whose key is destroyed, reads as ABSENT with its ETag.

@@ -71,10 +71,15 @@ void RelayFleetChanges(Engine& engine, const Membership& membership, PeerTranspo
 
 void MaintainFleetFeed(Engine& engine, const Membership& membership) {
   if (!membership.IsPlacedLocally(kFeedRelayName)) return;
-  const Status status = MaintainChangeFeed(engine.GetContext(), /*is_deferrable=*/true);
-  if (!status.ok() && status.code() != StatusCode::kCancelled) {
-    GetLogger().warn("cannot maintain the change feed: {}", status.ToString());
-  }
+  // The node's exit cancels the requests of the engine's tasks, instead of waiting for them.
+  EngineContext& context = engine.GetContext();
+  context.feed_maintenance.StartOrJoin([&context] {
+    Status status = MaintainChangeFeed(context, /*is_deferrable=*/true);
+    if (!status.ok() && status.code() != StatusCode::kCancelled) {
+      GetLogger().warn("cannot maintain the change feed: {}", status.ToString());
+    }
+    return status;
+  });
 }
 
 }  // namespace coldpage
