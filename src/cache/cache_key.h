@@ -14,7 +14,8 @@ enum class EntryKind : uint64_t {
   kDecodedFrame,
   kDecodedDirectory,
   kObjectBlock,  // `position` is the index of the block in its object.
-  kBlockBuffer
+  kBlockBuffer,
+  kArchiveNode  // Only in memory. `identity` and `position` are its nonce and sequence.
 };
 
 // Every key but that of a boot hint names immutable bytes. Stored as is in disk cache files.

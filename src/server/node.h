@@ -134,7 +134,8 @@ class Node {
                           .is_database_held = std::bind_front(&Node::IsDatabaseHeld, this)},
                          {.cpu_count = options_.thread_count}};
   HranaEndpoint hrana_endpoint_;
-  HistoryEndpoint history_endpoint_{runner_.GetScopeContext(), options_.max_request_count};
+  HistoryEndpoint history_endpoint_{runner_.GetScopeContext(), options_.max_request_count,
+                                    *membership_, transport_, heartbeats_};
   AdminEndpoint admin_endpoint_;
   ActivityEndpoint activity_endpoint_{*engine_, *membership_, transport_, runner_};
   JobWorker job_worker_;

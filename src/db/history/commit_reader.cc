@@ -47,27 +47,27 @@ class CommitReader {
                const std::function<Status(const VersionChange&)>& visit,
                const std::function<Status(uint64_t)>& reserve_memory)
       : database_(database),
-        scheduler_(database.GetEngine().scheduler),
         loader_(database.GetReader().GetLoader()),
         manifest_(manifest),
         since_version_(since_version),
         visit_(visit),
-        reserve_memory_(reserve_memory) {}
+        reserve_memory_(reserve_memory) {
+    // libSQL's replica requests only 128 pages at a time, and each request needs the same nodes.
+    archive_.SetSharedCache(database.GetEngine().cache->GetMemory());
+  }
 
   Status VisitAllLogs() {
     using Action = ArchiveReader::Action;
-    const Status status =
-        ArchiveReader(scheduler_, context_)
-            .VisitEntries(
-                manifest_,
-                [this](const ArchiveEntry& entry) {
-                  if (HasExpired(manifest_, entry)) return Action::kSkip;
-                  return entry.last_version() < since_version_ ? Action::kList : Action::kRead;
-                },
-                [this](const ArchiveEntry& entry, const Manifest* node) -> Status {
-                  has_earlier_version_ |= node == nullptr;
-                  return node == nullptr || entry.level() > 0 ? Status() : QueueLog(entry, *node);
-                });
+    const Status status = archive_.VisitEntries(
+        manifest_,
+        [this](const ArchiveEntry& entry) {
+          if (HasExpired(manifest_, entry)) return Action::kSkip;
+          return entry.last_version() < since_version_ ? Action::kList : Action::kRead;
+        },
+        [this](const ArchiveEntry& entry, const Manifest* node) -> Status {
+          has_earlier_version_ |= node == nullptr;
+          return node == nullptr || entry.level() > 0 ? Status() : QueueLog(entry, *node);
+        });
     // The versions before an unreadable node are visited too.
     RETURN_IF_ERROR(VisitQueuedLogs());
     RETURN_IF_ERROR(Status(status));
@@ -175,9 +175,8 @@ class CommitReader {
   }
 
   Result<std::shared_ptr<Snapshot>> LoadVersion(const FoundVersion& found) {
-    ArchiveReader reader(scheduler_, context_);
-    if (!reserve_memory_) return LoadFoundVersion(database_, reader, manifest_, found, context_);
-    ASSIGN_OR_RETURN(const Content content, ReadVersionContent(reader, manifest_, found));
+    if (!reserve_memory_) return LoadFoundVersion(database_, archive_, manifest_, found, context_);
+    ASSIGN_OR_RETURN(const Content content, ReadVersionContent(archive_, manifest_, found));
     RETURN_IF_ERROR(reserve_memory_(kReplayCopyCount * content.ByteSizeLong()));
     return loader_.LoadSnapshot(content, context_);
   }
@@ -225,13 +224,13 @@ class CommitReader {
   }
 
   DatabaseHandle& database_;
-  FetchScheduler& scheduler_;
   SnapshotLoader& loader_;
   const Manifest& manifest_;
   const uint64_t since_version_;
   const FetchContext& context_ = GetHistoryContext();
   const std::function<Status(const VersionChange&)>& visit_;
   const std::function<Status(uint64_t)>& reserve_memory_;
+  ArchiveReader archive_{database_.GetEngine().scheduler, context_};
   std::vector<ArchivedLog> queued_logs_;
   uint64_t queued_log_bytes_ = 0;
   bool has_earlier_version_ = false;    // A retained one ends before `since_version_`.

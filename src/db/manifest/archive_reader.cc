@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "util/checksum.h"
+
 namespace coldpage {
 namespace {
 
@@ -13,6 +15,23 @@ bool IsReferenced(const Manifest& manifest, const ArchiveEntry& entry) {
 
 }  // namespace
 
+Result<Manifest> ArchiveReader::LoadNode(const std::string& database_name,
+                                         const ArchiveEntry& entry) {
+  const ObjectName& name = entry.object();
+  if (read_copy_) return read_copy_(name, entry.last_version());
+  const CacheKey key{ComputeChecksum(database_name), EntryKind::kArchiveNode, name.nonce(),
+                     name.sequence()};
+  const auto cached = shared_cache_ != nullptr ? shared_cache_->Find<std::string>(key) : nullptr;
+  if (Manifest copy; cached && copy.ParseFromString(*cached)) return copy;
+  ASSIGN_OR_RETURN(Manifest copy, ReadManifestCopy(scheduler_, database_name, name, context_,
+                                                   entry.last_version()));
+  if (shared_cache_ != nullptr) {
+    const auto bytes = std::make_shared<const std::string>(copy.SerializeAsString());
+    shared_cache_->Insert(key, bytes, bytes->size(), RetentionClass::kScanned);
+  }
+  return copy;
+}
+
 Result<ArchiveReader::NodePointer> ArchiveReader::ReadNode(const Manifest& manifest,
                                                            const ArchiveEntry& entry) {
   const ObjectId id = GetObjectId(entry.object());
@@ -22,10 +41,7 @@ Result<ArchiveReader::NodePointer> ArchiveReader::ReadNode(const Manifest& manif
       return cached->second;
     }
   }
-  ASSIGN_OR_RETURN(Manifest copy,
-                   read_copy_ ? read_copy_(entry.object(), entry.last_version())
-                              : ReadManifestCopy(scheduler_, manifest.database_name(),
-                                                 entry.object(), context_, entry.last_version()));
+  ASSIGN_OR_RETURN(Manifest copy, LoadNode(manifest.database_name(), entry));
   // Decreasing levels bound the depth of every traversal.
   if (std::ranges::any_of(copy.archive(), [&](const ArchiveEntry& child) {
         return child.level() >= entry.level();

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cache/memory_cache.h"
 #include "db/manifest/archive.h"
 #include "db/manifest/manifest_store.h"
 
@@ -28,6 +29,9 @@ class ArchiveReader {
   // Replaces ReadManifestCopy. It is called concurrently.
   void SetCopyReader(CopyReader read_copy) { read_copy_ = std::move(read_copy); }
 
+  // Keeps the nodes in `cache` for later readers. A check of the store's objects must not use it.
+  void SetSharedCache(MemoryCache& cache) { shared_cache_ = &cache; }
+
   // Visits the referenced entries, oldest first. Siblings are read together, so `select_action` is
   // called before that read and again before the visit, when it can change to kSkip.
   Status VisitEntries(const Manifest& manifest, const ActionSelector& select_action,
@@ -47,6 +51,7 @@ class ArchiveReader {
   Result<Content> ReplayLogs(const Manifest& manifest, const ArchiveEntry& leaf);
 
  private:
+  Result<Manifest> LoadNode(const std::string& database_name, const ArchiveEntry& entry);
   Status VisitChildren(const Manifest& manifest, const Manifest& parent,
                        const ActionSelector& select_action, const EntryVisitor& visit);
 
@@ -54,6 +59,7 @@ class ArchiveReader {
   const FetchContext context_;
   const bool caches_nodes_;
   CopyReader read_copy_;
+  MemoryCache* shared_cache_ = nullptr;
   Mutex mutex_;
   std::map<ObjectId, NodePointer> cached_nodes_ GUARDED_BY(mutex_);
 };

@@ -114,6 +114,9 @@ HttpResponse HistoryEndpoint::HandleRequest(HttpExchange& exchange, const Access
     RecordExport(is_row_feed ? "changes" : "replica", request, 200);
   };
   const auto handle_request = [&]() -> Result<HttpResponse> {
+    if (SyncForwarder::IsForwarded(exchange, access, endpoint)) {
+      return sync_forwarder_.AnswerAsOwner(exchange, database_name, endpoint, frame_positions_);
+    }
     const std::string_view method = endpoint == "/pull-updates" ? "POST" : "GET";
     if (exchange.GetHead().method != method) {
       return MakeError(StatusCode::kUnsupported, "this endpoint needs {}{}", method,
@@ -122,6 +125,12 @@ HttpResponse HistoryEndpoint::HandleRequest(HttpExchange& exchange, const Access
                            : "");
     }
     ASSIGN_OR_RETURN(auto database, node_.scopes.engine.OpenHandle(database_name));
+    if (endpoint.starts_with("/sync/")) {
+      if (auto response = sync_forwarder_.TryForward(exchange, access, database_name)) {
+        if (response->status_code == 200) record_export();
+        return *std::move(response);
+      }
+    }
     HistoryRequest request(node_, exchange, access, std::move(database));
     if (!is_row_feed && method == "GET") {
       return HandleLibsqlReplication(request, endpoint, frame_positions_, record_export);
