@@ -46,5 +46,4 @@ Single runs. A dump, an export, and the first download of either replica take 0.
 ## Open
 
 - Most cases take two to three times an export, and read twice its bytes. An update in place of 200 small tables takes 2.6 s against 0.5 s.
-- A libSQL replica that catches up through archived logs gets 128 pages in 0.3 to 0.7 s. Each request reads the manifest, and then
-  the archive's nodes in several dependent rounds, because no cache keeps them between requests.
+- A libSQL replica caught up slowly through archived logs. See [its fix](bugs/replica-sync-never-ends.md).

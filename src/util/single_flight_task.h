@@ -17,7 +17,7 @@ class SingleFlightTask {
   Future<ResultType> StartOrJoin(std::function<ResultType()> run) {
     const MutexLock lock(mutex_);
     if (result_ && !result_->IsReady()) return *result_;
-    const Future<ResultType> result(runtime_);
+    Future<ResultType> result(runtime_);
     tasks_.Spawn([result, run = std::move(run)] {
       const Status status = CatchExceptions([&] {
         result.SetValue(run());

@@ -23,7 +23,8 @@ constexpr int kMaxSettlementAttemptCount = 3;
 constexpr Duration kMaxCollectionWait = std::chrono::milliseconds(1500);
 // A manifest that takes longer is left to the settlement, so it delays no other name's entry.
 constexpr Duration kReportingReadTimeout = std::chrono::seconds(3);
-constexpr Duration kFirstHeadWriteTimeout = std::chrono::seconds(1);
+constexpr Duration kFirstHeadWriteTimeout = std::chrono::seconds(2);
+constexpr Backoff kHeadWriteBackoff{std::chrono::milliseconds(150), std::chrono::milliseconds(300)};
 constexpr size_t kRecoveryConcurrency = 2 * kFeedRequestConcurrency;
 // A backlog of records must not empty the bucket of a store that limits requests. At the lowest
 // rate of Priority::kDeferrable, a retry behind this many requests is still within its timeout.
@@ -33,6 +34,13 @@ constexpr Duration kNeglectedRecordAge = std::chrono::minutes(1);
 constexpr Duration kNeglectCheckTimeout = std::chrono::seconds(1);
 constexpr std::string_view kCollectionClaimKey = "changes/claim";
 constexpr Duration kCollectionClaimLifetime = std::chrono::minutes(1);
+// Behind a load balancer, each request of a reader would start the same recovery on another node.
+// So one of more names needs a claim. If its process pauses, another one starts after the lifetime.
+constexpr size_t kMaxUnclaimedNameCount = 4 * kRecoveryConcurrency;
+constexpr std::string_view kReportingClaimKey = "changes/claim-reporting";
+constexpr Duration kReportingClaimLifetime = std::chrono::seconds(8);
+constexpr std::string_view kSettlementClaimKey = "changes/claim-settlement";
+constexpr Duration kSettlementClaimLifetime = std::chrono::seconds(20);
 
 uint64_t GetFeedRetention(const EngineContext& engine) {
   Manifest manifest;
@@ -64,27 +72,32 @@ Result<Object> ReadFeedObject(FetchScheduler& scheduler, const std::string& key,
   return MakeError(StatusCode::kCorrupt, "the object {:?} is damaged", key);
 }
 
-// A store that limits the writes to a key throttles a collector whose write another one has made
-// obsolete, instead of reporting that conflict. So the retries pause for a read of the head.
+// A store that limits the writes to a key also counts those that conflict, so blind retries would
+// keep every collector from writing. Each repetition therefore follows a read of the head.
 Status WriteFeedHead(FetchScheduler& scheduler, StoredFeedHead& stored) {
+  Runtime& runtime = scheduler.GetRuntime();
   const std::string key(kFeedHeadKey);
   const Bytes body(EncodeFeedHead(stored.head));
-  const FetchOptions read_options = MakeFeedFetchOptions();
-  FetchOptions options = read_options;
-  for (options.timeout = kFirstHeadWriteTimeout;; options.timeout *= 2) {
+  FetchOptions options = MakeFeedFetchOptions();
+  const ConditionalObject reader(scheduler, key, options);
+  const TimePoint end_time = runtime.GetTime() + options.timeout;
+  options.should_retry = false;
+  options.timeout = kFirstHeadWriteTimeout;
+  for (int attempt_count = 1;; ++attempt_count) {
     Result<std::string> etag =
         ConditionalObject(scheduler, key, options).WriteObject(stored.etag, body);
     const StatusCode code = etag.status().code();
+    stored.was_write_throttled |= code == StatusCode::kThrottled;
     // An earlier attempt can have applied after its timeout.
-    const bool is_repeated = options.timeout > kFirstHeadWriteTimeout;
-    if (IsTransientError(code) || (is_repeated && code == StatusCode::kPreconditionFailed)) {
-      ASSIGN_OR_RETURN(const StoreResponse current,
-                       ConditionalObject(scheduler, key, read_options).ReadObject());
+    if (IsTransientError(code) || (attempt_count > 1 && code == StatusCode::kPreconditionFailed)) {
+      runtime.SleepFor(kHeadWriteBackoff.ComputeDelay(attempt_count, runtime.GenerateRandom()));
+      ASSIGN_OR_RETURN(const StoreResponse current, reader.ReadObject());
       if (current.body.view() == body.view()) {
         etag = current.etag;
       } else if (current.etag != stored.etag) {
         return MakeError(StatusCode::kPreconditionFailed, "another collector has replaced {}", key);
-      } else if (2 * options.timeout < read_options.timeout) {
+      } else if (runtime.GetTime() < end_time) {
+        options.timeout = std::min(2 * options.timeout, MakeFeedFetchOptions().timeout);
         continue;
       }
     }
@@ -193,6 +206,23 @@ Status AppendRecords(EngineContext& engine, StoredFeedHead& stored,
   head.tail.changes.insert(head.tail.changes.end(), changes.begin(), changes.end());
   head.collected_ids = std::move(listed_ids);
   return WriteFeedHead(engine.scheduler, stored);
+}
+
+// Returns true for at most one caller in `lifetime`. The claim only saves requests,
+// so one that is damaged or dated in the future counts as expired.
+Result<bool> TryClaimCollection(EngineContext& engine, std::string_view key, Duration lifetime) {
+  const ConditionalObject claim(engine.scheduler, std::string(key), MakeFeedFetchOptions());
+  ASSIGN_OR_RETURN(const StoreResponse stored, claim.ReadObject());
+  const std::string_view text = stored.body.view();
+  uint64_t claim_time = 0;
+  std::from_chars(text.data(), text.data() + text.size(), claim_time);
+  const uint64_t now = engine.GetUnixMilliseconds();
+  const uint64_t time_difference = std::max(now, claim_time) - std::min(now, claim_time);
+  if (time_difference < ToWholeMilliseconds(lifetime)) return false;
+  const Status status = claim.WriteObject(stored.etag, Bytes(std::to_string(now))).status();
+  if (status.code() == StatusCode::kPreconditionFailed) return false;
+  RETURN_IF_ERROR(status);
+  return true;
 }
 
 // A crashed zone leaves tens of thousands of names, and their barriers take several times as long
@@ -311,24 +341,17 @@ Status StoreRecoveredNames(EngineContext& engine, std::vector<RecoveredName> nam
   });
 }
 
-// Replaces the records with `keys`, whose changes must be in the log. Returns false if it has kept
-// them, because it was refused every manifest.
-Result<bool> RecoverRecords(EngineContext& engine, const std::vector<std::string>& keys,
-                            RecoveryStage stage) {
-  Status damage;
-  ASSIGN_OR_RETURN(std::vector<RecoveredName> names, ReadOpenNames(engine, keys, damage));
-  if (!damage.ok()) {
-    ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
-    RecordFeedGap(engine, stored.head, damage);
-    RETURN_IF_ERROR(WriteFeedHead(engine.scheduler, stored));
-  }
+// Replaces the records with `keys`, which have `names`. Returns false if it has kept them, because
+// it was refused every manifest.
+Result<bool> RecoverNames(EngineContext& engine, const std::vector<std::string>& keys,
+                          std::vector<RecoveredName> names, RecoveryStage stage, bool has_damage) {
   RETURN_IF_ERROR(
       RunInParallel(engine.runtime, names.size(), kRecoveryConcurrency, [&](size_t index) {
         RecoverName(engine, names[index], stage);
         return engine.destruction.IsSet() ? Status(StatusCode::kCancelled, "the engine has ended")
                                           : Status();
       }));
-  if (damage.ok() && !names.empty() && std::ranges::all_of(names, IsRefusedName)) {
+  if (!has_damage && !names.empty() && std::ranges::all_of(names, IsRefusedName)) {
     // A process with a key continues, so that one database without its key stops no feed.
     const Status& refusal = names.front().read_status;
     if (engine.options.keys || refusal.code() != StatusCode::kUnsupported) return false;
@@ -338,6 +361,31 @@ Result<bool> RecoverRecords(EngineContext& engine, const std::vector<std::string
   RETURN_IF_ERROR(StoreRecoveredNames(engine, std::move(names), stage));
   RETURN_IF_ERROR(DeleteFeedObjects(engine, keys));
   return true;
+}
+
+// Returns whether it has replaced the records with `keys`, whose changes must be in the log.
+Result<bool> RecoverRecords(EngineContext& engine, const std::vector<std::string>& keys,
+                            RecoveryStage stage) {
+  Status damage;
+  ASSIGN_OR_RETURN(std::vector<RecoveredName> names, ReadOpenNames(engine, keys, damage));
+  const bool is_reporting = stage == RecoveryStage::kReporting;
+  const std::string claim_key(is_reporting ? kReportingClaimKey : kSettlementClaimKey);
+  const bool needs_claim = names.size() > kMaxUnclaimedNameCount;
+  if (needs_claim) {
+    ASSIGN_OR_RETURN(
+        const bool has_claim,
+        TryClaimCollection(engine, claim_key,
+                           is_reporting ? kReportingClaimLifetime : kSettlementClaimLifetime));
+    if (!has_claim) return false;
+  }
+  if (!damage.ok()) {
+    ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));
+    RecordFeedGap(engine, stored.head, damage);
+    RETURN_IF_ERROR(WriteFeedHead(engine.scheduler, stored));
+  }
+  Result<bool> are_replaced = RecoverNames(engine, keys, std::move(names), stage, !damage.ok());
+  if (needs_claim) RETURN_IF_ERROR(DeleteFeedObjects(engine, {claim_key}));
+  return are_replaced;
 }
 
 using RecoveryResults = std::vector<Future<Result<bool>>>;
@@ -391,7 +439,8 @@ Status DeleteClosedRecords(EngineContext& engine, const std::vector<ListedFeedRe
   };
   if (kind != CollectorKind::kReader) return delete_records();
   const Future<Status> result = engine.feed_deletion.StartOrJoin(delete_records);
-  return result.WaitUntil(end_time) ? result.WaitForValue() : Status();
+  // A program's exit would cancel them. A node's next collection repeats those that fail.
+  return !engine.IsNode() && result.WaitUntil(end_time) ? result.WaitForValue() : Status();
 }
 
 // Returns whether a recovery has stored records that are not collected yet, or can still do so.
@@ -465,24 +514,6 @@ Status ExpireFeedEntries(EngineContext& engine) {
   return {};
 }
 
-// Returns true for at most one caller in kCollectionClaimLifetime. The claim only saves requests,
-// so one that is damaged or dated in the future counts as expired.
-Result<bool> TryClaimCollection(EngineContext& engine) {
-  const ConditionalObject claim(engine.scheduler, std::string(kCollectionClaimKey),
-                                MakeFeedFetchOptions());
-  ASSIGN_OR_RETURN(const StoreResponse stored, claim.ReadObject());
-  const std::string_view text = stored.body.view();
-  uint64_t claim_time = 0;
-  std::from_chars(text.data(), text.data() + text.size(), claim_time);
-  const uint64_t now = engine.GetUnixMilliseconds();
-  const uint64_t time_difference = std::max(now, claim_time) - std::min(now, claim_time);
-  if (time_difference < ToWholeMilliseconds(kCollectionClaimLifetime)) return false;
-  const Status status = claim.WriteObject(stored.etag, Bytes(std::to_string(now))).status();
-  if (status.code() == StatusCode::kPreconditionFailed) return false;
-  RETURN_IF_ERROR(status);
-  return true;
-}
-
 }  // namespace
 
 Result<StoredFeedHead> ReadFeedHead(EngineContext& engine) {
@@ -553,10 +584,12 @@ Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead store
         return CollectedFeed{std::move(stored.head), *has_more};
       }
     }
+    // The store would also throttle the next write, so the other collector's new head is returned.
+    const bool was_throttled = stored.was_write_throttled;
     ASSIGN_OR_RETURN(stored, ReadFeedHead(engine));
     if (has_conflict && stored.is_stored &&
-        (is_last_attempt || engine.runtime.GetTime() >= end_time)) {
-      return CollectedFeed{std::move(stored.head), true};
+        (is_last_attempt || was_throttled || engine.runtime.GetTime() >= end_time)) {
+      return CollectedFeed{std::move(stored.head), !was_throttled};
     }
     if (is_last_attempt) {
       return MakeError(StatusCode::kUnavailable, "cannot replace the object {:?}", kFeedHeadKey);
@@ -595,7 +628,8 @@ Status MaintainNeglectedFeed(EngineContext& engine) {
                             });
   if (!is_neglected) return {};
   // Every program that exits before the records are deleted finds the same backlog.
-  ASSIGN_OR_RETURN(const bool has_claim, TryClaimCollection(engine));
+  ASSIGN_OR_RETURN(const bool has_claim,
+                   TryClaimCollection(engine, kCollectionClaimKey, kCollectionClaimLifetime));
   return has_claim ? MaintainChangeFeed(engine) : Status();
 }
 

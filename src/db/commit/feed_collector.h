@@ -25,6 +25,7 @@ struct StoredFeedHead {
   FeedHead head;
   std::string etag;        // Empty if the object does not exist.
   bool is_stored = false;  // False if `head` has yet to replace a missing or damaged object.
+  bool was_write_throttled = false;
 };
 
 struct CollectedFeed {
@@ -54,8 +55,10 @@ Result<FeedRecord> ReadFeedRecord(FetchScheduler& scheduler, const std::string& 
 Result<FeedSegment> ReadFeedSegment(FetchScheduler& scheduler, uint64_t feed_id,
                                     uint64_t start_position);
 
-// Returns a stored head. Unless the result has `has_more`, that has the changes of every record
-// that was stored before `stored` was read, and of the due names that this process can read.
+// Returns a stored head, which is that of a concurrent collector if the store throttles its writes.
+// Otherwise, unless the result has `has_more`, that has the changes of every record
+// that was stored before `stored` was read, and of the due names, except those that this process is
+// refused or that another one has claimed.
 Result<CollectedFeed> CollectChanges(EngineContext& engine, StoredFeedHead stored,
                                      CollectorKind kind = CollectorKind::kReader);
 // Collects, and deletes the entries that are older than the restore window and than 7 days. With

@@ -514,6 +514,23 @@ TEST_F(FleetFeedTest, PollsOfAbsentNamesDelayNoRecovery) {
   EXPECT_LT(MeasureEntryDelay(kTenant), 2500ms);
 }
 
+TEST_F(FleetFeedTest, LargeRecoveryRunsInOneProcessUntilItsClaimExpires) {
+  std::vector<std::string> names(2000);
+  for (size_t index = 0; index < names.size(); ++index) names[index] = std::to_string(index);
+  names.push_back(kTenant);
+  StoreCrashedRecord(names);
+  TestProcess& paused_reader = StartProcess();
+  paused_reader.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key.ends_with("/manifest") ? StoreFault::HoldRequest() : StoreFault();
+  });
+  EXPECT_TRUE(GetValueOrThrow(ReadFleetChanges(*paused_reader.engine, cursor_)).has_more);
+  paused_reader.Disconnect();
+  reader_.store->ResetCounters();
+  EXPECT_THAT(ReadEntries(), IsEmpty());
+  EXPECT_EQ(reader_.CountRequests(StoreMethod::kGet, "/manifest"), 0);
+  EXPECT_LT(MeasureEntryDelay(kTenant), 10s);
+}
+
 TEST_F(FleetFeedTest, QueriedAbsentNamesAreClosedWithinASecond) {
   TestProcess& node = StartNode("a");
   ASSERT_OK(node.Increment());
@@ -551,7 +568,7 @@ TEST_F(FleetFeedTest, ThrottledReaderReturnsTheHeadOfAnotherCollector) {
   ASSERT_OK(ReadFleetChanges(*tool_->engine, ""));
   EXPECT_LT(delay.WaitForValue(), 2s);
   StoreChanges("uncollected", 1);
-  EXPECT_EQ(GetReadCode(cursor_), StatusCode::kUnavailable);
+  EXPECT_EQ(GetReadCode(cursor_), StatusCode::kThrottled);
 }
 
 TEST_F(FleetFeedTest, CollectorContinuesAfterSlowWritesOfTheHead) {

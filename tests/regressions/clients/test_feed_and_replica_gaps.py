@@ -127,7 +127,7 @@ def test_libsql_sync_ends_during_writes(deployment: Deployment, uses_owner: bool
     process = deployment.start_process([
         "node", path, f"{(owner if uses_owner else other_node).url}/db/{name}/",
         deployment.work_directory / "replica.db"])
-    for _ in repeat_for(60 if uses_owner else 4):
+    for _ in repeat_for(60):
         if process.poll() is not None:
             break
         owner.run_sql(name, update_sql)
