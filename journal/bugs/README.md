@@ -336,6 +336,9 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A lease, lock or queue outlasted its purpose
 
+- [fleet-feed-late-after-crash.md](fleet-feed-late-after-crash.md): The fleet's feed was late after a large crash
+- [fleet-feed-waited-for-other-work.md](fleet-feed-waited-for-other-work.md): The feeds waited for unrelated work
+- [replica-sync-never-ends.md](replica-sync-never-ends.md): A libSQL replica's sync did not end, or was slow
 - [health-misjudges-shared-fault.md](health-misjudges-shared-fault.md): `/health` removed nodes in a shared fault, and kept an isolated minority
 - [new-node-fills-slowly.md](new-node-fills-slowly.md): A new node needed minutes for its share
 - [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script
