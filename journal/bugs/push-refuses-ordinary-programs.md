@@ -55,4 +55,6 @@ The others are open, as on 0.4.0. Each can be recognized, but that rule also ref
 | `[null_key]`, `[partial_index]` | Each statement for several rows beside `OR IGNORE`, whose rows the client partly omits. |
 | `test_pushed_recount_includes_row_of_other_client` | Each push beside a recount, after another client's change of the same list. |
 
+`test_pull_before_push_fires_no_delete_trigger` is open too. The client's pull fires that trigger on the replica, so the batch equals that of a real `DELETE` and `INSERT`.
+
 **Tests.** `tests/regressions/clients/test_turso_push_ordinary_programs.py` and `test_turso_push_remedies.py`.

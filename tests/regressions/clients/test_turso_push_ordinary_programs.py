@@ -217,3 +217,17 @@ def test_pushed_recount_includes_row_of_other_client(deployment: Deployment) -> 
         await checkPrimary("SELECT total FROM lists WHERE id = 2",
                            await queryPrimary("SELECT count(*) FROM todos WHERE list = 2"))""",
                        sql=ADD_SQL)
+
+
+def test_pull_before_push_fires_no_delete_trigger(deployment: Deployment) -> None:
+    run_replica_script(deployment, """
+        CREATE TABLE tombstones(id TEXT PRIMARY KEY, title);
+        CREATE TABLE notes(id TEXT PRIMARY KEY, title); INSERT INTO notes VALUES ('a', 'a');
+        CREATE TRIGGER remove AFTER DELETE ON notes
+          BEGIN REPLACE INTO tombstones VALUES (old.id, old.title); END""", """
+        const replica = await openTurso();
+        await replica.exec("INSERT INTO notes VALUES ('a', 1) ON CONFLICT DO UPDATE SET title = 1");
+        await primary.execute("CREATE TABLE other(a)");
+        await replica.pull();
+        await replica.push().catch(() => {});
+        await checkPrimary("SELECT title FROM tombstones", [])""")
