@@ -5,6 +5,7 @@ import pytest
 from support.cluster import Node
 from support.deployment import Deployment
 from support.http_mock import MockRequest, MockResponse, forward_request
+from support.programs import Programs
 from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
 
 FRAME_BYTES = 24 + 4096
@@ -91,3 +92,19 @@ def test_forwarded_sync_refuses_revoked_token(deployment: Deployment) -> None:
     assert entry_node.send_request("GET", target, token=token).body == expected_reply.body
     owner.call_admin("POST", f"{name}/revoke")
     assert entry_node.send_request("GET", target, token=token).status == 401
+
+
+def test_sync_beside_owner_of_release_0_4_0(deployment: Deployment,
+                                            release_0_4_0: Programs) -> None:
+    """That owner would not check the token of a forwarded request."""
+    deployment.environment |= TOKEN_ENVIRONMENT
+    owner = deployment.start_node(executable=release_0_4_0.executable)
+    owner.create_database("acme", SCHEMA)
+    owner.run_sql("acme", "UPDATE files SET data = 1")
+    entry_node = deployment.start_node()
+    token = sign_database_token("acme", "ro")
+    generation = get_generation(entry_node, "acme")
+    assert read_frames(entry_node, "acme", generation)
+    owner.call_admin("POST", "acme/revoke")
+    reply = entry_node.send_request("GET", f"/db/acme/sync/{generation}/1/129", token=token)
+    assert reply.status == 401
