@@ -71,6 +71,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [command-uploads-after-purge.md](command-uploads-after-purge.md): An interrupted command stored purged rows again
 - [deleted-row-stays-stored.md](deleted-row-stays-stored.md): A deleted row's bytes outlasted its version, `compact` and `gc`
 - [delete-of-unfinished-import.md](delete-of-unfinished-import.md): An update undid the delete of its unfinished import
+- [erasure-steps-leave-rows.md](erasure-steps-leave-rows.md): The steps that erase a row could leave it, and `gc` took a backup's copies over
 - [former-owner-compacts-deleted-version.md](former-owner-compacts-deleted-version.md): A former owner compacted a deleted version
 - [gc-window-erases-other-databases.md](gc-window-erases-other-databases.md): The restore window of `gc NAME` expired other databases
 - [idle-database-keeps-expired-version.md](idle-database-keeps-expired-version.md): The last versions of an idle database never expired

@@ -123,15 +123,19 @@ bool CanCreateOrphans(SqlTokenizer tokenizer) {
 // count omits the changes of triggers, so then the instruction that can have halted must tell. If
 // one with ABORT has the same code, SQLite has a statement journal and has undone the changes. It
 // has none for errors that no such instruction raises, such as the type error of a STRICT table.
+// A virtual table can fail with any code, but its write always gives a trigger that journal.
 bool HasKeptChanges(sqlite3_stmt* statement, int constraint_code) {
-  enum { kOpcode = 1, kResultCode = 2, kResolution = 3 };
+  enum { kOpcode = 1, kResultCode = 2, kResolution = 3, kVirtualTableResolution = 6 };
   constexpr int kFailResolution = 3;  // OE_Fail.
   sqlite3* const connection = sqlite3_db_handle(statement);
   if (constraint_code == SQLITE_OK || sqlite3_get_autocommit(connection) != 0) return false;
   if (sqlite3_changes64(connection) != 0) return true;
   bool has_fail_resolution = false;
   const auto visit_instruction = [&](sqlite3_stmt* row) {
-    has_fail_resolution |= GetColumnString(row, kOpcode).starts_with("Halt") &&
+    const auto opcode = GetColumnString(row, kOpcode);
+    has_fail_resolution |=
+        opcode == "VUpdate" && sqlite3_column_int(row, kVirtualTableResolution) == kFailResolution;
+    has_fail_resolution |= opcode.starts_with("Halt") &&
                            sqlite3_column_int(row, kResultCode) == constraint_code &&
                            sqlite3_column_int(row, kResolution) == kFailResolution;
     return Status();

@@ -45,7 +45,11 @@ Result<ManifestPointer> OmitExpiredVersions(EngineContext& engine, ManifestPoint
   if (is_backup) return stored;
 
   // The nodes can have got a longer window since the last write, which can have been saved late.
-  if (!engine.IsNode()) RETURN_IF_ERROR(engine.store_format.RefreshRestoreWindow());
+  if (engine.IsNode()) {
+    engine.store_format.PollRestoreWindow();
+  } else {
+    RETURN_IF_ERROR(engine.store_format.RefreshRestoreWindow());
+  }
   const ClockReadings clocks = ReadClocks(engine.scheduler);
   Manifest corrected = manifest;
   engine.store_format.ExtendRestoreWindow(corrected);

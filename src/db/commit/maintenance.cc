@@ -18,6 +18,8 @@ constexpr Duration kOptionalMarkerTimeout = std::chrono::seconds(3);
 constexpr Duration kMarkerRetryDelay = std::chrono::seconds(10);
 // Damaged sections cause at most one compaction in this time.
 constexpr Duration kRepairInterval = std::chrono::minutes(10);
+// Below `boot_hint_delay`, so that idle work always finds its manifest this old.
+constexpr Duration kMinIdleManifestAge = std::chrono::seconds(2);
 constexpr Duration kLockTimeout = std::chrono::minutes(10);
 // A program can exit inside a transaction, which then never releases the writer lock.
 constexpr Duration kShutdownLockTimeout = std::chrono::milliseconds(500);
@@ -123,6 +125,16 @@ RewriteKind Maintenance::GetDueKind(const Content& content, bool is_idle) const 
 std::shared_ptr<CommitQueue> Maintenance::GetOwnedQueue() const {
   std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
   return queue && queue->IsOpen() && queue->IsOwner() ? queue : nullptr;
+}
+
+void Maintenance::DetectTakeover(const CommitQueue& queue) {
+  if (!queue.IsOpen() || (engine_.lease && engine_.lease->IsValid(queue.GetOwner().id())) ||
+      engine_.GetUnixMilliseconds() <
+          queue.GetBase()->manifest.write_time() + ToWholeMilliseconds(kMinIdleManifestAge)) {
+    return;
+  }
+  // After an error, the next manifest write detects it.
+  std::ignore = reader_->GetTracker().Refresh({.priority = Priority::kLarge, .reason = "rewrite"});
 }
 
 bool Maintenance::IsDue(RewriteKind kind, const Content& content, bool is_idle) const {
@@ -247,6 +259,8 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   const RewriteKind kind = content.has_boot() ? admission.kind : RewriteKind::kCompaction;
   RETURN_IF_ERROR(CheckIsOpen(queue));
   if (engine_.runtime.GetTime() < backoff_end_time_) return last_failure_;
+  DetectTakeover(queue);
+  RETURN_IF_ERROR(CheckIsOpen(queue));
   Rewrite rewrite{queue, std::move(admission), std::move(rewrite_lock), source};
   Status status = PublishRewrite(rewrite);
   // An idle owner can miss a takeover and the cleanup after it. This read closes its queue.
@@ -418,6 +432,10 @@ Result<WriterLock> Maintenance::LockWriter() {
 }
 
 void Maintenance::StoreHints() {
+  if (const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue()) {
+    DetectTakeover(*queue);
+    if (!queue->IsOpen() && !reader_->IsLatestLoaded()) return;
+  }
   const std::shared_ptr<Snapshot> snapshot = reader_->GetLoadedSnapshot();
   if (!snapshot) return;
   const Status status = reader_->GetLoader().StoreBootHint(*snapshot);

@@ -78,6 +78,9 @@ class Maintenance {
   using ContentWriter = std::function<Result<Content>(const PackContext&)>;
 
   RewriteKind GetDueKind(const Content& content, bool is_idle) const;
+  // An idle owner without a valid lease can have missed a takeover, and would upload rows that its
+  // successor has erased. Reads the manifest in that case, which closes `queue`.
+  void DetectTakeover(const CommitQueue& queue);
   bool IsDue(RewriteKind kind, const Content& content, bool is_idle) const;
   std::atomic<bool>& GetBackgroundFlag(RewriteKind kind);
   // Acquires a permit if `permit` is null.

@@ -374,6 +374,24 @@ TEST_F(FlushCostTest, FormerOwnerSkipsTheCompactionOfADeletedVersion) {
   EXPECT_OK(database->FinishBackgroundWork());
 }
 
+TEST_F(FlushCostTest, IdleWriterUploadsNothingAfterATakeover) {
+  options_.limits.boot_hint_delay = 1min;
+  options_.limits.idle_timeout = 15min;
+  options_.retention = {};
+  is_short_lived_ = false;
+  ASSERT_OK(tool_->Increment(2 * kMiB / kTestPageSize));
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Increment(260 * kKiB / kTestPageSize));
+  runtime_.SleepFor(10s);
+  ASSERT_TRUE(IsIdleCompactionDue(GetManifest().content()));
+  ASSERT_OK(writer.Increment());
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant, /*erases_garbage=*/true));
+  const auto put_count = writer.CountRequests(StoreMethod::kPut, GetDatabasePrefix(kTenant));
+  runtime_.SleepFor(20min);
+  EXPECT_EQ(writer.CountRequests(StoreMethod::kPut, GetDatabasePrefix(kTenant)), put_count);
+}
+
 TEST_F(FlushCostTest, FlushesWithoutGarbageShareOneCleanupAtTheirExpiry) {
   TestProcess& node = StartNode("node");
   ASSERT_OK(node.Increment(4 * kMiB / kTestPageSize));

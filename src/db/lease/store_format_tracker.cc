@@ -210,6 +210,15 @@ Status StoreFormatTracker::RefreshRestoreWindow() {
   return {};
 }
 
+void StoreFormatTracker::PollRestoreWindow() {
+  Runtime& runtime = scheduler_.GetRuntime();
+  if (options_.retention.can_shorten_restore_window || runtime.GetTime() < next_poll_time_.load()) {
+    return;
+  }
+  std::ignore = RefreshRestoreWindow();
+  next_poll_time_ = runtime.GetTime() + kStoreFormatPollInterval;
+}
+
 Result<StoreFormat> StoreFormatTracker::ReadOrCreateObject() {
   ASSIGN_OR_RETURN(FormatObject object, ReadOrInferFormatObject(scheduler_));
   if (object.etag.empty()) {

@@ -51,6 +51,9 @@ class StoreFormatTracker {
   Status RefreshFormat();
   // Reads the object for ExtendRestoreWindow. Blocks.
   Status RefreshRestoreWindow();
+  // Likewise, at most once in kStoreFormatPollInterval, and only if this process adopts that
+  // window. Keeps the known window after an error.
+  void PollRestoreWindow();
   // Returns the store's format, and writes nothing. Blocks.
   Result<StoreFormat> ReadStoreFormat();
   // Stores `format`, unless the store has a later one. Requires that every lease holder reads it.
@@ -68,6 +71,7 @@ class StoreFormatTracker {
   FetchScheduler& scheduler_;
   std::atomic<StoreFormat> format_;
   std::atomic<uint64_t> restore_window_ = 0;
+  std::atomic<TimePoint> next_poll_time_ = TimePoint::min();
   std::atomic<StoreFormat> prepared_format_ = 0;  // As PrepareForWrites found it, or zero.
 };
 

@@ -77,8 +77,9 @@ class CleanupRun {
   Status PublishExpiry(const PendingUploads& pending, uint64_t archive_start);
   Status DeleteDeadObjects();
   Result<std::vector<ListedObject>> FindOutdatedHints() const;
-  // Removes the hints that are older than the restore window, and hold bytes of other versions.
-  Status RemoveStaleHints();
+  // Removes the outdated hints, and those that are older than the restore window and hold bytes of
+  // other versions.
+  Status RemoveHints();
   Status DeleteObjects(const std::vector<ListedObject>& objects);
 
   DatabaseHandle& database_;
@@ -141,10 +142,11 @@ Result<CleanupResult> CleanupRun::Run() {
   }
   const PendingUploads pending = FindPendingUploads();
   RETURN_IF_ERROR(ExpireAndSeal(pending));
+  // A backup checks the hints again while dead objects exist, so those are deleted last.
+  const Status hint_status = RemoveHints();
+  if (!hint_status.ok() && hint_status.code() != StatusCode::kCorrupt) return hint_status;
   RETURN_IF_ERROR(DeleteDeadObjects());
-  ASSIGN_OR_RETURN(const auto outdated_hints, FindOutdatedHints());
-  RETURN_IF_ERROR(DeleteObjects(outdated_hints));
-  RETURN_IF_ERROR(RemoveStaleHints());
+  if (!hint_status.ok()) return hint_status;
   const bool has_emptied_prefix =
       manifest_.state() == Manifest::DELETED && report_.deleted_object_count > 0;
   // The process that wrote the tombstone can have ended before it told the nodes.
@@ -207,8 +209,10 @@ Status CleanupRun::ExpireAndSeal(const PendingUploads& pending) {
       ListManifestCopies(expired).size() < ListManifestCopies(manifest_).size();
   // Readers omit expired versions by their own window, so that of `gc` acts only through a write.
   const RetentionOptions& retention = engine_.options.retention;
-  const bool has_own_window =
-      retention.can_shorten_restore_window && !retention.applies_to_all_databases;
+  // That write would take a backup's copy over.
+  const bool has_own_window = retention.can_shorten_restore_window &&
+                              !retention.applies_to_all_databases &&
+                              manifest_.owner().id() != kBackupOwnerId;
   if (pending.exists ? !pending.is_abandoned : !frees_objects && !has_own_window) return {};
   ASSIGN_OR_RETURN(const uint64_t previous_count,
                    ReplaceCorruptWithZero(CountPastVersions(archive_, manifest_)));
@@ -360,7 +364,9 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
   return hints;
 }
 
-Status CleanupRun::RemoveStaleHints() {
+Status CleanupRun::RemoveHints() {
+  ASSIGN_OR_RETURN(const auto outdated_hints, FindOutdatedHints());
+  RETURN_IF_ERROR(DeleteObjects(outdated_hints));
   // A backup's hints are those of its source.
   if (is_dry_run_ || is_replaced_by_backup_ || manifest_.state() != Manifest::LIVE ||
       manifest_.owner().id() == kBackupOwnerId) {

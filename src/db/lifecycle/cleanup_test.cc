@@ -83,6 +83,23 @@ TEST_F(CleanupTest, VersionOfIdleDatabaseExpiresWithoutAWrite) {
   EXPECT_VALUE(earlier_process.ReadAt(selector), 2);
 }
 
+TEST_F(CleanupTest, RunningNodeAdoptsALongerWindowBeforeItRefusesAVersion) {
+  const std::string selector = std::to_string(GetValueOrThrow(tool_->Increment()).version);
+  ASSERT_OK(tool_->Increment());
+  PassRetention();
+  TestProcess& node = StartNode("first");
+  runtime_.SleepFor(10s);
+  EXPECT_STATUS(node.ReadAt(selector), kNotFound);
+  const auto read_count = node.CountRequests(StoreMethod::kGet, "format");
+  EXPECT_STATUS(node.ReadAt(selector), kNotFound);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "format"), read_count);
+
+  options_.retention.restore_window = 30 * 24h;
+  StartNode("second");
+  runtime_.SleepFor(6s);
+  EXPECT_VALUE(node.ReadAt(selector), 1);
+}
+
 TEST_F(CleanupTest, WindowOfTheCommandExpiresLoggedVersionsForEveryReader) {
   const std::string selector = std::to_string(GetValueOrThrow(tool_->Increment()).version);
   ASSERT_OK(tool_->Increment());

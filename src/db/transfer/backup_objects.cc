@@ -206,6 +206,12 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
       unneeded_objects_.push_back(copy);
     }
   }
+  // The source's cleanup removes stale hints without a manifest write, and then these objects.
+  for (const auto& [key, original] : originals) {
+    const std::optional<ObjectName> object_name = ParseObjectKey(name, key);
+    has_deferred_deletions_ |= manifest_.state() == Manifest::LIVE && object_name &&
+                               IsSealed(*object_name, manifest_) && !is_referenced(key);
+  }
   return {};
 }
 

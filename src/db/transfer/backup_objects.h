@@ -54,7 +54,8 @@ class BackupObjects {
   // `manifest`: one that was uploaded after `previous`, or one of the leaves that replay them.
   Result<bool> CanLoseLoggedVersions();
   bool HasUnneededObjects() const { return !unneeded_objects_.empty(); }
-  // Returns whether objects of the replaced version stay for its readers, until the next run.
+  // Returns whether the next run can have objects to delete, even if the manifest is unchanged:
+  // those that stay for the replaced version's readers, or hints that the source's cleanup removes.
   bool HasDeferredDeletions() const { return has_deferred_deletions_; }
   Status DeleteUnneededObjects() const;
   bool IsLost(const ObjectName& name) const;

@@ -176,6 +176,26 @@ def test_failed_statements_keep_same_rows_as_unlimited_token(node: Node) -> None
         assert outcomes[0] == outcomes[1], sql
 
 
+@pytest.mark.parametrize("module", ["fts4(a, b)", "fts5(a, b)", "rtree(id, a, b)"])
+def test_conflict_in_virtual_table_keeps_same_rows_as_unlimited_token(node: Node,
+                                                                      module: str) -> None:
+    key_name = "id" if module.startswith("rtree") else "rowid"
+    node.run_sql("acme", f"CREATE VIRTUAL TABLE search USING {module}",
+                 "CREATE TABLE notes(id INTEGER, a INTEGER) STRICT",
+                 "CREATE VIEW inbox AS SELECT * FROM notes",
+                 "CREATE TRIGGER forward INSTEAD OF INSERT ON inbox BEGIN "
+                 f"INSERT INTO search({key_name}, a, b) VALUES (new.id, 1, 2); "
+                 "INSERT INTO notes VALUES (new.id, new.a); END")
+    for resolution, row in itertools.product(["", "OR FAIL"], ["(1, 2)", "(2, 'text')"]):
+        sql = f"INSERT {resolution} INTO inbox VALUES (1, 1), {row}"
+        expected_count = 1 if (resolution, row) == ("OR FAIL", "(1, 2)") else 0
+        for claims in ({"access": "rw"}, CLAIMS["data"]):
+            assert open_limited_stream(node, claims).send_sql(OFF, sql).error
+            assert node.run_sql("acme", "SELECT count(*), (SELECT count(*) FROM search) FROM notes"
+                                ) == [(expected_count, expected_count)], (sql, claims)
+            node.run_sql("acme", "BEGIN", "DELETE FROM notes", "DELETE FROM search", "COMMIT")
+
+
 @pytest.mark.parametrize("module", ["fts4", "fts5"])
 def test_full_text_write_reports_changed_rows(node: Node, module: str) -> None:
     node.run_sql("acme", f"CREATE VIRTUAL TABLE search USING {module}(body)",

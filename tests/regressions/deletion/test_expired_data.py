@@ -14,6 +14,7 @@ from support.rig import BACKUP_URL, STORE_URL
 pytestmark = pytest.mark.slow
 
 RETENTION_OPTIONS = ["--restore-window", "1s", "--reader-grace-period", "1s"]
+IMMEDIATE_OPTIONS = ["--restore-window", "0s", "--reader-grace-period", "0s"]
 
 
 def delete_expired_objects(deployment: Deployment) -> None:
@@ -104,6 +105,51 @@ def test_compaction_erases_expired_row(deployment: Deployment) -> None:
     delete_expired_objects(deployment)
     assert not [path for path, content in deployment.rig.read_objects().items()
                 if value[100:132] in content]
+
+
+def test_window_of_gc_takes_no_backup_copy_over(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE notes(body)")
+    deployment.run_command("gc", "acme", *IMMEDIATE_OPTIONS)
+    deployment.run_sql("acme", "INSERT INTO notes VALUES (1)")
+    deployment.run_command("backup", BACKUP_URL)
+    time.sleep(3)
+    deployment.run_command("gc", "--all", "--store", BACKUP_URL, *IMMEDIATE_OPTIONS)
+    deployment.run_sql("acme", "INSERT INTO notes VALUES (2)")
+    deployment.run_command("backup", BACKUP_URL)
+
+
+def test_gc_adopts_short_window_of_nodes(deployment: Deployment) -> None:
+    node = deployment.start_node("--restore-window", "1s")
+    node.create_database("acme", "CREATE TABLE notes(body); INSERT INTO notes VALUES ('deleted')")
+    version = node.call_admin("GET", "acme")["version"]
+    node.terminate()
+    deployment.run_sql("acme", "DELETE FROM notes")
+    time.sleep(5)
+    deployment.run_command("gc", "acme")
+    result = deployment.try_command("sql", "acme", "SELECT body FROM notes", "--at", str(version))
+    assert "deleted" not in result.stdout
+
+
+def test_backup_during_cleanup_keeps_no_erased_hint(deployment: Deployment) -> None:
+    value = os.urandom(10).hex()
+    deployment.import_database("acme", f"""
+        CREATE TABLE kept(body); CREATE VIRTUAL TABLE search USING fts5(email);
+        {make_series(100000)} INSERT INTO search
+        SELECT iif(n = 77, 'zq{value}', hex(randomblob(8))) FROM series""")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_sql("acme", "DROP TABLE search; VACUUM")
+    deployment.run_command("compact", "acme")
+    time.sleep(3)
+    with (deployment.rig.inject_fault("error", method="POST", status=403),
+          deployment.rig.inject_fault("error", method="DELETE", status=403)):
+        deployment.run_command("gc", "acme", *IMMEDIATE_OPTIONS, exit_code=6)
+    deployment.run_command("backup", BACKUP_URL)
+    assert find_value(deployment.rig.read_objects("/sections/"), value.encode())
+    deployment.run_command("gc", "acme", *IMMEDIATE_OPTIONS)
+    deployment.run_command("backup", BACKUP_URL)
+    for store_url in (STORE_URL, BACKUP_URL):
+        assert not find_value(deployment.rig.read_objects(store_url=store_url), value.encode())
+        deployment.run_command("verify", "acme", "--store", store_url)
 
 
 def test_purge_erases_cache_of_extension(deployment: Deployment) -> None:
