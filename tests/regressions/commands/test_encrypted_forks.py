@@ -64,9 +64,12 @@ def test_replacement_of_plain_database_is_encrypted(deployment: Deployment, comm
 
 @pytest.mark.slow
 def test_encrypted_fork_outlasts_timeout_of_store_copy(deployment: Deployment) -> None:
-    """An object takes about 20 s in each direction. A copy inside the store has at most 16 s."""
+    """An object takes 17 s in each direction. A copy inside the store has at most 16 s.
+
+    The rig delays the reply to an upload by that time, and an attempt ends after 20 s without one.
+    """
     deployment.environment["COLDPAGE_MASTER_KEY"] = MASTER_KEY
-    deployment.import_database("template", "CREATE TABLE notes AS SELECT randomblob(1e7) body")
+    deployment.import_database("template", "CREATE TABLE notes AS SELECT randomblob(8.5e6) body")
     deployment.rig.call_api("POST", "profile", {"name": "instant", "connection_mb_per_s": 0.5})
     deployment.run_command("fork", "template", "acme")
     deployment.rig.set_profile("instant")
