@@ -19,3 +19,6 @@ does. The plain history stays plain until `key rotate`. A hint that is damaged i
 query a round until it is replaced.
 
 **Tests.** `tests/regressions/commands/test_encrypted_forks.py`.
+
+**A flaky test.** `test_encrypted_fork_outlasts_timeout_of_store_copy` took 42, 62 or over 120 s. The rig models an upload's duration as a delay of the reply, which was
+20.25 s, against the inactivity timeout of 20 s. The object now takes 17 s in each direction. Release 0.4.0 still fails that; it passed with 12 s.

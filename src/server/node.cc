@@ -175,7 +175,6 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   self->UpdateServingState();
   // Once the port is open, requests can take every thread that the system allows.
   self->StartPeriodicThreads();
-  GetSystemRuntime().ReserveThreads(kReservedThreadCount);
   RETURN_IF_ERROR(self->StartServer());
   if (self->is_serving_) {
     self->needs_announcement_ = false;
@@ -307,7 +306,10 @@ Status Node::StartServer() {
                                 .route_health_request = service_.route_request});
     RETURN_IF_ERROR(status.AddContext("--metrics-listen"));
   }
-  return server_->Start(service_, options_.http);
+  RETURN_IF_ERROR(server_->StartThreads(service_, options_.http));
+  // Any earlier, the reserve could leave no thread for the server.
+  GetSystemRuntime().ReserveThreads(kReservedThreadCount);
+  return server_->Listen();
 }
 
 Status Node::ReloadCertificates() {

@@ -171,7 +171,7 @@ def make_thread_limit_prefix() -> list[str]:
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="needs a user ID that no other process has")
-@pytest.mark.parametrize("other_process_count", [0, 160])
+@pytest.mark.parametrize("other_process_count", [0, 160, 165])
 def test_node_survives_its_thread_limit(cluster: Cluster, open_socket: SocketOpener,
                                         other_process_count: int) -> None:
     prefix = make_thread_limit_prefix()

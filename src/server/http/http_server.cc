@@ -80,13 +80,22 @@ ConnectionId HttpServer::GetLastConnectionId() const {
 }
 
 Status HttpServer::Start(HttpService service, const HttpServerLimits& limits) {
+  RETURN_IF_ERROR(StartThreads(std::move(service), limits));
+  return Listen();
+}
+
+Status HttpServer::StartThreads(HttpService service, const HttpServerLimits& limits) {
   service_ = std::move(service);
   limits_ = limits;
+  deadline_checker_.emplace(kDeadlineScanInterval, [this] { CheckDeadlines(); });
+  return loops_.Start();
+}
+
+Status HttpServer::Listen() {
   if (listen(listener_.get(), kListenBacklog) != 0 || !WatchListener()) {
     return MakeErrnoError(fmt::format("listen on port {}", port_));
   }
-  deadline_checker_.emplace(kDeadlineScanInterval, [this] { CheckDeadlines(); });
-  return loops_.Start();
+  return {};
 }
 
 void HttpServer::StopAccepting() {

@@ -44,6 +44,9 @@ class HttpServer {
   ConnectionId GetLastConnectionId() const;
 
   Status Start(HttpService service, const HttpServerLimits& limits);
+  // The two steps of Start. Only the second opens the port.
+  Status StartThreads(HttpService service, const HttpServerLimits& limits);
+  Status Listen();
   // Implements MemoryBudget::ReclaimFunction, with the requests that wait for their client.
   bool ReclaimMemory(const std::string& tenant);
   // Takes over the connection of a request for kMultiplexPath. Each of its channels then counts as
