@@ -166,3 +166,15 @@ def test_purge_erases_cache_of_extension(deployment: Deployment) -> None:
     purge = deployment.try_command("delete", "acme", "--purge")
     assert purge.returncode != 0 or not [path for path in cache_directory.rglob("*")
                                          if path.is_file() and value[100:132] in path.read_bytes()]
+
+
+def test_later_label_keeps_no_erased_row(deployment: Deployment) -> None:
+    value = os.urandom(12).hex()
+    deployment.create_database("acme", f"""CREATE TABLE contacts(email);
+        INSERT INTO contacts VALUES ('kept'), ('{value}')""")
+    deployment.run_sql("acme", "DELETE FROM contacts WHERE email != 'kept'; VACUUM")
+    deployment.run_command("snapshot", "acme", "after-erasure")
+    deployment.run_sql("acme", "INSERT INTO contacts VALUES ('new')")
+    deployment.run_command("compact", "acme")
+    delete_expired_objects(deployment)
+    assert not find_value(deployment.rig.read_objects("-acme/"), value.encode())
