@@ -61,6 +61,25 @@ bool MemoryBudget::ReclaimStalledSends(ResourceReservation& reservation, int64_t
   return false;
 }
 
+bool MemoryBudget::TryWait(const MemoryAccount& account) {
+  const MutexLock lock(waiter_mutex_);
+  if (waiter_ == nullptr || account.GetUsedBytes() > waiter_bytes_) {
+    waiter_ = &account;
+    waiter_bytes_ = account.GetUsedBytes();
+  }
+  return waiter_ == &account;
+}
+
+void MemoryBudget::EndWait(const MemoryAccount& account) {
+  const MutexLock lock(waiter_mutex_);
+  if (waiter_ == &account) waiter_ = nullptr;
+}
+
+bool MemoryBudget::HasWaiter(const std::string& database_name) {
+  const MutexLock lock(waiter_mutex_);
+  return waiter_ != nullptr && waiter_->GetDatabaseName() == database_name;
+}
+
 bool MemoryAccount::TryAdd(int64_t byte_count) {
   // A thread can free memory that another account allocated, such as a shared schema.
   const int64_t new_used_bytes = std::max<int64_t>(used_bytes_ + byte_count, 0);

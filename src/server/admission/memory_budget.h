@@ -39,6 +39,12 @@ class MemoryBudget : public ResourceBudget {
   Status RunReclaimableSend(MemoryAccount& account, const std::function<Status()>& send,
                             const Task& abort_send);
 
+  // Accounts that keep their memory while they wait for more would deadlock, so only the largest
+  // may wait. Returns whether that is `account`. Call it before each sleep, and EndWait at the end.
+  bool TryWait(const MemoryAccount& account);
+  void EndWait(const MemoryAccount& account);
+  bool HasWaiter(const std::string& database_name);
+
  private:
   struct RunningSend {
     MemoryAccount& account;
@@ -53,6 +59,9 @@ class MemoryBudget : public ResourceBudget {
   Mutex reclaim_mutex_;
   std::list<RunningSend*> running_sends_ GUARDED_BY(reclaim_mutex_);  // Oldest first.
   ReclaimFunction reclaim_ GUARDED_BY(reclaim_mutex_);
+  Mutex waiter_mutex_;
+  const MemoryAccount* waiter_ GUARDED_BY(waiter_mutex_) = nullptr;
+  int64_t waiter_bytes_ GUARDED_BY(waiter_mutex_) = 0;
 };
 
 // Counts the memory of one request or SQLite connection. Not thread-safe.

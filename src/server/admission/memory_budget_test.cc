@@ -51,5 +51,21 @@ TEST(MemoryBudgetTest, StalledSendYieldsOnlyToSmallerDatabase) {
   EXPECT_EQ(budget.GetUsage("stalled"), 0);
 }
 
+TEST(MemoryBudgetTest, OnlyLargestAccountWaits) {
+  MemoryBudget budget(100 * kMiB);
+  MemoryAccount smaller(budget, "smaller");
+  ASSERT_OK(smaller.Add(10 * kMiB));
+  MemoryAccount larger(budget, "larger");
+  ASSERT_OK(larger.Add(20 * kMiB));
+  EXPECT_TRUE(budget.TryWait(smaller));
+  EXPECT_TRUE(budget.TryWait(larger));
+  EXPECT_FALSE(budget.TryWait(smaller));
+  budget.EndWait(smaller);
+  EXPECT_TRUE(budget.HasWaiter("larger"));
+  EXPECT_FALSE(budget.HasWaiter("smaller"));
+  budget.EndWait(larger);
+  EXPECT_TRUE(budget.TryWait(smaller));
+}
+
 }  // namespace
 }  // namespace coldpage

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kFollowerMemoryTimeout = std::chrono::seconds(10);
 // Readers of a few archived commits arrive together, and each finishes within a few rounds.
 constexpr Duration kReadAheadMemoryTimeout = std::chrono::seconds(3);
+constexpr int64_t kQueryHeadroomDivisor = 4;
 
 }  // namespace
 
@@ -102,6 +103,31 @@ Status HistoryRequest::WaitForFollowerTurn(uint64_t byte_count) {
   return scope_->WaitUntil(try_take_turn, kFollowerMemoryTimeout);
 }
 
+// A new reader leaves part of its database's share to queries, and to readers that have begun.
+Status HistoryRequest::ReserveReadAheadMemory(uint64_t byte_count) {
+  MemoryBudget& budget = node_.scopes.budget;
+  MemoryAccount& account = exchange_.GetAccount();
+  const std::string& name = database_->GetName();
+  const int64_t added_bytes =
+      std::max<int64_t>(static_cast<int64_t>(byte_count) - account.GetUsedBytes(), 0);
+  bool is_reserved = false;
+  const auto try_reserve = [&] {
+    const int64_t usage = budget.GetUsage(name);
+    const int64_t share = budget.GetShare(budget.GetUsage() - usage);
+    // If other databases hold the memory, TryAdd must run, since it can reclaim theirs.
+    const bool has_headroom =
+        usage < added_bytes || usage + added_bytes <= share - share / kQueryHeadroomDivisor;
+    is_reserved = has_headroom && !budget.HasWaiter(name) && account.TryAdd(added_bytes);
+    return is_reserved;
+  };
+  RETURN_IF_ERROR(scope_->WaitUntil(try_reserve, kReadAheadMemoryTimeout));
+  if (is_reserved) return {};
+  return MakeError(StatusCode::kOverloaded,
+                   "too little request memory is free to read the archive of database {:?}; try "
+                   "again later",
+                   name);
+}
+
 Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history,
                                    uint64_t read_ahead_bytes) {
   const std::string& name = database_->GetName();
@@ -130,8 +156,8 @@ Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history,
                                  }}));
   RETURN_IF_ERROR(scope_->StartExecution(ComputeChecksum(exchange_.GetHead().target)));
   if (read_ahead_bytes > 0) {
-    RETURN_IF_ERROR(scope_->ReserveMemory(
-        start_bytes, can_be_refused ? kReadAheadMemoryTimeout : kFollowerMemoryTimeout));
+    RETURN_IF_ERROR(can_be_refused ? ReserveReadAheadMemory(start_bytes)
+                                   : scope_->ReserveMemory(start_bytes, kFollowerMemoryTimeout));
   }
   RETURN_IF_ERROR(ReserveMemory(0));
   const Status status = read_history();
@@ -140,9 +166,20 @@ Status HistoryRequest::RunAdmitted(const std::function<Status()>& read_history,
 }
 
 Status HistoryRequest::ReserveMemory(uint64_t byte_count) {
-  return scope_->ReserveMemory(byte_count + GetBufferBytes(), exchange_.IsResponseStreamed()
-                                                                  ? kFollowerMemoryTimeout
-                                                                  : Duration::zero());
+  const uint64_t total_bytes = byte_count + GetBufferBytes();
+  // Turns limit how many followers hold memory, and each finishes soon.
+  if (follower_buffer_bytes_ > 0) return scope_->ReserveMemory(total_bytes, kFollowerMemoryTimeout);
+  Status status = scope_->ReserveMemory(total_bytes, Duration::zero());
+  if (status.code() != StatusCode::kOverloaded || !exchange_.IsResponseStreamed()) return status;
+  MemoryBudget& budget = node_.scopes.budget;
+  const MemoryAccount& account = exchange_.GetAccount();
+  const std::shared_ptr<void> wait_owner(nullptr, [&](void*) { budget.EndWait(account); });
+  const auto is_finished = [&] {
+    status = scope_->ReserveMemory(total_bytes, Duration::zero());
+    return status.code() != StatusCode::kOverloaded || !budget.TryWait(account);
+  };
+  RETURN_IF_ERROR(scope_->WaitUntil(is_finished, kFollowerMemoryTimeout));
+  return status;
 }
 
 Status HistoryRequest::ReserveSnapshot(const Snapshot& snapshot, uint64_t other_bytes) {

@@ -57,6 +57,7 @@ class HistoryRequest {
 
  private:
   Status WaitForFollowerTurn(uint64_t byte_count);
+  Status ReserveReadAheadMemory(uint64_t byte_count);
   // As RefreshManifest, but the manifest can list expired versions.
   Status PollManifest();
   Status CheckToken() const;
