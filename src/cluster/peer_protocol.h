@@ -92,8 +92,8 @@ inline constexpr size_t kMaxFailedNodeCount = 8;
 // The other members that probe an unreachable owner.
 inline constexpr size_t kMaxProberCount = 7;
 // A request may be what kills nodes, so it is not resent after this many have closed its
-// connection.
-inline constexpr int kMaxLostConnectionCount = 2;
+// connection, or have stayed silent since they ran it.
+inline constexpr size_t kMaxLostConnectionCount = 2;
 // The requests in flight while a node sends one message to many peers.
 inline constexpr size_t kBroadcastConcurrency = 32;
 

@@ -196,7 +196,8 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
       ComputeWaitDeadline(request.arrival_time, FetchOptions().timeout);
   const TimePoint deadline =
       std::min(GetSystemRuntime().GetTime() + kRoutingTimeout, outage_deadline);
-  int lost_connection_count = 0;
+  size_t lost_connection_count = 0;
+  std::vector<std::string> silent_node_ids;  // Of those that timed out while they ran a copy.
   bool has_timed_out = false;
   Status error;
   for (int attempt = 0; attempt < kMaxRoutingAttemptCount; ++attempt) {
@@ -231,13 +232,32 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
     error = MakeError(StatusCode::kUnavailable, "node {} did not finish the request: {}",
                       hop->peer.node_id, reply.error.message());
     has_timed_out = reply.error.code() == StatusCode::kUnavailable;
-    // A node acknowledges a copy that follows a failure before it runs it. A timeout counts too,
-    // since a killed process keeps its sockets open while its memory is freed.
+    const auto count_failures = [&] { return lost_connection_count + silent_node_ids.size(); };
+    // A node acknowledges a copy that follows a failure before it runs it.
     const bool may_have_killed_node = reply.outcome == PeerOutcome::kNoReply && !reply.is_stalled &&
-                                      (lost_connection_count == 0 || reply.acknowledgement_delay);
-    if (may_have_killed_node && ++lost_connection_count == kMaxLostConnectionCount) break;
+                                      (count_failures() == 0 || reply.acknowledgement_delay);
+    if (!may_have_killed_node) continue;
+    // A killed process keeps its sockets open while its memory is freed. So a timeout counts too,
+    // but once for each node, and only until that node replies again.
+    const std::string& node_id =
+        hop->owner.node_id.empty() ? hop->peer.node_id : hop->owner.node_id;
+    std::erase(silent_node_ids, node_id);
+    if (has_timed_out) {
+      silent_node_ids.push_back(node_id);
+    } else {
+      ++lost_connection_count;
+    }
+    if (count_failures() < kMaxLostConnectionCount) continue;
+    std::erase_if(silent_node_ids, std::bind_front(&Router::IsNodeReachable, this));
+    if (count_failures() >= kMaxLostConnectionCount) break;
   }
   return ConvertErrorAfterResend(request, error);
+}
+
+bool Router::IsNodeReachable(const std::string& node_id) {
+  const std::optional<Member> member = membership_.FindMember(node_id);
+  return member && (locator_.FindRelay(engine_.GetContext(), *member) ||
+                    membership_.FindActiveMember(node_id));
 }
 
 Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request) {

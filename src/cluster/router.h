@@ -131,6 +131,8 @@ class Router {
   Result<HttpResponse> RunAsOwner(const RoutedRequest& request, const LocalHandler& run_locally);
   HttpResponse RelayToOwner(RoutedRequest& request);
   Result<HttpResponse> RunOrForward(RoutedRequest& request, const LocalHandler& run_locally);
+  // Directly or through another member. Blocks for a round of probes at most.
+  bool IsNodeReachable(const std::string& node_id);
   // Finishes `request.pending_copy` if there is one. Also records a failure, in this node's state
   // and in `request`. Returns an empty reply if it suspends the request.
   PeerReply SendCopy(const Hop& hop, RoutedRequest& request);
