@@ -260,10 +260,11 @@ bool Router::IsNodeReachable(const std::string& node_id) {
                     membership_.FindActiveMember(node_id));
 }
 
-Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request) {
+Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request,
+                                           bool allows_relay) {
   std::optional<Member> peer =
       request.pending_copy ? request.pending_copy->hop.peer : membership_.FindMember(node_id);
-  const std::optional<Member> relay = peer && !request.pending_copy
+  const std::optional<Member> relay = allows_relay && peer && !request.pending_copy
                                           ? locator_.FindRelay(engine_.GetContext(), *peer)
                                           : std::nullopt;
   request.can_suspend &= peer && !relay;

@@ -80,10 +80,11 @@ class Router {
         is_serving_(std::move(is_serving)) {}
 
   Result<HttpResponse> RouteRequest(RoutedRequest& request, const LocalHandler& run_locally);
-  // Reaches a suspected node through a relay, if there is one. Returns kNotFound if the node is
-  // unknown or unreachable, and the request either has no lasting effect or is now marked as
-  // resent.
-  Result<HttpResponse> ForwardToNode(std::string_view node_id, RoutedRequest& request);
+  // With `allows_relay`, it reaches a suspected node through another member. Returns kNotFound if
+  // the node is unknown or unreachable, and the request either has no lasting effect or is now
+  // marked as resent.
+  Result<HttpResponse> ForwardToNode(std::string_view node_id, RoutedRequest& request,
+                                     bool allows_relay);
   // Asks the possible earlier owners of the database for their reply to another copy of `request`.
   std::optional<HttpResponse> FetchCachedReply(const RoutedRequest& request);
   // Returns whether RouteRequest would now send `request` to another node that owns its database.

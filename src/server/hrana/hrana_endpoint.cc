@@ -441,14 +441,19 @@ class RoutedQuery {
     Result<HttpResponse> response = unreachable_error;
     if (is_local || !is_forwarded_) {
       do {
-        response = is_local ? RunLocally() : node_.router.ForwardToNode(*node_id, request_);
+        response = is_local ? RunLocally()
+                            : node_.router.ForwardToNode(*node_id, request_, /*allows_relay=*/true);
       } while (RenewId(response));
     }
-    // A node of release 0.4.0 relays a baton only in a resent copy.
-    if (response.ok() && IsStreamExpiredResponse(*response) && query_.identity &&
+    // A node of release 0.4.0 relays a baton only in a resent copy of a request that can commit.
+    if (response.ok() && IsStreamExpiredResponse(*response) &&
         response->body == MakeStreamExpiredResponse(unreachable_error.message()).body) {
-      query_.identity->is_resent |= request_.can_commit;
-      response = unreachable_error;
+      if (request_.can_commit && query_.identity) {
+        query_.identity->is_resent = true;
+        response = unreachable_error;
+      } else {
+        response = node_.router.ForwardToNode(*node_id, request_, /*allows_relay=*/false);
+      }
     }
     // Only the owner can tell whether another copy has committed.
     if (response.status().code() == (is_local ? StatusCode::kFenced : StatusCode::kNotFound) &&

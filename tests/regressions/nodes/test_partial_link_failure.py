@@ -16,6 +16,7 @@ from support.deployment import Deployment
 from support.processes import wait_until
 from support.programs import Programs
 from support.tcp_proxy import TcpProxy
+from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
 
 INSERT_SQL = "INSERT INTO items VALUES (1)"
 STATEMENT_COUNT = 10
@@ -43,12 +44,15 @@ class LinkProxy(TcpProxy):
     """Discards the bytes of the connections of `blocked_node`."""
 
     blocked_node: Node | None = None
+    allowed_bytes: bytes | None = None  # A connection whose next request has them is not blocked.
     discarded_bytes = b""
 
     def finish_request(self, request: Any, client_address: Any) -> None:
         is_blocked = None
         with suppress(OSError), socket.create_connection(("127.0.0.1", self.server_port)) as server:
             while data := (source := select.select([request, server], [], [])[0][0]).recv(65536):
+                if is_blocked is None and self.allowed_bytes and self.allowed_bytes in data:
+                    is_blocked = False
                 if self.blocked_node and is_blocked is None:
                     is_blocked = is_socket_of_node(self.blocked_node, client_address[1],
                                                    request.getsockname()[1])
@@ -95,6 +99,23 @@ def test_transaction_avoids_failed_link(deployment: Deployment) -> None:
 @pytest.mark.slow
 def test_transaction_passes_relay_of_0_4_0(deployment: Deployment, release_0_4_0: Programs) -> None:
     assert count_discarded_statements(deployment, release_0_4_0.executable) < STATEMENT_COUNT / 2
+
+
+@pytest.mark.slow
+def test_read_only_baton_bypasses_relay_of_0_4_0(deployment: Deployment,
+                                                 release_0_4_0: Programs) -> None:
+    """The stream's node is still suspected, but the link works again for the statement."""
+    deployment.environment |= TOKEN_ENVIRONMENT
+    proxies = start_three_nodes(deployment, release_0_4_0.executable)
+    owner, entry_node, _ = deployment.nodes
+    name = owner.find_placed_name()
+    owner.create_database(name, "CREATE TABLE items(value)")
+    block_link(proxies, owner, entry_node)
+    token = sign_database_token(name, "ro")
+    stream = owner.open_stream(name, token)
+    stream.run_sql("BEGIN", "SELECT * FROM items")
+    proxies[0].allowed_bytes = f"/db/{name}/".encode()
+    assert entry_node.run_sql(name, "SELECT 2", token=token, baton=stream.baton) == [(2,)]
 
 
 @pytest.mark.slow
