@@ -193,11 +193,18 @@ bool OwnerLocator::IsMemberSilent(EngineContext& engine, const std::string& node
   const std::shared_ptr<ProbeRound> round = ProbeIfSuspected(engine, *member);
   if (!round || membership_.HasManySuspects(node_id)) return false;
   const ProbeResult result = round->GetOutcome().WaitForValue().result;
-  return result == (round->HasProbers() ? ProbeResult::kFailed : ProbeResult::kNoReport);
+  const MutexLock lock(mutex_);
+  // A draining node closes its port before its last replies. A killed one closes its connections.
+  return !closed_node_ids_.contains(node_id) &&
+         result == (round->HasProbers() ? ProbeResult::kFailed : ProbeResult::kNoReport);
 }
 
 ProbeResult OwnerLocator::ProbeDirectly(const Member& member) {
   const PeerReply reply = transport_.Send(member, MakeProbeRequest(kLongInactivityTimeout));
+  MutexLock lock(mutex_);
+  closed_node_ids_.erase(member.node_id);
+  if (reply.error.code() == StatusCode::kIoError) closed_node_ids_.insert(member.node_id);
+  lock.unlock();
   if (reply.is_stalled) return ProbeResult::kStalled;
   if (reply.outcome == PeerOutcome::kReplied) {
     if (reply.response.status_code == 200) membership_.SetSuspected(member.node_id, false);

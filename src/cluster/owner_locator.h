@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/membership.h"
 #include "cluster/probe_round.h"
 #include "db/engine/engine.h"
@@ -40,7 +42,7 @@ class OwnerLocator {
   // probes at most.
   std::optional<Member> FindRelay(EngineContext& engine, const Member& member);
   // Returns whether this node suspects the member, and neither it nor other members get a reply
-  // from it. Blocks for a round of probes at most.
+  // from it. A closed port is no silence. Blocks for a round of probes at most.
   bool IsMemberSilent(EngineContext& engine, const std::string& node_id);
 
   // Probes a member for another node, and returns the HTTP status code of the report. Blocks.
@@ -76,6 +78,7 @@ class OwnerLocator {
   std::map<std::string, std::shared_ptr<ProbeRound>> rounds_ GUARDED_BY(mutex_);  // By node id.
   std::map<std::string, Future<ProbeResult>> probes_ GUARDED_BY(mutex_);  // By node id and URL.
   std::map<uint64_t, OwnerLocation> verifications_ GUARDED_BY(mutex_);    // By incarnation.
+  std::set<std::string> closed_node_ids_ GUARDED_BY(mutex_);  // Their last probe was refused.
 };
 
 }  // namespace coldpage

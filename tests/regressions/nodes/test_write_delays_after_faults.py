@@ -2,7 +2,9 @@
 
 import http.client
 import select
+import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Sequence
 
@@ -11,7 +13,7 @@ import pytest
 from support.cluster import Node
 from support.deployment import Deployment
 from support.node_limits import count_running_requests, make_series, send_statement
-from support.processes import measure_seconds, poll_until, repeat_for
+from support.processes import measure_seconds, poll_until, repeat_for, wait_until
 from support.sockets import encode_request, start_request
 from support.streams import encode_pipeline
 
@@ -62,6 +64,33 @@ def test_paused_entry_node_delays_no_deferred_transaction(deployment: Deployment
     owner, name = pause_entry_node_with_queued_requests(
         deployment, 3, *statements, options=["--transaction-lease-time", "4s"])
     assert measure_seconds(owner.open_stream(name).run_sql, *statements) < 15
+
+
+def test_closed_port_of_draining_entry_node_ends_no_transaction(deployment: Deployment) -> None:
+    owner, entry_node, _ = deployment.start_nodes(3, "--drain-timeout", "8s")
+    name = owner.find_placed_name()
+    owner.create_items_database(name)
+    lock_holder = owner.open_stream(name)
+    lock_holder.run_sql("BEGIN IMMEDIATE")
+    stream = entry_node.open_stream(name)
+
+    def is_port_closed() -> bool:
+        lock_holder.run_sql("SELECT 1")  # A contended transaction expires after 2 s without one.
+        with socket.socket() as connection:
+            return connection.connect_ex(("127.0.0.1", entry_node.port)) != 0
+
+    with ThreadPoolExecutor(1) as executor:
+        request = executor.submit(stream.run_sql, "BEGIN IMMEDIATE", INSERT_SQL)
+        wait_until(lambda: count_running_requests(owner) > 0)
+        entry_node.process.terminate()
+        wait_until(is_port_closed)
+        for _ in range(10):
+            time.sleep(0.1)
+            lock_holder.run_sql("SELECT 1")
+        lock_holder.run_sql("ROLLBACK")
+        request.result()
+    owner.run_sql(name, "COMMIT", baton=stream.baton)
+    assert owner.run_sql(name, "SELECT count(*) FROM items") == [(2,)]
 
 
 def test_failover_on_slow_store(deployment: Deployment) -> None:
