@@ -342,6 +342,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [replica-sync-never-ends.md](replica-sync-never-ends.md): A libSQL replica's sync did not end, or was slow
 - [health-misjudges-shared-fault.md](health-misjudges-shared-fault.md): `/health` removed nodes in a shared fault, and kept an isolated minority
 - [new-node-fills-slowly.md](new-node-fills-slowly.md): A new node needed minutes for its share
+- [archive-followers-deadlock.md](archive-followers-deadlock.md): Followers that caught up from the archive waited for each other's memory
 - [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script
 - [baton-waits-for-failed-link.md](baton-waits-for-failed-link.md): Each statement of a transaction waited for a failed link
 - [cache-drop-keeps-idle-database.md](cache-drop-keeps-idle-database.md): An idle database stayed warm after a cache drop
@@ -371,6 +372,9 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [rewrite-backoff-outlasts-fault.md](rewrite-backoff-outlasts-fault.md): Writes stayed refused after the store accepted uploads again
 - [row-feed-waited-for-each-leaf.md](row-feed-waited-for-each-leaf.md): A cold row feed waited for each leaf, long row and commit
 - [sigterm-fails-requests.md](sigterm-fails-requests.md): SIGTERM failed requests that fit in the drain timeout
+- [draining-entry-node-ends-transaction.md](draining-entry-node-ends-transaction.md): A draining entry node counted as failed once its port had closed
+- [old-relay-expires-read-only-baton.md](old-relay-expires-read-only-baton.md): A relay of 0.4.0 expired the transaction of a read-only token
+- [two-pauses-fail-request.md](two-pauses-fail-request.md): Two short pauses of one owner failed a forwarded write
 - [silent-entry-node-blocks-writes.md](silent-entry-node-blocks-writes.md): The queued transactions of a paused entry node blocked a healthy owner
 - [slow-store-outdates-probes.md](slow-store-outdates-probes.md): On a slow store, no failure of a node was confirmed
 - [stale-write-takes-lock.md](stale-write-takes-lock.md): A refused stale write failed the transaction that had the lease
