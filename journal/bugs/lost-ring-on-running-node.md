@@ -10,7 +10,7 @@ lost although the backup had their key. Any `create` replaced a lost `keys/fleet
 
 **Fix:** a 404, or a refreshed ring that neither has nor marks the writer's key, sets `is_lost` in the cache and logs an error. Each PUT then
 reads the ring first, and fails with `UNSUPPORTED` until the key is back. Reads continue, so the node can still export the database.
-The manifest writer treats that code as a definite refusal, and no longer repeats the write.
+The manifest writer treats that error, but [not its code](applied-commit-with-501.md), as a definite refusal, and no longer repeats the write.
 
 `KeyStore::CreateFirstKey` creates no ring while the stored manifest is encrypted, or for the fleet one of the first four objects under
 `fleet/` or `jobs/`. It asks the store and not the cache, since a delete erases the cached ring.

@@ -113,9 +113,9 @@ struct StoreTraits {
 // Asynchronous access to an object store. Thread-safe.
 //
 // Each Submit is one attempt: FetchScheduler adds retries. A write may still apply after
-// kUnavailable, kThrottled or kCancelled. It was not applied after any other error: kNotFound,
-// kOutOfRange, kPreconditionFailed, kPermissionDenied, kInvalidArgument, kUnsupported,
-// kLimitExceeded or kIoError. Deleting a missing key succeeds.
+// kUnavailable, kThrottled or kCancelled, and kUnsupported, which can be a reply with status 501.
+// It was not applied after kNotFound, kOutOfRange, kPreconditionFailed, kPermissionDenied,
+// kInvalidArgument, kLimitExceeded or kIoError. Deleting a missing key succeeds.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;

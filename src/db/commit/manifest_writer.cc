@@ -10,6 +10,7 @@
 #include "db/manifest/manifest_transition.h"
 #include "fetch/retry_policy.h"
 #include "format/keys.h"
+#include "keys/key_ring_cache.h"
 #include "util/backoff.h"
 #include "util/exceptions.h"
 #include "util/log.h"
@@ -86,11 +87,15 @@ bool MayStillApply(const Status& status) {
     case StatusCode::kInvalidArgument:
     case StatusCode::kNotFound:
     case StatusCode::kOverloaded:
-    case StatusCode::kUnsupported:
       return false;
     default:
       return true;
   }
+}
+
+// Such a write was not sent. Its code proves nothing, since a reply with status 501 has the same.
+bool IsLostRingError(const Status& status, std::string_view database_name) {
+  return status.message().ends_with(MakeLostRingError(database_name).message());
 }
 
 Status MakeUnknownError(const Manifest& sent, std::string_view cause) {
@@ -181,9 +186,11 @@ WriteOutcome SendManifest(EngineContext& engine, const StoredManifest& base, Man
       }
       return {DescribeSavedManifest(engine, std::move(next), request, *response)};
     }
+    const bool is_ring_lost = IsLostRingError(response.status(), next.database_name());
+    if (is_ring_lost && !may_have_applied) return {response.status()};
     // The lost key ring of one database is no failure of the node's writes.
     if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed &&
-        response.status().code() != StatusCode::kUnsupported) {
+        !is_ring_lost) {
       engine.lease->ReportFailedWrite();
     }
     if (response.status().code() == StatusCode::kPreconditionFailed) {
