@@ -34,7 +34,10 @@ printed. The `describe` of `prepare()` has the application's text, as do `execut
 
 **Cost:** a scan of the tokens for each such request. `LIMIT 5, 5` is refused although the swap is harmless.
 
-**Tests:** `test_native_refuses_comma_in_limit`, `test_libsql_replica_refuses_comma_in_limit_of_write`.
+**A regression of this fix** (`insert_select_limit_is_refused`, found by a model): it assumed that `LIMIT` ends its statement or parentheses, and so refused
+a comma in the `RETURNING` or `ON CONFLICT` of an `INSERT ... SELECT`. Those two keywords now end the clause too. Nothing else can follow it in SQLite's grammar.
+
+**Tests:** `test_native_accepts_comma_after_limit`, `test_native_refuses_comma_in_limit`, `test_libsql_replica_refuses_comma_in_limit_of_write`.
 
 ## Open
 

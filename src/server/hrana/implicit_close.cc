@@ -87,13 +87,14 @@ std::optional<HttpResponse> RefuseLostCounters(const Pipeline& pipeline,
       baton);
 }
 
-// Returns whether `sql` has LIMIT a, b. That clause ends its statement or its parentheses.
+// Returns whether `sql` has LIMIT a, b. In an INSERT, ON CONFLICT or RETURNING can follow it.
 bool HasCommaInLimit(std::string_view sql) {
   std::vector<bool> is_in_limit{false};  // By depth of parentheses.
   SqlTokenizer tokenizer(sql);
   while (const SqlToken token = tokenizer.ReadToken()) {
     if (token.Matches(",") && is_in_limit.back()) return true;
-    if (token.MatchesAny({"LIMIT", ";"})) is_in_limit.back() = token.Matches("LIMIT");
+    if (token.Matches("LIMIT")) is_in_limit.back() = true;
+    if (token.MatchesAny({";", "ON", "RETURNING"})) is_in_limit.back() = false;
     if (token.Matches("(")) is_in_limit.push_back(false);
     if (token.Matches(")") && is_in_limit.size() > 1) is_in_limit.pop_back();
   }

@@ -61,6 +61,23 @@ def test_native_refuses_comma_in_limit(deployment: Deployment) -> None:
           FROM users LIMIT max(1, 2) OFFSET 2`)));""") == [3, "a, b", 4, "a, b"]
 
 
+def test_native_accepts_comma_after_limit(deployment: Deployment) -> None:
+    assert run_program(deployment, """
+        const upsert = "ON CONFLICT(id) DO UPDATE SET id = 1, id = 2";
+        const makeInsert = (id) => `INSERT INTO users SELECT ${id} WHERE true LIMIT`;
+        for (const sql of [`${makeInsert(3)} 1 RETURNING id, id`, `${makeInsert(4)} 1 ${upsert}`,
+            `${makeInsert(5)} 1 OFFSET 0 ON CONFLICT DO NOTHING RETURNING id, id`,
+            "WITH a AS (SELECT 1 LIMIT 1), b AS (SELECT 2) SELECT * FROM a, b",
+            `CREATE TRIGGER copy AFTER DELETE ON users BEGIN
+               ${makeInsert(6)} 1 ${upsert}; SELECT 1 LIMIT 1; SELECT 1, 2; END`]) {
+          database.prepare(sql).all();
+        }
+        for (const clause of ["RETURNING id", upsert]) {
+          assert.throws(() => database.prepare(`${makeInsert(7)} 0, 1 ${clause}`), /LIMIT b OFF/);
+        }
+        console.log(JSON.stringify(selectValues("SELECT id FROM users")));""") == [1, 2, 3, 4, 5]
+
+
 def test_libsql_replica_refuses_comma_in_limit_of_write(deployment: Deployment) -> None:
     run_replica_script(deployment, "CREATE TABLE t(id); INSERT INTO t VALUES (1), (2), (3)", """
         const replica = openLibsql(), query = "SELECT id FROM t LIMIT 2, 1";
