@@ -16,4 +16,8 @@ wrapped nothing, but is about to wrap every ring. A stored check value would be 
 **Cost:** one more `decrypt` for each branch key at a start, in the same round, and two after a rotation in Vault. Equal damage of both replies
 is not detected.
 
-**Test:** `test_damaged_vault_message_loses_no_key`.
+**A regression of this fix** (`vault_quota_prevents_start`, found by a model): with a Vault quota of one request a second, no attempt got both replies, so no
+process started. The replies are now kept across attempts, a repetition sends one copy, and any two equal replies confirm the key. After the first reply,
+the limit is ten attempts instead of five. A server that never replies fails as early as before.
+
+**Tests:** `test_damaged_vault_message_loses_no_key`, `test_process_starts_if_vault_refuses_most_requests`.

@@ -1,5 +1,7 @@
 #include "keys/key_server.h"
 
+#include <set>
+
 #include "net/base64.h"
 #include "net/url.h"
 #include "store/text_formats.h"
@@ -20,19 +22,25 @@ bool IsSafeRedirect(std::string_view request_url, std::string_view location) {
          (target->UsesTls() || !request_url.starts_with("https:"));
 }
 
-// An unwrapped key has no checksum, and whatever a damaged one wraps is lost.
+// An unwrapped key has no checksum, and whatever a damaged one wraps is lost. `received_values` has
+// the field of each earlier reply, since a rate limit can admit only one copy of an attempt.
 Result<nlohmann::json> SendConfirmedRequest(const HttpClientRequest& request,
                                             const HttpClientOptions& options,
-                                            const char* confirmed_pointer) {
+                                            const char* confirmed_pointer,
+                                            std::set<std::string>& received_values) {
   if (confirmed_pointer == nullptr) return SendKeyServerRequest(request, options);
-  std::array<nlohmann::json, 2> replies;
-  std::array<std::string, 2> values;
-  RETURN_IF_ERROR(RunInParallel(GetSystemRuntime(), 2, 2, [&](size_t index) -> Status {
-    ASSIGN_OR_RETURN(replies[index], SendKeyServerRequest(request, options));
-    ASSIGN_OR_RETURN(values[index], GetReplyField(replies[index], confirmed_pointer));
-    return {};
-  }));
-  if (values[0] == values[1]) return std::move(replies[0]);
+  std::vector<std::optional<nlohmann::json>> replies(received_values.empty() ? 2 : 1);
+  const Status status =
+      RunInParallel(GetSystemRuntime(), replies.size(), 2, [&](size_t index) -> Status {
+        ASSIGN_OR_RETURN(replies[index], SendKeyServerRequest(request, options));
+        return {};
+      });
+  for (std::optional<nlohmann::json>& reply : replies) {
+    if (!reply) continue;
+    ASSIGN_OR_RETURN(const std::string value, GetReplyField(*reply, confirmed_pointer));
+    if (!received_values.insert(value).second) return *std::move(reply);
+  }
+  RETURN_IF_ERROR(status);
   return MakeError(StatusCode::kUnavailable, "two replies of {} differed in the field {}",
                    request.url, confirmed_pointer);
 }
@@ -83,13 +91,15 @@ Result<nlohmann::json> CallKeyServer(
     const std::function<Result<HttpClientRequest>()>& build_request,
     const HttpClientOptions& options, const char* confirmed_pointer) {
   Runtime& runtime = GetSystemRuntime();
+  std::set<std::string> received_values;
   for (int attempt_count = 1;; ++attempt_count) {
     const Result<HttpClientRequest> request = build_request();
-    Result<nlohmann::json> reply = request.ok()
-                                       ? SendConfirmedRequest(*request, options, confirmed_pointer)
-                                       : Result<nlohmann::json>(request.status());
-    if (reply.status().code() != StatusCode::kUnavailable ||
-        attempt_count == kMaxKeyServerAttemptCount) {
+    Result<nlohmann::json> reply =
+        request.ok() ? SendConfirmedRequest(*request, options, confirmed_pointer, received_values)
+                     : Result<nlohmann::json>(request.status());
+    // The confirmation has its own attempts.
+    const int max_attempt_count = kMaxKeyServerAttemptCount * (received_values.empty() ? 1 : 2);
+    if (reply.status().code() != StatusCode::kUnavailable || attempt_count == max_attempt_count) {
       return reply;
     }
     runtime.SleepFor(kKeyServerBackoff.ComputeDelay(attempt_count, runtime.GenerateRandom()));

@@ -23,8 +23,8 @@ Result<std::string> CheckKeyServerUrl(std::string_view variable_name, std::strin
 Result<nlohmann::json> SendKeyServerRequest(HttpClientRequest request,
                                             const HttpClientOptions& options);
 // Sends the request that `build_request` returns, and repeats it for a few seconds after transient
-// errors. Returns the reply's JSON. With `confirmed_pointer`, each attempt sends two concurrent
-// copies, whose replies must be equal in that field. Blocks.
+// errors. Returns the reply's JSON. With `confirmed_pointer`, it starts with two concurrent copies,
+// and continues until two replies are equal in that field. Blocks.
 Result<nlohmann::json> CallKeyServer(
     const std::function<Result<HttpClientRequest>()>& build_request,
     const HttpClientOptions& options, const char* confirmed_pointer = nullptr);

@@ -154,3 +154,18 @@ def test_damaged_vault_message_loses_no_key(deployment: Deployment, operation: s
         deployment.import_database("acme", SCRIPT)
         assert next(match_counter) > 0
         assert deployment.run_sql("acme", QUERY) == "saved"
+
+
+def test_process_starts_if_vault_refuses_most_requests(deployment: Deployment) -> None:
+    with closing(VaultServer(deployment.work_directory)) as vault:
+        deployment.environment |= {"COLDPAGE_MASTER_KEY": vault.master_key, **vault.variables}
+        deployment.import_database("acme", SCRIPT)
+        request_counter = itertools.count()
+
+        def limit_decryptions(request: MockRequest) -> MockResponse:
+            if "/decrypt/" in request.target and next(request_counter) % 3 != 0:
+                return MockResponse(429, b"{}")
+            return forward_request(request, vault.variables["VAULT_ADDR"])
+
+        deployment.environment["VAULT_ADDR"] = deployment.start_mock(limit_decryptions).url
+        assert deployment.run_sql("acme", QUERY) == "saved"
