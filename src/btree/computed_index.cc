@@ -59,6 +59,8 @@ void ReadColumnType(SqlTokenizer& tokenizer, DeclaredColumn& column) {
       !contains("int") && (contains("char") || contains("clob") || contains("text"));
   column.has_numeric_affinity =
       !column.has_text_affinity && !type.empty() && !contains("blob") && !contains("any");
+  column.has_real_affinity = column.has_numeric_affinity && !contains("int") &&
+                             (contains("real") || contains("floa") || contains("doub"));
 }
 
 bool IsRealLiteral(const SqlToken& token) {

@@ -64,7 +64,8 @@ struct DeclaredColumn {
   std::string name;
   std::string_view definition;  // The type and the constraints.
   bool has_text_affinity = false;
-  bool has_numeric_affinity = false;
+  bool has_numeric_affinity = false;  // INTEGER, REAL or NUMERIC.
+  bool has_real_affinity = false;
   bool is_in_unique_constraint = false;
   bool is_child_key = false;
   std::string_view expression;  // Empty unless the column is generated.

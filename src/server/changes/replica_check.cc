@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <map>
 #include <set>
 
 #include "btree/computed_index.h"
+#include "btree/record.h"
 #include "sql/tokenizer.h"
+#include "store/text_formats.h"
 
 namespace coldpage {
 namespace {
@@ -60,6 +63,28 @@ bool IsNoncanonicalNumber(std::string_view literal, bool is_negated) {
   return text != literal || literal.size() > kMaxRealLength || (is_negated && value == 0);
 }
 
+// Returns whether `text` is a real number that INTEGER or NUMERIC affinity converts to an integer.
+bool IsIntegralReal(std::string_view text) {
+  text = TrimWhitespace(text);
+  if (text.starts_with('+')) text.remove_prefix(1);
+  double value = 0;
+  return text.find_first_of(".eE") != std::string_view::npos &&
+         std::from_chars(text.begin(), text.end(), value).ptr == text.end() &&
+         value == std::trunc(value) && std::abs(value) < 0x1p63;
+}
+
+bool IsMisreadLiteral(const SqlToken& token, bool is_negated, const DeclaredColumn& column) {
+  const std::string text = ConvertToLowerCase(token.GetUnquotedText());
+  if (column.has_numeric_affinity && !column.has_real_affinity && IsIntegralReal(text)) return true;
+  if (token.kind == SqlTokenKind::kNumber) {
+    if (column.has_text_affinity) return IsNoncanonicalNumber(text, is_negated);
+    return is_negated && text == "9223372036854775808" && !column.has_real_affinity;
+  }
+  if (token.IsLiteral()) return is_negated;
+  // SQLite reads a quoted name as text.
+  return token.kind != SqlTokenKind::kWord && (text == "true" || text == "false");
+}
+
 // Rows that are older than an added column have its default, which must be a constant.
 bool HasMisreadDefault(const DeclaredColumn& column) {
   std::optional<SqlTokenizer> tokenizer = FindKeyword(column.definition, "DEFAULT");
@@ -71,12 +96,34 @@ bool HasMisreadDefault(const DeclaredColumn& column) {
     has_cast |= token.Matches("CAST");
     is_negated |= token.Matches("-");
   }
-  if (!has_cast) {
-    if (token.kind != SqlTokenKind::kNumber) return is_negated && token.IsLiteral();
-    return column.has_text_affinity && IsNoncanonicalNumber(token.text, is_negated);
-  }
+  if (!has_cast) return IsMisreadLiteral(token, is_negated, column);
   while (tokenizer->SkipToken(")")) continue;
   return (token.IsLiteral() || token.MatchesAny({"TRUE", "FALSE"})) && tokenizer->SkipToken("AS");
+}
+
+// Returns whether a row of `table` has no value at `column_index`. Reads up to all of its rows.
+Result<bool> HasRowWithoutColumn(PageSource& pages, uint32_t usable_size, const SchemaEntry& table,
+                                 size_t column_index,
+                                 const std::function<Status()>& check_progress) {
+  ASSIGN_OR_RETURN(const auto page_numbers, ListRecordPages(pages, usable_size, table.root_page));
+  bool is_found = false;
+  const Status status =
+      pages.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) -> Status {
+        const auto page = BtreePage::Parse(image.view(), page_number, usable_size);
+        for (size_t index = 0; page && index < page->GetCellCount() && !is_found; ++index) {
+          const std::optional<Cell> cell = page->GetCell(index);
+          if (!cell) continue;
+          std::string payload;
+          if (RecordReader(cell->local_payload).IsHeaderIncomplete()) {
+            ASSIGN_OR_RETURN(payload, ReadPayload(pages, usable_size, *cell));
+          }
+          is_found =
+              !ReadRecordColumn(payload.empty() ? cell->local_payload : payload, column_index);
+        }
+        return is_found ? Status(StatusCode::kCancelled, "a row was found") : check_progress();
+      });
+  if (!is_found) RETURN_IF_ERROR(status);
+  return is_found;
 }
 
 Status CheckTursoDefinitions(const ReplicaSchema& schema, const SchemaEntry& table) {
@@ -107,13 +154,6 @@ Status CheckTursoDefinitions(const ReplicaSchema& schema, const SchemaEntry& tab
                                           column.name, table.name),
                               "which Turso's client reads as NULL or cannot load",
                               "rebuild the table with the type INTEGER");
-    }
-    if (HasMisreadDefault(column)) {
-      return MakeMisreadError(
-          schema,
-          fmt::format("a converted default of column {:?} in table {:?}", column.name, table.name),
-          "for which Turso's client reads another value in rows that are older than the column",
-          "rebuild the table with a literal of the column's type, such as '1.50' for TEXT");
     }
   }
   return {};
@@ -247,6 +287,36 @@ Status CheckReplicaSchema(ReplicaClient client, const ReplicaSchema& schema) {
   return MakeMisreadError(schema, fmt::format("the computed index {:?}", indexes.front().name),
                           "for which a replica's SQLite can compute other keys and then miss rows",
                           "drop it, or store its expression in a column and index that");
+}
+
+std::vector<MisreadDefault> ListMisreadDefaults(const ReplicaSchema& schema) {
+  std::vector<MisreadDefault> defaults;
+  for (const SchemaEntry& table : schema.entries) {
+    if (table.type != "table" || table.root_page == 0) continue;
+    std::optional<MisreadDefault> last_default;
+    size_t record_index = 0;
+    for (const DeclaredColumn& column : ParseDeclaredColumns(table.sql)) {
+      if (HasMisreadDefault(column)) last_default = {&table, column.name, record_index};
+      if (column.expression.empty() || column.is_stored) ++record_index;
+    }
+    if (last_default) defaults.push_back(*std::move(last_default));
+  }
+  return defaults;
+}
+
+Status CheckDefaultIsUnused(const ReplicaSchema& schema, const MisreadDefault& column,
+                            PageSource& pages, const std::function<Status()>& check_progress) {
+  ASSIGN_OR_RETURN(const bool is_used,
+                   HasRowWithoutColumn(pages, schema.header.usable_size, *column.table,
+                                       column.record_index, check_progress));
+  if (!is_used) return {};
+  return MakeMisreadError(
+      schema,
+      fmt::format("rows that are older than the default of column {:?} in table {:?}", column.name,
+                  column.table->name),
+      "for which Turso's client reads another value",
+      fmt::format("store it with UPDATE {0:?} SET {1:?} = {1:?}, which runs the table's triggers",
+                  column.table->name, column.name));
 }
 
 Status CheckEncodingIsUnchanged(const std::string& database_name, PageSource& base,

@@ -24,6 +24,19 @@ Status CheckReplicaPageSize(const std::string& database_name, const PageSource& 
 Result<ReplicaSchema> ReadReplicaSchema(const std::string& database_name, PageSource& pages);
 Status CheckReplicaSchema(ReplicaClient client, const ReplicaSchema& schema);
 
+// A column whose default Turso's client misreads in the rows that precede its ADD COLUMN.
+struct MisreadDefault {
+  const SchemaEntry* table = nullptr;
+  std::string name;
+  size_t record_index = 0;
+};
+
+// Returns the last such column of each table. The result refers to `schema`.
+std::vector<MisreadDefault> ListMisreadDefaults(const ReplicaSchema& schema);
+// Scans the table for such a row.
+Status CheckDefaultIsUnused(const ReplicaSchema& schema, const MisreadDefault& column,
+                            PageSource& pages, const std::function<Status()>& check_progress);
+
 // libSQL's open connections keep the encoding with which they have first read a schema.
 Status CheckEncodingIsUnchanged(const std::string& database_name, PageSource& base,
                                 PageSource& next);

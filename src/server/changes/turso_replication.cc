@@ -138,19 +138,38 @@ Status MergePushRecordsIfReplaced(const HistoryRequest& request, std::string_vie
              : status.AddContext(fmt::format("restore the rows of table {}", kPushTableName));
 }
 
-// Succeeds if the version of `revision` is no longer readable, since nothing is known of it.
-Status CheckColumnsOfWriter(HistoryRequest& request, std::string_view revision,
-                            const std::shared_ptr<Snapshot>& snapshot) {
+// Returns nullopt if the version of `revision` is not readable.
+Result<std::optional<ReplicaSchema>> ReadBaseSchema(HistoryRequest& request,
+                                                    std::string_view revision) {
   const Manifest& manifest = request.GetManifest();
   const uint64_t version = ParseRevisionVersion(revision);
-  if (!request.AllowsWrites() || version == 0 || version > manifest.state_version()) return {};
+  if (version == 0 || version > manifest.state_version()) return std::nullopt;
   const auto base = LoadRetainedVersion(*request.GetDatabase(), manifest, version);
-  const Result<ReplicaSchema> base_schema =
+  Result<ReplicaSchema> schema =
       base.ok() ? ReadReplicaSchema(*base) : Result<ReplicaSchema>(base.status());
-  if (IsMissingVersion(base_schema.status())) return {};
-  RETURN_IF_ERROR(base_schema);
-  ASSIGN_OR_RETURN(const ReplicaSchema schema, ReadReplicaSchema(snapshot));
-  return CheckColumnsKeepPositions(*base_schema, schema);
+  if (IsMissingVersion(schema.status())) return std::nullopt;
+  RETURN_IF_ERROR(schema);
+  return std::optional(*std::move(schema));
+}
+
+// `is_incremental` states that the pull repeats the commits since `revision`.
+Status CheckColumns(HistoryRequest& request, std::string_view revision, bool is_incremental,
+                    const std::string& database_name, PageSource& pages) {
+  ASSIGN_OR_RETURN(const ReplicaSchema schema, ReadReplicaSchema(database_name, pages));
+  const std::vector<MisreadDefault> defaults = ListMisreadDefaults(schema);
+  if (!request.AllowsWrites() && defaults.empty()) return {};
+  ASSIGN_OR_RETURN(const std::optional<ReplicaSchema> base, ReadBaseSchema(request, revision));
+  if (base && request.AllowsWrites()) RETURN_IF_ERROR(CheckColumnsKeepPositions(*base, schema));
+  const bool continues_base =
+      base && is_incremental &&
+      !MayBeReplacedSince(request.GetManifest(), ParseRevisionVersion(revision));
+  for (const MisreadDefault& column : defaults) {
+    // An earlier pull has scanned this table, and SQLite writes each row with all columns.
+    if (continues_base && std::ranges::count(base->entries, *column.table) != 0) continue;
+    RETURN_IF_ERROR(CheckDefaultIsUnused(
+        schema, column, pages, std::bind_front(&HistoryRequest::CheckProgress, &request)));
+  }
+  return {};
 }
 
 Status WriteMessage(const google::protobuf::MessageLite& message, const BodyConsumer& write) {
@@ -166,9 +185,10 @@ Status WriteUpdatedPages(HistoryRequest& request, std::string_view revision, Tur
   ASSIGN_OR_RETURN(auto updated_pages, ListUpdatedPages(request, revision));
   ASSIGN_OR_RETURN(const auto snapshot, LoadCurrentVersion(request));
   RETURN_IF_ERROR(request.ReserveSnapshot(*snapshot));
-  RETURN_IF_ERROR(CheckColumnsOfWriter(request, revision, snapshot));
   const std::unique_ptr<PageSource> stored_pages = CreatePageSource(snapshot, GetHistoryContext());
   RETURN_IF_ERROR(CheckReplicaPageSize(snapshot->GetDatabaseName(), *stored_pages));
+  RETURN_IF_ERROR(CheckColumns(request, revision, updated_pages.has_value(),
+                               snapshot->GetDatabaseName(), *stored_pages));
   WritablePageSource pages(*stored_pages, kReplicaPageSize);
   RETURN_IF_ERROR(MergePushRecordsIfReplaced(request, revision, pages));
   std::vector<PageNumber> page_numbers =

@@ -37,6 +37,7 @@ def test_replicas_accept_stable_schema(deployment: Deployment) -> None:
         CREATE INDEX names ON items(lower(name)) WHERE price IS NOT NULL;
         CREATE INDEX colors ON items(json_extract(data, '$.color'));
         CREATE TABLE events(id [integer] PRIMARY KEY, size INTEGER(10), version TEXT DEFAULT 1.0,
+            total DECIMAL(9, 2) DEFAULT 0.00, label TEXT DEFAULT (1.50 * 2),
             price REAL DEFAULT 1.50, time DEFAULT (CAST(unixepoch() * 1000 AS INTEGER)),
             name TEXT COLLATE NOCASE UNIQUE, UNIQUE(name), UNIQUE(version COLLATE NOCASE));
         CREATE TABLE members(a, b, PRIMARY KEY(b, a)) WITHOUT ROWID""", """
@@ -58,14 +59,8 @@ def test_replicas_accept_stable_schema(deployment: Deployment) -> None:
     ("CREATE TABLE other(a, b AS (a) STORED)", "STORED column.*b.*other"),
     ('CREATE TABLE other(id "INTEGER" PRIMARY KEY)', "type of key.*id.*other"),
     ("CREATE TABLE other(Id INTEGER(10), PRIMARY KEY([ID]))", "type of key.*Id.*other"),
-    ("CREATE TABLE other(a, b TEXT DEFAULT 1.50)", "default of column.*b.*other"),
-    ("CREATE TABLE other(a, b TEXT DEFAULT -0.0)", "default of column.*b.*other"),
-    ("CREATE TABLE other(a, b TEXT DEFAULT 100000000000000000000)", "default of column.*b.*other"),
-    ("CREATE TABLE other(a, b DEFAULT (-'5'))", "default of column.*b.*other"),
-    ("CREATE TABLE other(a, b DEFAULT (CAST(2 AS TEXT)))", "default of column.*b.*other"),
     ("CREATE TABLE other(a UNIQUE, UNIQUE(a COLLATE NOCASE))", "COLLATE in table.*other")],
-    ids=["fts5", "rtree", "index", "unique", "stored", "quoted_type", "sized_type", "real_default",
-         "negative_zero", "long_integer", "negated_text", "cast_default", "collations"])
+    ids=["fts5", "rtree", "index", "unique", "stored", "quoted_type", "sized_type", "collations"])
 def test_turso_replica_refuses_table_until_it_is_dropped(deployment: Deployment, sql: str,
                                                          error: str) -> None:
     run_replica_script(deployment, ITEMS_SCHEMA, """
@@ -254,3 +249,34 @@ def test_replica_pragma_applies_to_writes(deployment: Deployment) -> None:
         await replica.executeMultiple("PRAGMA case_sensitive_like = ON");
         await replica.execute("DELETE FROM notes WHERE body LIKE 'A'");
         await checkPrimary("SELECT body FROM notes", [["a"]])""")
+
+
+@pytest.mark.parametrize("definition", [
+    "TEXT DEFAULT 1.50", "TEXT DEFAULT -0.0", "TEXT DEFAULT 100000000000000000000",
+    "DEFAULT (-'5')", "DEFAULT (CAST(2 AS TEXT))", "DECIMAL(9, 2) DEFAULT 5.00",
+    "DECIMAL DEFAULT '0.00'", "INTEGER DEFAULT 1e3", "DEFAULT -9223372036854775808",
+    'DEFAULT "true"'])
+def test_turso_replica_refuses_default_until_rows_store_it(deployment: Deployment,
+                                                           definition: str) -> None:
+    run_replica_script(deployment, """CREATE TABLE t(id INTEGER PRIMARY KEY, padding);
+        INSERT INTO t(padding) VALUES (zeroblob(3000)), (zeroblob(3000)), (zeroblob(3000))""", """
+        const replica = await openTurso(), error = /default of column.*added.*UPDATE/;
+        await primary.execute(`ALTER TABLE t ADD added ${parameters.definition}`);
+        await primary.execute("UPDATE t SET added = added WHERE id < 3");
+        await assert.rejects(replica.pull(), error);
+        await assert.rejects(openTurso({}, "new"), error);
+        await primary.execute('UPDATE "t" SET "added" = "added"');
+        await replica.pull();
+        const sql = "SELECT typeof(added), added || '' FROM t";
+        for (const client of [replica, await openTurso({}, "new")]) {
+          await checkPrimary(sql, await (await client.prepare(sql)).raw(true).all());
+        }""", definition=definition)
+
+
+def test_turso_replica_reads_other_added_defaults(deployment: Deployment) -> None:
+    run_replica_script(deployment, """
+        CREATE TABLE t(id INTEGER PRIMARY KEY, price DECIMAL DEFAULT 0.00);
+        INSERT INTO t(id) VALUES (1); ALTER TABLE t ADD a DOUBLE DEFAULT 5.00;
+        ALTER TABLE t ADD b DECIMAL DEFAULT 1.50; ALTER TABLE t ADD c BOOLEAN DEFAULT true""", """
+        const replica = await openTurso(), sql = "SELECT price || ',' || a || b || c FROM t";
+        await checkPrimary(sql, await (await replica.prepare(sql)).raw(true).all())""")
