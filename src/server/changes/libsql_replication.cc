@@ -388,17 +388,9 @@ Result<HttpResponse> HandleLibsqlReplication(HistoryRequest& request, std::strin
   Result<HttpResponse> result = AnswerLibsqlRequest(request, endpoint, positions, record_export);
   if (result.ok() || request.GetExchange().IsResponseStreamed()) return result;
   HttpResponse response = MakeQueryErrorResponse(result.status());
-  if (endpoint == "/info") {
-    // After any status but 200 and 401, the client selects an older protocol, whose files block
-    // every later connection. A body without a generation fails only this sync.
-    if (response.status_code != 401) response.status_code = 200;
-    return response;
-  }
-  // The client syncs after each write, and reports this error instead of the write's result. Most
-  // other codes promise that nothing was saved.
-  const std::string message = ToApiError(result.status()).message +
-                              "; a statement that preceded this sync can have been saved";
-  response.body = MakeErrorResponse(response.status_code, {"REPLICA_SYNC_FAILED", message}).body;
+  // After any status but 200 and 401, the client selects an older protocol, whose files block every
+  // later connection. A body without a generation fails only this sync.
+  if (endpoint == "/info" && response.status_code != 401) response.status_code = 200;
   return response;
 }
 
