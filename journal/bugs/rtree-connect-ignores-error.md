@@ -30,7 +30,21 @@ Each write lock and each commit now searches that list, and fails with `SQLITE_I
 `BEGIN IMMEDIATE`. The VFS cannot tell which table a write is for, so a connection that only reads the R-tree cannot write other tables either, until it
 allows the query and reconnects. Connecting the table again would not help under an authorizer.
 
+**Two gaps of that search.** A model found that it accepted the last statement of another R-tree as the eighth (`second_rtree_hides_unprepared_rtree`).
+It now compares the whole text, with the schema and the table. The fixing model found that a commit after `BEGIN EXCLUSIVE` takes no lock, and so was
+not checked. The commit itself now searches too, with or without changes. Only a database whose schema has an R-tree is searched.
+
+With 10,000 prepared statements, an autocommit `INSERT` with `lease=on` took this thread CPU time, in three alternating runs of 200 writes on a busy machine:
+
+| Schema | 0.4.0 | Searching always | Now |
+|---|---|---|---|
+| No R-tree | 1.8 to 2.7 ms | 6.3 to 8.4 ms | 2.5 to 3.3 ms |
+| An R-tree | 0.8 to 1.5 ms | 7.5 to 9.0 ms | 6.1 to 7.7 ms |
+
+Without those statements, it took 0.2 to 0.3 ms in every case.
+
 **Not covered.** The search ends for a connection once the VFS has invalidated its tables as above. A cached statement can then hold the unused table
 indefinitely, and a short outage would block that connection's writes for good.
 
-**Tests.** `test_rtree_saves_rows_after_failed_lock`, `test_rtree_saves_rows_after_failed_read`, `test_rtree_write_after_denied_statistics_is_refused`.
+**Tests.** `test_rtree_saves_rows_after_failed_lock`, `test_rtree_saves_rows_after_failed_read`, `test_rtree_write_after_denied_statistics_is_refused`,
+`test_first_rtree_is_checked_in_its_transaction`.

@@ -86,6 +86,16 @@ bool IsModuleStatement(sqlite3_stmt* statement) {
   return false;
 }
 
+// `rowid_table_name` has the form "schema"."table_rowid".
+std::string FormatRtreeParentDelete(std::string_view rowid_table_name) {
+  SqlTokenizer tokenizer(rowid_table_name);
+  const std::string schema_name = tokenizer.ReadToken().GetUnquotedText();
+  tokenizer.SkipToken(".");
+  const std::string name = tokenizer.ReadToken().GetUnquotedText();
+  return FormatSql("DELETE FROM '%q'.'%q_parent' WHERE nodeno = ?1", schema_name.c_str(),
+                   name.substr(0, name.rfind('_')).c_str());
+}
+
 bool HasNoRow(sqlite3_stmt* statement) { return sqlite3_data_count(statement) == 0; }
 
 // Returns the most recently prepared one that satisfies `predicate`, or null.
@@ -151,8 +161,8 @@ std::string_view FindUnpreparedRtree(sqlite3* connection) {
     const size_t offset = sql.find(R"(_rowid"SET a0=)");
     if (offset == std::string_view::npos) continue;
     const std::string_view name = sql.substr(0, offset + kNameEnd.size());
-    if (table_names.insert(name).second && !get_sql(sqlite3_next_stmt(connection, statement))
-                                                .ends_with("_parent' WHERE nodeno = ?1")) {
+    if (table_names.insert(name).second &&
+        get_sql(sqlite3_next_stmt(connection, statement)) != FormatRtreeParentDelete(name)) {
       return name;
     }
   }

@@ -366,6 +366,13 @@ Status ApplicationFile::CheckPageChange() const {
   return commit_precheck_.CheckPageChange();
 }
 
+// A table can connect after the last lock, so each commit calls this too, even one without changes.
+// After an invalidation, a cached statement can hold a table that is no longer used.
+Status ApplicationFile::CheckRtrees(PageSource* changes) const {
+  return HasInvalidatedVirtualTables() ? Status()
+                                       : commit_precheck_.CheckRtreesArePrepared(changes);
+}
+
 int ApplicationFile::Lock(int level) {
   return interrupt_watch_.RunCall(GetHost().GetHandle(), [&] { return AcquireLock(level); });
 }
@@ -387,10 +394,9 @@ int ApplicationFile::AcquireLock(int level) {
   Status refusal = begins_write ? commit_precheck_.CheckWrite() : Status();
   // SQLite takes the exclusive lock of every written file before it commits the first one.
   if (refusal.ok() && level == SQLITE_LOCK_EXCLUSIVE) refusal = commit_precheck_.CheckCommitOrder();
-  // A table can connect after the write lock, and a commit takes the exclusive one even without a
-  // change. After an invalidation, a cached statement can hold a table that is no longer used.
-  if (refusal.ok() && level > SQLITE_LOCK_SHARED && !HasInvalidatedVirtualTables()) {
-    refusal = commit_precheck_.CheckRtreesArePrepared();
+  if (refusal.ok() &&
+      (begins_write || (level == SQLITE_LOCK_EXCLUSIVE && GetHost().HasOtherWriteTransaction()))) {
+    refusal = CheckRtrees(nullptr);
   }
   if (!refusal.ok()) return ReportError(SQLITE_IOERR_WRITE, std::move(refusal));
   const bool begins_transaction = !IsLocked();
@@ -454,6 +460,7 @@ int ApplicationFile::AcquireLock(int level) {
 }
 
 int ApplicationFile::Unlock(int level) {
+  has_saved_changes_ = false;
   deferred_lock_error_ = SQLITE_OK;
   if (IsLocked() && is_attached_) fallback_version_ = GetSession().GetVersion();
   const int result_code = DatabaseFile::Unlock(level);
@@ -496,6 +503,11 @@ int ApplicationFile::Control(int opcode, void* argument) {
     int result_code = PreparePragma({.text = arguments[1]});
     if (result_code == SQLITE_OK) result_code = ConfigureEmptyDatabase(arguments[1], arguments[2]);
     if (result_code != SQLITE_OK) return result_code;
+  }
+  if (opcode == SQLITE_FCNTL_COMMIT_PHASETWO && !has_saved_changes_) {
+    if (Status refusal = CheckRtrees(nullptr); !refusal.ok()) {
+      return ReportError(SQLITE_IOERR_WRITE, std::move(refusal));
+    }
   }
   is_committing_ |= opcode == SQLITE_FCNTL_COMMIT_PHASETWO;
   return DatabaseFile::Control(opcode, argument);
@@ -610,12 +622,14 @@ void ApplicationFile::WaitForOverdueRewrite() {
 Status ApplicationFile::SaveChanges(PageChanges& changes) {
   commit_precheck_.RecordCommit();
   RETURN_IF_ERROR(CheckStoresAreOpen());
+  RETURN_IF_ERROR(CheckRtrees(&changes));
   // The checks of this commit can have called the host. A write of cached pages calls no VFS.
   RETURN_IF_ERROR(GetTransactionError());
   if (sqlite3_total_changes64(GetHost().GetHandle()) != commit_change_count_) {
     return MakeReentrantCommitError();
   }
   Status status = PublishManifest([&] { return DatabaseFile::SaveChanges(changes); });
+  has_saved_changes_ = status.ok();
   if (status.ok() && rewrite_timeout_ > Duration() &&
       GetSession().GetDatabase().GetKnownEpoch() != base_epoch_) {
     LogExceptions([this] { WaitForOverdueRewrite(); });

@@ -62,6 +62,7 @@ class ApplicationFile final : public DatabaseFile {
   int ConfigureEmptyDatabase(const char* pragma_name, const char* value);
   int CheckTableList(int lock_result_code);
   void RecordIgnorableCommitError(int result_code);
+  Status CheckRtrees(PageSource* changes) const;
   bool HasReadableFallbackVersion() const;
   bool CanLoadFallbackSchema() const;
   bool CanDeferLockError(int result_code) const;
@@ -94,6 +95,7 @@ class ApplicationFile final : public DatabaseFile {
   bool has_failed_schema_load_ = false;  // In the last lock of a main database.
   bool has_placeholder_layout_ = false;  // See ConfigureEmptyDatabase.
   Status ignored_commit_error_;          // See RecordIgnorableCommitError.
+  bool has_saved_changes_ = false;       // Until the next call of Unlock.
   int ignored_commit_code_ = SQLITE_OK;
   std::optional<Status> table_list_status_;  // From the prepare of that pragma until its lock.
   bool has_stale_table_list_ = false;

@@ -64,6 +64,16 @@ bool HasAutocommitStatement(const HostConnection& host, bool (*predicate)(sqlite
          std::ranges::any_of(ListBusyStatements(host.GetHandle()), predicate);
 }
 
+bool MayHaveRtree(TransactionManager& session, PageSource* changes) {
+  SchemaCache& cache = session.GetSchemaCache();
+  if (changes == nullptr) {
+    const Result<SchemaPointer> schema = cache.ReadVersionSchema(session.GetVersion());
+    return !schema.ok() || (*schema)->has_rtree;
+  }
+  const Result<CommitSchemas> schemas = cache.ReadCommitSchemas(session.GetVersion(), *changes);
+  return !schemas.ok() || schemas->next->has_rtree;
+}
+
 // Returns whether a lease was ever written to the store, as by a node, or that is unknown.
 bool MayHaveLeaseHolder(Engine& engine) {
   constexpr Duration kRecheckInterval = std::chrono::minutes(1);
@@ -162,7 +172,8 @@ Status CommitPrecheck::CheckPageChange() const {
   return !write_block_error_.ok() && CanDiscardCommitResult() ? write_block_error_ : Status();
 }
 
-Status CommitPrecheck::CheckRtreesArePrepared() const {
+Status CommitPrecheck::CheckRtreesArePrepared(PageSource* changes) const {
+  if (!MayHaveRtree(session_, changes)) return {};
   const std::string_view table_name = FindUnpreparedRtree(host_.GetHandle());
   if (table_name.empty()) return {};
   return MakeError(StatusCode::kUnsupported,

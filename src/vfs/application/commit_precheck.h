@@ -35,8 +35,9 @@ class CommitPrecheck {
   Status CheckPageChange() const;
   // Returns an error if SQLite would commit a local file before this changed database.
   Status CheckCommitOrder() const;
-  // Returns an error if the connection has an R-tree that discards its writes.
-  Status CheckRtreesArePrepared() const;
+  // Returns an error if the connection has an R-tree that discards its writes. It searches the
+  // statements only if the schema has an R-tree: that of `changes`, or of the version for null.
+  Status CheckRtreesArePrepared(PageSource* changes) const;
 
  private:
   const HostConnection& host_;

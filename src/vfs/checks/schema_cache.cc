@@ -56,11 +56,16 @@ std::vector<SchemaEntry> ListFts5DataTables(std::span<const SchemaEntry> entries
   return data_tables;
 }
 
+bool IsRtree(const SchemaEntry& entry) {
+  return IsVirtualTable(entry) && VirtualTableDefinition(entry).IsRtree();
+}
+
 SchemaPointer DescribeSchema(std::span<const SchemaEntry> entries) {
   const auto migrations = std::ranges::find(entries, kMigrationTableName, &SchemaEntry::name);
   return std::make_shared<const Schema>(
       Schema{ListComputedIndexes(entries), ListFts5DataTables(entries),
-             migrations == entries.end() ? 0 : migrations->root_page, GetSchemaBytes(entries)});
+             migrations == entries.end() ? 0 : migrations->root_page, GetSchemaBytes(entries),
+             std::ranges::any_of(entries, IsRtree)});
 }
 
 }  // namespace

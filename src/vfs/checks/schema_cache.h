@@ -30,6 +30,7 @@ struct Schema {
   std::vector<SchemaEntry> fts5_data_tables;  // The `sql` of each is that of its virtual table.
   PageNumber migration_root_page = 0;         // Zero without that table.
   uint64_t byte_count = 0;                    // See GetSchemaBytes.
+  bool has_rtree = false;
 };
 
 using SchemaPointer = std::shared_ptr<const Schema>;

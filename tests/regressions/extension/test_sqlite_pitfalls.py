@@ -34,10 +34,12 @@ def run_program(deployment: Deployment, schema: str, program: str) -> str:
 @pytest.mark.parametrize("stop_query", ["""connection.set_authorizer(lambda action, name, *_: (
             sqlite3.SQLITE_DENY if name == "sqlite_stat1" else sqlite3.SQLITE_OK))""", ""],
                          ids=["denied", "allowed"])
-@pytest.mark.parametrize("first_sql", ["SELECT 1", "BEGIN", "BEGIN IMMEDIATE"])
+@pytest.mark.parametrize("first_sql", ["SELECT 1", "BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE",
+                                       "SELECT * FROM boxes"])
 def test_rtree_write_after_denied_statistics_is_refused(deployment: Deployment, first_sql: str,
                                                         stop_query: str) -> None:
     output = run_program(deployment, """
+        CREATE VIRTUAL TABLE boxes USING rtree(id, low, high);
         CREATE VIRTUAL TABLE sites USING rtree(id, low, high, +name);
         INSERT INTO sites VALUES (1, 1, 2, 'a'); ANALYZE""", f"""
         try_sql("SELECT * FROM sqlite_schema")
@@ -47,6 +49,17 @@ def test_rtree_write_after_denied_statistics_is_refused(deployment: Deployment, 
         print(result or (try_sql("COMMIT") if connection.in_transaction else []))""")
     assert (output, deployment.run_sql("acme", "SELECT count(*) FROM sites")) == (
         ("SQLITE_IOERR_WRITE", "1") if stop_query else ("[]", "2"))
+
+
+@pytest.mark.parametrize("is_denied", [False, True], ids=["allowed", "denied"])
+def test_first_rtree_is_checked_in_its_transaction(deployment: Deployment, is_denied: bool) -> None:
+    assert run_program(deployment, "CREATE TABLE t AS SELECT 1; ANALYZE", f"""
+        try_sql("BEGIN")
+        connection.set_authorizer(lambda action, name, *_: (
+            sqlite3.SQLITE_DENY if name == "sqlite_stat1" and {is_denied} else sqlite3.SQLITE_OK))
+        try_sql("CREATE VIRTUAL TABLE [a'b" + '"] USING rtree(id, low, high, +name)')
+        try_sql("INSERT INTO [a'b" + '"](id, low, high) VALUES (2, 1, 2)')
+        print(try_sql("COMMIT") == [])""") == str(not is_denied)
 
 
 def test_failed_statement_keeps_earlier_write(deployment: Deployment) -> None:
