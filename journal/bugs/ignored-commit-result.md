@@ -39,6 +39,8 @@ that statement. Another driver that discards the result of `sqlite3_blob_close` 
 argument found `sqlite3_exec` on their stack, and only `sqlite3_step` on that of a typed `COMMIT`. If the executable `sqlite3` has called it, a failed commit
 now fails the connection's next statement. A script can end there, and `.clone` closes its connection, so a destructor of the library also replaces the
 process's exit code by 1. That applies to an interactive session too, even if the user has repeated the command. A renamed shell is not recognized.
+An I/O error of the write lock also sets that exit code, since the lock of `.clone` creates the database. Without that, a `.clone` whose every write failed exited with 0.
 
-**Tests.** `test_discarded_commit_results.py`, `test_returning_reports_tenant_limit`, `test_shell_exits_with_result_of_last_commit`.
+**Tests.** `test_discarded_commit_results.py`, `test_returning_reports_tenant_limit`, `test_shell_exits_with_result_of_last_commit`,
+`test_shell_clone_fails_without_any_saved_write`.
 `test_first_unread_returning_hides_failed_commit` is expected to fail.

@@ -374,7 +374,13 @@ Status ApplicationFile::CheckRtrees(PageSource* changes) const {
 }
 
 int ApplicationFile::Lock(int level) {
-  return interrupt_watch_.RunCall(GetHost().GetHandle(), [&] { return AcquireLock(level); });
+  const int result_code =
+      interrupt_watch_.RunCall(GetHost().GetHandle(), [&] { return AcquireLock(level); });
+  // The write lock of .clone creates its database, and the shell ignores that error too.
+  if (level > SQLITE_LOCK_SHARED && (result_code & 0xff) == SQLITE_IOERR && IsInShellCommand()) {
+    FailShellAtExit();
+  }
+  return result_code;
 }
 
 int ApplicationFile::AcquireLock(int level) {

@@ -14,7 +14,7 @@ constinit std::atomic<bool> has_shell_commit_failed = false;
 
 [[gnu::destructor]] void ReplaceShellExitCode() {
   if (!has_shell_commit_failed) return;
-  std::fputs("coldpage: the commit of a dot command has failed\n", stderr);
+  std::fputs("coldpage: a write of a dot command has failed\n", stderr);
   std::fflush(nullptr);
   std::_Exit(EXIT_FAILURE);
 }

@@ -63,6 +63,15 @@ def test_shell_exits_with_result_of_last_commit(deployment: Deployment, command:
     deployment.run_process(["sqlite3"], script, exit_code=int(is_refused))
 
 
+def test_shell_clone_fails_without_any_saved_write(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    deployment.rig.add_fault("error", status=403, method="PUT", key="*-copy/manifest")
+    deployment.run_process(["sqlite3"], f""".load {deployment.extension}
+.open file:acme?vfs=coldpage
+.clone file:copy?vfs=coldpage
+""", exit_code=1)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("pause_seconds", [2, 0], ids=["pause", "no_pause"])
 def test_consecutive_reservations_starve_takeover(deployment: Deployment,
