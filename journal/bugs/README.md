@@ -147,9 +147,10 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A request's outcome was not final
 
-- [half-closed-request.md](half-closed-request.md): A half-closed request had an unknown outcome through another node
+- [applied-commit-with-501.md](applied-commit-with-501.md): A commit that was applied and answered with HTTP 501 was reported as failed
 - [bulk-command-skips-lost-database.md](bulk-command-skips-lost-database.md): Bulk commands skipped a lost database, or listed one twice
 - [gc-exit-code-after-expiry.md](gc-exit-code-after-expiry.md): `gc` exited with 4 after an irreversible expiry
+- [half-closed-request.md](half-closed-request.md): A half-closed request had an unknown outcome through another node
 - [held-stream-gets-fenced.md](held-stream-gets-fenced.md): A held stream got `FENCED` instead of `STREAM_EXPIRED`
 - [idempotency-body-hash.md](idempotency-body-hash.md): A reused idempotency key got another body's success
 - [job-commit-point.md](job-commit-point.md): A refused job ran, and a running job never started
