@@ -38,7 +38,7 @@ commits into unknown outcomes, to free the threads of only the first 1.5 s.
 A node without a lease passes `/health` if no probed peer has a working one. The probes start after half of the
 3.5 s, and a reply says whether its sender's lease is failing too. Otherwise each node would find a peer that still
 serves, and all would fail for a moment. Peers that do not reply prove nothing, since the node may be the one that is cut off.
-A majority must reply, and an idle peer must [prove that it can write](bugs/health-misjudges-shared-fault.md).
+An idle peer must [prove that it can write](bugs/health-misjudges-shared-fault.md).
 
 ## Threads
 

@@ -36,3 +36,5 @@ changed, since a renewal was already allowed at any time.
 **Tests.** `test_shared_write_outage_fails_no_health_check` and `test_node_that_alone_cannot_write_fails_health_check` in
 `tests/regressions/nodes/test_monitoring_signals.py`, `test_isolated_minority_fails_health_check` in
 `test_misdetected_node_faults.py`, and `StoreFaultMonitorTest`.
+
+The rule of the majority was [removed again](health-fails-on-all-nodes.md), with its random probes.

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <iterator>
-#include <random>
 #include <sstream>
 
 #include "cluster/member_directory.h"
@@ -467,6 +466,8 @@ HttpResponse Router::MakeProbeResponse(const HttpHead& probe) const {
   if (lease.IsFailing() || (renewal_age && !lease.VerifyRecentRenewal(std::chrono::milliseconds(
                                                std::min<uint64_t>(*renewal_age, UINT32_MAX))))) {
     response.body = kFailingLeaseProbeBody;
+  } else if (renewal_age) {
+    response.body = kRenewedLeaseProbeBody;
   }
   if (engine_.IsStoreUnreachable()) response.fields.Add(kStalledField, "true");
   const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
@@ -503,44 +504,24 @@ bool Router::IsProcessRunning(const std::string& process_name) {
          revoker.StartRequest(holder, "").WaitForValue().code() == StatusCode::kBusy;
 }
 
-std::vector<PeerReply> Router::ProbeForStoreFault() {
-  const Member& local_member = membership_.GetLocalMember();
-  std::vector<Member> peers = SelectPeers(local_member.node_id, kMaxProberCount);
-  const size_t selected_count = peers.size();
-  // An isolated minority selects its own members, so a random sample measures its size.
-  std::vector<Member> others = membership_.GetActiveMembers();
-  std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(others));
-  std::erase_if(others, [&](const Member& member) {
-    return member == local_member || std::ranges::count(peers, member) > 0;
-  });
-  if (!others.empty()) {
-    std::ranges::sample(others, std::back_inserter(peers), kMaxProberCount,
-                        std::mt19937_64(GetSystemRuntime().GenerateRandom()));
-  }
-
-  PeerRequest request = MakeProbeRequest(kProbeTimeout);
-  if (const auto age = engine_.GetContext().lease->GetPendingRenewalAge();
-      age && engine_.GetContext().lease->IsFailing()) {
-    request.fields.Add(kRenewalAgeField, std::to_string(*age / std::chrono::milliseconds(1)));
-  }
-  std::vector<PeerReply> replies = SendToPeers(peers, request);
-  for (size_t index = 0; index < peers.size(); ++index) {
-    store_fault_monitor_.RecordProbeReply(peers[index].node_id, replies[index]);
-  }
-  replies.resize(selected_count);
-  return replies;
-}
-
 void Router::UpdateIsolation() {
   const TimePoint now = GetSystemRuntime().GetTime();
   const NodeLease& lease = *engine_.GetContext().lease;
-  const StoreFaultMonitor::LocalState state{
+  StoreFaultMonitor::LocalState state{
       .is_serving = is_serving_(),
       .is_lease_failing = lease.IsFailing(),
       .is_store_unreachable = lease.IsStoreUnreachable(),
       .is_store_unresponsive = engine_.GetScheduler().GetUnresponsiveDuration() > Duration::zero()};
   std::vector<PeerReply> replies;
-  if (store_fault_monitor_.NeedsProbes(state)) replies = ProbeForStoreFault();
+  if (store_fault_monitor_.NeedsProbes(state)) {
+    PeerRequest request = MakeProbeRequest(kProbeTimeout);
+    if (const auto age = lease.GetPendingRenewalAge(); age && state.is_lease_failing) {
+      request.fields.Add(kRenewalAgeField, std::to_string(*age / std::chrono::milliseconds(1)));
+      state.fails_only_writes = lease.IsConfirmedSince(now - *age);
+    }
+    replies =
+        SendToPeers(SelectPeers(membership_.GetLocalMember().node_id, kMaxProberCount), request);
+  }
   store_fault_monitor_.Update(state, replies, now);
   SetIsolated(engine_, store_fault_monitor_.IsIsolated());
 }

@@ -141,8 +141,6 @@ class Router {
   std::vector<Member> SelectPeers(std::string_view ranking_key, size_t max_count) const;
   // Sends `request` to all `peers` in parallel.
   std::vector<PeerReply> SendToPeers(const std::vector<Member>& peers, const PeerRequest& request);
-  // Returns the replies of the peers that are most likely to have a lease.
-  std::vector<PeerReply> ProbeForStoreFault();
   PeerRequest CreateCopy(const Hop& hop, const RoutedRequest& request) const;
 
   Engine& engine_;

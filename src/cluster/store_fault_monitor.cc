@@ -19,6 +19,11 @@ bool HasWorkingLease(const PeerReply& reply) {
   return IsAcceptingReply(reply) && reply.response.body != kFailingLeaseProbeBody;
 }
 
+bool ReportsWriteState(const PeerReply& reply) {
+  return reply.response.body == kFailingLeaseProbeBody ||
+         reply.response.body == kRenewedLeaseProbeBody;
+}
+
 bool HasUptime(const PeerReply& reply) { return reply.uptime.has_value(); }
 
 }  // namespace
@@ -31,15 +36,14 @@ bool StoreFaultMonitor::NeedsProbes(const LocalState& state) const {
   return state.is_store_unreachable || IsLeaseAtRisk(state);
 }
 
-void StoreFaultMonitor::RecordProbeReply(const std::string& node_id, const PeerReply& reply) {
-  has_replied_[node_id] = HasUptime(reply);
-}
-
 void StoreFaultMonitor::Update(const LocalState& state, std::span<const PeerReply> probe_replies,
                                TimePoint now) {
   // Peers that do not reply at all can be healthy.
   const auto is_shared = [&](auto is_healthy, auto has_fault) {
-    return probe_replies.empty() || (std::ranges::none_of(probe_replies, is_healthy) &&
+    const auto does_better = [&](const PeerReply& reply) {
+      return is_healthy(reply) && (!state.fails_only_writes || ReportsWriteState(reply));
+    };
+    return probe_replies.empty() || (std::ranges::none_of(probe_replies, does_better) &&
                                      std::ranges::any_of(probe_replies, has_fault));
   };
   const bool has_lost_store_alone =
@@ -47,12 +51,6 @@ void StoreFaultMonitor::Update(const LocalState& state, std::span<const PeerRepl
   isolation_time_ =
       has_lost_store_alone ? std::min(isolation_time_, now + kIsolationDelay) : kNoDeadline;
   is_isolated_ = now >= isolation_time_;
-
-  // The members that a minority does not reach can have the store. This node counts too.
-  if (probe_replies.empty()) has_replied_.clear();
-  const size_t reply_count =
-      std::ranges::count_if(has_replied_, [](const auto& entry) { return entry.second; });
-  reaches_majority_ = 2 * (reply_count + 1) > has_replied_.size() + 1;
 
   const Duration interval = now - std::min(std::exchange(update_time_, now), now);
   const bool was_paused = interval > kMaxUpdateInterval;

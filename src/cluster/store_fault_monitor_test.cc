@@ -64,24 +64,21 @@ TEST_F(StoreFaultMonitorTest, SharedFaultLastsUntilANodeServes) {
   EXPECT_FALSE(monitor_.IsFaultShared());
 }
 
-TEST_F(StoreFaultMonitorTest, FaultIsSharedOnlyInAMajority) {
-  monitor_.RecordProbeReply("a", stalled_);
-  monitor_.RecordProbeReply("b", silent_);
-  monitor_.RecordProbeReply("c", silent_);
-  UpdateFor(5s, kOutage, {stalled_});
-  EXPECT_FALSE(monitor_.IsFaultShared());
-  monitor_.RecordProbeReply("b", not_serving_);
-  UpdateFor(200ms, kOutage, {stalled_});
+TEST_F(StoreFaultMonitorTest, FaultIsSharedAfterMostMembersHaveLeft) {
+  UpdateFor(5s, kOutage, {stalled_, silent_, silent_, silent_});
   EXPECT_TRUE(monitor_.IsFaultShared());
 }
 
-TEST_F(StoreFaultMonitorTest, SilentPeerOfAnEarlierFaultDoesNotCount) {
-  for (const char* node_id : {"a", "b", "c"}) monitor_.RecordProbeReply(node_id, silent_);
-  UpdateFor(5s, kOutage, {silent_});
-  UpdateFor(200ms, {}, {});
-  monitor_.RecordProbeReply("a", stalled_);
-  UpdateFor(5s, kOutage, {stalled_});
+TEST_F(StoreFaultMonitorTest, OnlyARenewalProvesThatAPeerCanWrite) {
+  StoreFaultMonitor::LocalState write_outage = kOutage;
+  write_outage.fails_only_writes = true;
+  UpdateFor(5s, write_outage, {stalled_, healthy_});
   EXPECT_TRUE(monitor_.IsFaultShared());
+  EXPECT_FALSE(monitor_.IsIsolated());
+  const PeerReply renewed{.response = {.body = std::string(kRenewedLeaseProbeBody)}, .uptime = 1s};
+  UpdateFor(2s, write_outage, {stalled_, renewed});
+  EXPECT_FALSE(monitor_.IsFaultShared());
+  EXPECT_TRUE(monitor_.IsIsolated());
 }
 
 TEST_F(StoreFaultMonitorTest, NodeWithoutAnIncarnationSharesNoFault) {

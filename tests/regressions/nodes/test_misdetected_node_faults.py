@@ -24,7 +24,7 @@ def test_starved_node_declares_long_revocation_delay(deployment: Deployment,
         assert LONG_REVOCATION_DELAY_BYTES not in lease
 
 
-@pytest.mark.parametrize("isolated_count", [1, 2])
+@pytest.mark.parametrize("isolated_count", [1, 2], ids=["one", "two"])
 def test_isolated_minority_fails_health_check(deployment: Deployment, isolated_count: int) -> None:
     options = ["--threads", "1", "--cache-size", "32MiB"]
     proxies = [deployment.start_proxy() for _ in range(isolated_count + 2)]
@@ -36,7 +36,8 @@ def test_isolated_minority_fails_health_check(deployment: Deployment, isolated_c
     for proxy in [*proxies, store_proxy]:
         proxy.is_closing_connections = True
     wait_until(lambda: not any(node.read_metric("coldpage_has_valid_lease") for node in nodes))
-    wait_until(lambda: not any(node.is_healthy() for node in nodes), 30)
+    assert poll_until(lambda: not any(node.is_healthy() for node in nodes),
+                      30 if isolated_count == 1 else 5)
 
 
 @pytest.mark.slow

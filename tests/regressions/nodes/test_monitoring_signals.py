@@ -15,6 +15,7 @@ from support.http_mock import MockRequest, MockResponse, forward_request
 from support.node_limits import (count_running_requests, make_series, send_statement,
                                  start_statement)
 from support.processes import poll_until, wait_until
+from support.programs import Programs
 from support.sockets import WebSocketStream, encode_request, start_request
 from support.streams import encode_pipeline
 
@@ -190,3 +191,38 @@ def test_node_that_alone_cannot_write_fails_health_check(deployment: Deployment)
         wait_until(lambda: not node.is_healthy())
     wait_until(lambda: all(peer.read_metric("coldpage_has_valid_lease") for peer in peers))
     assert not poll_until(node.is_healthy, 2)
+
+
+def start_write_outage(deployment: Deployment, writer: Node) -> None:
+    name = writer.find_placed_name()
+    writer.create_items_database(name)
+    time.sleep(3)
+    deployment.rig.add_fault("error", status=500, method="PUT")
+    deployment.exit_stack.enter_context(closing(send_statement(writer, name, "DELETE FROM items")))
+
+
+def check_health_without_leases(nodes: list[Node]) -> None:
+    wait_until(lambda: not any(node.read_metric("coldpage_has_valid_lease") for node in nodes), 30)
+    time.sleep(2)  # A node serves until its lease has failed for a whole lease duration.
+    assert poll_until(lambda: all(node.is_healthy() for node in nodes), 10)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("remaining_count", [1, 2], ids=["one", "two"])
+def test_scale_down_in_outage_fails_no_health_check(deployment: Deployment,
+                                                    remaining_count: int) -> None:
+    nodes = deployment.start_nodes(2 * remaining_count)
+    start_write_outage(deployment, nodes[0])
+    for node in nodes[remaining_count:]:
+        node.kill()
+    check_health_without_leases(nodes[:remaining_count])
+
+
+@pytest.mark.slow
+def test_idle_old_node_fails_no_health_check(deployment: Deployment,
+                                             release_0_4_0: Programs) -> None:
+    """The old node does not notice the outage, since it only reads its lease."""
+    nodes = deployment.start_nodes(2)
+    deployment.start_node(executable=release_0_4_0.executable)
+    start_write_outage(deployment, nodes[0])
+    check_health_without_leases(nodes)
