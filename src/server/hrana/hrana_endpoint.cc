@@ -606,10 +606,11 @@ class RoutedQuery {
     // it.
     copy.awaits_cancelled_reply = !is_forwarded_ && ClosesStream(query_.pipeline);
     copy.check_progress = [this](uint64_t body_bytes) -> Status {
-      if (body_bytes == 0 && exchange_.IsClientDisconnected()) {
-        return {StatusCode::kCancelled, "the client disconnected"};
-      }
-      return ChargeForwardedReply(body_bytes);
+      Status status = body_bytes == 0 && exchange_.IsClientDisconnected()
+                          ? Status(StatusCode::kCancelled, "the client disconnected")
+                          : ChargeForwardedReply(body_bytes);
+      query_.is_timing_recorded |= !status.ok();  // The peer records an abandoned copy.
+      return status;
     };
   }
 

@@ -226,3 +226,19 @@ def test_idle_old_node_fails_no_health_check(deployment: Deployment,
     deployment.start_node(executable=release_0_4_0.executable)
     start_write_outage(deployment, nodes[0])
     check_health_without_leases(nodes)
+
+
+def test_abandoned_read_counts_once(deployment: Deployment) -> None:
+    owner, entry_node = nodes = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    owner.create_items_database(name)
+
+    def count_queries(node: Node, *paths: str) -> float:
+        return sum(node.read_metric(f'coldpage_query_duration_seconds_count{{path="{path}"}}')
+                   for path in paths)
+
+    owner_count, entry_count = (count_queries(node, "warm", "store") for node in nodes)
+    start_statement(entry_node, owner, name, ENDLESS_SQL).close()
+    wait_until(lambda: count_queries(owner, "warm", "store") == owner_count + 1
+               and count_queries(entry_node, "forwarded") == 1)
+    assert count_queries(entry_node, "warm", "store") == entry_count
