@@ -10,7 +10,7 @@ Found by a model testing the per-tenant limits: `frontend/short_function_exceeds
 a write that leaves its transaction open. Like the other checks, this one is skipped within 2 ms of the previous one.
 A read that has ended keeps its result, since an error would save neither time nor data.
 
-**Cost.** A write reads the clock once more. A short write whose wake has used more CPU time than the limit now gets
-`LIMIT_EXCEEDED`, as a longer one did before.
+**Cost.** A write reads the clock once more. The check also charged a short write for its wake, which was
+[a regression](setup-counts-as-query-time.md).
 
 **Test.** `test_write_in_one_function_obeys_query_time` in `tests/regressions/nodes/test_limit_enforcement.py`.

@@ -50,6 +50,8 @@ struct RequestOptions {
   Duration upgrade_lock_timeout{0};
   // Optional. Called often while BeginRequest checks or rebuilds indexes. An error stops that work.
   std::function<Status()> check_index_progress;
+  // Optional. Called before and after the wait for the writer lock, which includes a takeover.
+  std::function<void(bool is_waiting)> report_lock_wait;
   WriterContext writer;
 };
 

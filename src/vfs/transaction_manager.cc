@@ -219,7 +219,10 @@ Status TransactionManager::BeginWrite(Duration lock_timeout) {
       prefetcher_->LoadStatementPages(snapshot, GetRemainingStatements(), context_);
     };
   }
-  ASSIGN_OR_RETURN(auto writer, database_->BeginWrite(options, writer_session_, lock_timeout));
+  ReportLockWait(/*is_waiting=*/true);
+  auto result = database_->BeginWrite(options, writer_session_, lock_timeout);
+  ReportLockWait(/*is_waiting=*/false);
+  ASSIGN_OR_RETURN(auto writer, std::move(result));
   RETURN_IF_ERROR(CheckDeferredCommits(*writer));
   RETURN_IF_ERROR(CheckToken(writer->GetBase()));
   // Outside a request, rows reach the application as SQLite reads them.
@@ -239,8 +242,10 @@ Status TransactionManager::UpgradeToWrite(Duration lock_timeout) {
   if (!version_->snapshot) return CreateMissingDatabase(lock_timeout);
   RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
   const StoppableWaitScope wait_scope(is_interrupted_);
+  ReportLockWait(/*is_waiting=*/true);
   Result<std::unique_ptr<WriteTransaction>> writer =
       database_->UpgradeToWrite(*version_, context_, writer_session_, lock_timeout);
+  ReportLockWait(/*is_waiting=*/false);
   if (!writer.ok()) {
     request_version_.reset();  // A retry must select a newer version.
     return writer.status();
@@ -250,6 +255,10 @@ Status TransactionManager::UpgradeToWrite(Duration lock_timeout) {
   SetWriter(*std::move(writer));
   is_base_confirmed_ = true;
   return {};
+}
+
+void TransactionManager::ReportLockWait(bool is_waiting) const {
+  if (request_ && request_->report_lock_wait) request_->report_lock_wait(is_waiting);
 }
 
 Status TransactionManager::CreateMissingDatabase(Duration lock_timeout) {

@@ -109,6 +109,7 @@ class TransactionManager {
   ReadOptions MakeReadOptions();
   Status CheckToken(const DatabaseVersion& version) const;
   void SetVersion(DatabaseVersion version);
+  void ReportLockWait(bool is_waiting) const;
   Status CreateMissingDatabase(Duration lock_timeout);
   Status CheckCommitIsAllowed();
   Result<DatabaseVersion> PublishChanges(PageChanges& changes);

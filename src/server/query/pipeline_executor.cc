@@ -99,6 +99,7 @@ class PipelineRun {
         .upgrade_lock_timeout = options_.upgrade_lock_timeout,
         .check_index_progress =
             [this] { return context_.CheckProgress(ProgressMonitor::Phase::kCheckingIndexes); },
+        .report_lock_wait = [this](bool is_waiting) { context_.SetCountsCpuTime(!is_waiting); },
         .writer = {options_.tracked_request, &context_.commits,
                    push_ ? &push_->GetManifestEdit() : nullptr, options_.max_lock_timeout}};
     const bool had_undetected_rollback = session_.HasUndetectedRollback();

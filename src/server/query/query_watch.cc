@@ -12,7 +12,8 @@ constexpr Duration kMaxOffloadedReadStall = std::chrono::seconds(1);
 
 QueryWatch::QueryWatch(const Dependencies& dependencies)
     : run_(dependencies),
-      limit_start_cpu_time_(run_.query.start_cpu_time),
+      pause_cpu_time_(run_.query.start_cpu_time),
+      limit_start_cpu_time_(pause_cpu_time_),
       statement_watch_([this] {
         run_.meter.RecordBlockedProgress(runtime_.GetTime(), thread_);
         return !run_.scope.FindStopReason().ok() || run_.entry.IsCancelled() || IsStalled() ||
@@ -26,20 +27,35 @@ Status QueryWatch::CheckProgress(Phase phase) {
     const bool is_check_due = runtime_.GetTime() >= run_.scope.GetNextCheckTime();
     return is_check_due && HasExceededCpuLimit() ? MakeCpuLimitError() : Status();
   }
-  is_checking_indexes_.store(phase == Phase::kCheckingIndexes, std::memory_order_relaxed);
   // An index repair continues without its client, or else every retry would start it again.
   run_.scope.SetServesClient(phase != Phase::kCheckingIndexes);
   if (run_.entry.IsCancelled()) return {StatusCode::kCancelled, "an operator cancelled the query"};
   if (IsStalled()) return {StatusCode::kUnavailable, "the offloaded read has stalled"};
   if (runtime_.GetTime() < run_.scope.GetNextCheckTime()) return {};
   RETURN_IF_ERROR(run_.scope.FindStopReason());
-  // An index check is the node's work, and a request that waits for its commit has done its own.
-  if (phase == Phase::kCheckingIndexes) limit_start_cpu_time_ = GetThreadCpuTime();
+  // A request that waits for its commit has done its work.
   if (exceeded_limit_milliseconds_ != 0 || (phase == Phase::kStepping && HasExceededCpuLimit())) {
     return MakeCpuLimitError();
   }
   run_.meter.RecordProgress(runtime_.GetTime());
   return phase == Phase::kWaiting ? Status() : run_.scope.YieldSlot();
+}
+
+void QueryWatch::SetCountsCpuTime(bool counts_cpu_time) {
+  if (counts_cpu_time == counts_cpu_time_) return;
+  if (!counts_cpu_time) {
+    pause_cpu_time_ = GetThreadCpuTime();
+  } else if (HasCpuLimit()) {
+    limit_start_cpu_time_ = limit_start_cpu_time_.load() + (GetThreadCpuTime() - pause_cpu_time_);
+  }
+  counts_cpu_time_ = counts_cpu_time;
+}
+
+uint32_t QueryWatch::GetCpuLimitMilliseconds() const {
+  if (run_.query.consume_row) return 0;
+  // A cold query has no manifest at its start, so each check reads the limit.
+  const ManifestPointer latest = run_.tracker.GetLatest();
+  return latest ? latest->manifest.settings().max_query_milliseconds() : 0;
 }
 
 Status QueryWatch::MakeCpuLimitError() const {
@@ -52,12 +68,12 @@ Status QueryWatch::MakeCpuLimitError() const {
 
 bool QueryWatch::HasExceededCpuLimit() {
   if (exceeded_limit_milliseconds_ != 0) return true;
-  if (is_checking_indexes_ || run_.query.consume_row) return false;
-  // A cold query has no manifest at its start, so each check reads the limit.
-  const ManifestPointer latest = run_.tracker.GetLatest();
-  const uint32_t limit = latest ? latest->manifest.settings().max_query_milliseconds() : 0;
-  if (limit == 0 || GetCpuTimeOfThread(thread_) - limit_start_cpu_time_.load() <=
-                        std::chrono::milliseconds(limit)) {
+  const uint32_t limit = GetCpuLimitMilliseconds();
+  if (limit == 0) return false;
+  // In this order, a concurrent pause cannot add to the difference.
+  const Duration cpu_time = GetCpuTimeOfThread(thread_);
+  if (!counts_cpu_time_ ||
+      cpu_time - limit_start_cpu_time_.load() <= std::chrono::milliseconds(limit)) {
     return false;
   }
   exceeded_limit_milliseconds_ = limit;

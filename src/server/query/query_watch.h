@@ -28,19 +28,23 @@ class QueryWatch final : public ProgressMonitor {
   ~QueryWatch() override { run_.query.context.SetProgressMonitor(nullptr); }
 
   Status CheckProgress(Phase phase) override;
+  bool HasCpuLimit() const override { return GetCpuLimitMilliseconds() != 0; }
+  void SetCountsCpuTime(bool counts_cpu_time) override;
 
  private:
   Status MakeCpuLimitError() const;
   // These are thread-safe, since StatementWatch calls them during a long call of SQLite.
   bool IsStalled();
-  // Applies the database's setting max_query_milliseconds.
+  // Returns the database's setting max_query_milliseconds, or 0 if no limit applies.
+  uint32_t GetCpuLimitMilliseconds() const;
   bool HasExceededCpuLimit();
 
   const Dependencies run_;
   Runtime& runtime_ = GetSystemRuntime();
   const pthread_t thread_ = pthread_self();
-  std::atomic<Duration> limit_start_cpu_time_;
-  std::atomic<bool> is_checking_indexes_ = false;
+  Duration pause_cpu_time_;                     // When `counts_cpu_time_` became false.
+  std::atomic<Duration> limit_start_cpu_time_;  // Each pause advances it by its CPU time.
+  std::atomic<bool> counts_cpu_time_ = false;
   // StatementWatch can stop the statement, so these reasons must outlast their causes.
   std::atomic<bool> was_stalled_ = false;
   std::atomic<uint32_t> exceeded_limit_milliseconds_ = 0;

@@ -33,6 +33,9 @@ class ProgressMonitor {
 
   virtual ~ProgressMonitor() = default;
   virtual Status CheckProgress(Phase phase) = 0;
+  virtual bool HasCpuLimit() const { return false; }
+  // Selects whether the calling thread's CPU time counts towards that limit. Initially it does not.
+  virtual void SetCountsCpuTime(bool /*counts_cpu_time*/) {}
 };
 
 // The state of one client request that all layers of a node share: what it may do, whether it must
@@ -50,6 +53,10 @@ class RequestContext {
   void SetProgressMonitor(ProgressMonitor* monitor) { monitor_ = monitor; }
   Status CheckProgress(ProgressMonitor::Phase phase) const {
     return monitor_ != nullptr ? monitor_->CheckProgress(phase) : Status();
+  }
+  bool HasCpuLimit() const { return monitor_ != nullptr && monitor_->HasCpuLimit(); }
+  void SetCountsCpuTime(bool counts_cpu_time) const {
+    if (monitor_ != nullptr) monitor_->SetCountsCpuTime(counts_cpu_time);
   }
 
   // Records an error of the node or the store, after which the attempt saves nothing more. Only the

@@ -163,6 +163,13 @@ Status SqlSession::BeginRequest(const RequestOptions& options, const RequestCont
       return {StatusCode::kNotFound, "its connection cannot read the replaced database"};
     }
   }
+  // The wake, index checks and parsing the schema are the node's work. SQLite would parse it for
+  // the first statement that needs it, which also reports any error.
+  if (context.HasCpuLimit() && IsAutocommit()) {
+    sqlite3_table_column_metadata(handle_, "main", "sqlite_master", nullptr, nullptr, nullptr,
+                                  nullptr, nullptr, nullptr);
+  }
+  context.SetCountsCpuTime(true);
   // This follows the repair of indexes, which continues without its client.
   vfs_session_->SetCancellationCheck([this] {
     // Unlike HandleProgress, this must not wait for a CPU slot.

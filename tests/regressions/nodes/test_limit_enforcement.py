@@ -5,6 +5,7 @@ import json
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Callable
 
@@ -14,7 +15,7 @@ from support.deployment import Deployment
 from support.http_mock import MockRequest, MockResponse, forward_request
 from support.node_limits import (count_running_requests, make_series, read_cpu_seconds,
                                  run_concurrently)
-from support.processes import wait_until
+from support.processes import repeat_for, wait_until
 from support.sockets import encode_request, start_request
 from support.streams import CLOSE_REQUEST, Reply, encode_pipeline, make_store_request
 
@@ -135,3 +136,36 @@ def test_pool_keeps_each_connection_that_fits_its_budget(deployment: Deployment)
     for name in table_counts:
         node.run_sql(name, "SELECT column_0 FROM t0")
     assert node.read_metric("coldpage_idle_sessions") == 2
+
+
+@pytest.mark.parametrize("template", ["{}", "BEGIN;{};COMMIT"])
+def test_schema_parsing_is_no_query_time(deployment: Deployment, template: str) -> None:
+    """A refused request discards its connection, so each repetition parses the schema again."""
+    columns = ", ".join(f"column_{index} TEXT DEFAULT ''" for index in range(50))
+    deployment.import_database("acme", "BEGIN;" + "".join(
+        f"CREATE TABLE t{index}({columns});" for index in range(2000)) + "COMMIT")
+    node = deployment.start_node()
+    node.call_admin("POST", "acme/settings?max_query_time_ms=10")
+    statements = template.format("INSERT INTO t0 DEFAULT VALUES").split(";")
+    assert any(node.send_sql("acme", *statements).error_code is None for _ in range(5))
+    endless_sql = f"INSERT INTO t0(column_0) {make_series(10**15)} SELECT max(n) FROM series"
+    assert node.send_sql("acme", endless_sql).error_code == "LIMIT_EXCEEDED"
+    assert any(node.send_sql("acme", *statements).error_code is None for _ in range(5))
+
+
+@pytest.mark.slow
+def test_wait_for_writer_lock_is_no_query_time(deployment: Deployment) -> None:
+    """A waiting thread uses CPU time for its periodic checks."""
+    node = deployment.start_node()
+    node.create_items_database("acme")
+    node.call_admin("POST", "acme/settings?max_query_time_ms=5")
+    stream = node.open_stream("acme")
+    stream.run_each("BEGIN IMMEDIATE")
+    with ThreadPoolExecutor(10) as executor:
+        writes = [executor.submit(node.send_sql, "acme", "INSERT INTO items(name) VALUES ('new')")
+                  for _ in range(10)]
+        for _ in repeat_for(17, 0.3):
+            stream.run_each("SELECT 1")
+        stream.run_each("ROLLBACK")
+    # The CPU time of a loaded machine has outliers.
+    assert [write.result().error_code for write in writes].count("LIMIT_EXCEEDED") < 5
