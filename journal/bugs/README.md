@@ -205,6 +205,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## An error was ignored or replaced
 
+- [abandoned-read-counts-twice.md](abandoned-read-counts-twice.md): An abandoned read counted twice
 - [failed-requests-miscounted.md](failed-requests-miscounted.md): Metrics, alerts, the slow log and `top` miscounted requests
 - [unfinished-finalization-exit-code.md](unfinished-finalization-exit-code.md): An unfinished finalization reported that nothing was saved
 - [allocation-failure-in-commit.md](allocation-failure-in-commit.md): A failed allocation during a commit
@@ -267,6 +268,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 
 ## A token, limit or quota was not enforced
 
+- [setup-counts-as-query-time.md](setup-counts-as-query-time.md): Parsing the schema and waiting for the lock counted as query time
 - [function-exceeds-query-time.md](function-exceeds-query-time.md): A write exceeded `--max-query-time` inside one function
 - [access-outlasts-token.md](access-outlasts-token.md): Work that had begun outlasted its token
 - [audit-records-missing.md](audit-records-missing.md): The audit log omitted schema changes, dumps and exports
@@ -341,6 +343,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [fleet-feed-late-after-crash.md](fleet-feed-late-after-crash.md): The fleet's feed was late after a large crash
 - [fleet-feed-waited-for-other-work.md](fleet-feed-waited-for-other-work.md): The feeds waited for unrelated work
 - [replica-sync-never-ends.md](replica-sync-never-ends.md): A libSQL replica's sync did not end, or was slow
+- [health-fails-on-all-nodes.md](health-fails-on-all-nodes.md): A shared fault failed `/health` on all nodes
 - [health-misjudges-shared-fault.md](health-misjudges-shared-fault.md): `/health` removed nodes in a shared fault, and kept an isolated minority
 - [new-node-fills-slowly.md](new-node-fills-slowly.md): A new node needed minutes for its share
 - [archive-followers-deadlock.md](archive-followers-deadlock.md): Followers that caught up from the archive waited for each other's memory
