@@ -787,6 +787,24 @@ A first run of the phase, with the default load on 6 CPUs at a load average of 1
 proxies stalled for up to 3.8 s, and a first write took 66 s. The proxies then listed a node's descriptors for each new connection, and now do that once for all that are waiting.
 They identify a connection through `sock_diag`, because reading the 104,000 rows of `/proc/net/tcp` took 0.22 s on that machine.
 
+### Runs with the partial faults
+
+Both had seed 1, 100 tenants and 6 CPUs, which other work shared. **No run with the default load has passed yet.**
+
+| Run | Options | Load average | Operations | Commits | Result |
+|---|---|---|---|---|---|
+| Upgrade from 0.4.0 to 77ed42b4 | `--clients 48 --script-clients 8 --isolated-rounds 1 --faults 64 --busy-machine` | 112 to 184 | 507,505 | 313,209 | 195 faults, and no violation |
+| Plain, b4f430e7 | `--faults 160` | 48 to 82 | Over 780,000 | Over 482,000 | Stopped after the partial faults, for lack of time. **3 violations.** Only the time limits and failed requests were checked, not P1 to P6 or `/health`. |
+
+| Violation | What the record shows |
+|---|---|
+| The first write after the kill on a slow store took 10.3 s. | The failure was confirmed after 1.9 s, and the database's first commit ended after 6.9 s. Resent writes ended at 8.6 and 9.5 s, and the probe shared the next manifest write with 24 others. Inferred: resent writes are not grouped with the queue, and each step costs a store request. **Open.** |
+| During the handovers, a queued transaction got `SQLITE_BUSY`: another node owns the database. | It had read 0.3 s earlier. The cause was not found. An analysis of the record shared the CPUs then. **Open.** |
+| During the entry node's pause, a read of another node's tenant got `UNAVAILABLE`: node-4 did not finish the request. | It was sent 5.8 s before the pause, and ended after 11 s. The cause was not found. **Open.** |
+
+Two results were close to their limits: a write took 5.99 s of 6 s beside the failed link, and 8.0 s of 10 s after the outage with status 503. Each restart after SIGTERM took 14 to 30 s,
+including 3 s of settling, and failed no request.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and
