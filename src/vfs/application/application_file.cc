@@ -369,8 +369,9 @@ Status ApplicationFile::CheckPageChange() const {
 // A table can connect after the last lock, so each commit calls this too, even one without changes.
 // After an invalidation, a cached statement can hold a table that is no longer used.
 Status ApplicationFile::CheckRtrees(PageSource* changes) const {
-  return HasInvalidatedVirtualTables() ? Status()
-                                       : commit_precheck_.CheckRtreesArePrepared(changes);
+  // After a failed restart of the transaction, the session has no version.
+  if (!IsLocked() || HasInvalidatedVirtualTables()) return {};
+  return commit_precheck_.CheckRtreesArePrepared(changes);
 }
 
 int ApplicationFile::Lock(int level) {
