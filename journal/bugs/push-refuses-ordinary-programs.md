@@ -58,3 +58,12 @@ The others are open, as on 0.4.0. Each can be recognized, but that rule also ref
 `test_pull_before_push_fires_no_delete_trigger` is open too. The client's pull fires that trigger on the replica, so the batch equals that of a real `DELETE` and `INSERT`.
 
 **Tests.** `tests/regressions/clients/test_turso_push_ordinary_programs.py` and `test_turso_push_remedies.py`.
+
+**Found afterwards,** by a model that tested this fix. Release 0.4.0 saves the same wrong rows.
+
+- `unixepoch() + 86400` and `datetime('now', '30 days')` counted as timestamps, so an upsert lost its renewal of a deadline. Any offset now makes a deadline, except the Julian day of the epoch.
+- `SET previous = name, name = new.title` counted as idempotent. A column that reads another column of its own `SET` now counts as accumulated.
+- Open, without a test: a `coalesce` trigger's pushed row overwrites another client's value. A column counts as a timestamp if any trigger sets it to the time, so
+  its other values, such as `version + 1`, are not compared. A trigger that copies a row and then updates it counts as idempotent.
+
+The first two are cases of `test_turso_push_ordinary_programs.py`, which failed before the change.

@@ -116,9 +116,26 @@ void ReadAssignedValue(SqlTokenizer& tokenizer, const std::set<std::string>& col
   }
 }
 
+// Omits the names from the first subquery on, which can belong to its tables.
+std::vector<std::string> ListUnqualifiedNames(std::string_view expression) {
+  std::vector<std::string> names;
+  SqlTokenizer tokenizer(expression);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches("SELECT")) break;
+    if (token.Matches(".")) {
+      tokenizer.ReadToken();
+    } else if (token.IsName() && !token.IsLiteral() &&
+               !tokenizer.PeekToken().MatchesAny({".", "("})) {
+      names.push_back(GetLowerCaseName(token));
+    }
+  }
+  return names;
+}
+
 // `tokenizer` is behind the keyword SET.
 void ReadAssignments(SqlTokenizer& tokenizer, const std::string& row_table_name,
                      WriteStatement& write) {
+  std::vector<std::pair<std::set<std::string>, std::string_view>> assignments;
   do {
     std::set<std::string> columns;
     for (SqlToken token = tokenizer.ReadToken(); token && !token.Matches("=");
@@ -126,8 +143,19 @@ void ReadAssignments(SqlTokenizer& tokenizer, const std::string& row_table_name,
       if (!token.MatchesAny({"(", ",", ")"})) columns.insert(GetLowerCaseName(token));
     }
     write.assigned_columns.insert(columns.begin(), columns.end());
+    const std::string_view text = tokenizer.GetRemainingText();
     ReadAssignedValue(tokenizer, columns, row_table_name, write);
+    assignments.emplace_back(std::move(columns), GetTextBefore(text, tokenizer));
   } while (tokenizer.SkipToken(","));
+  // A second run of `previous = name, name = ...` reads the new name.
+  for (const auto& [columns, expression] : assignments) {
+    const bool reads_other_assigned_column = std::ranges::any_of(
+        ListUnqualifiedNames(expression), [&, &own = columns](const auto& name) {
+          return write.assigned_columns.contains(name) && !own.contains(name);
+        });
+    if (!reads_other_assigned_column) continue;
+    for (const std::string& name : columns) write.accumulated_columns[name] = "";
+  }
 }
 
 // Returns k if `tokenizer` is at WHERE k = new.k, and any further conditions only restrict that.
@@ -341,7 +369,10 @@ bool IsClockExpression(std::string_view sql) {
       tokenizer.ReadToken();
     } else if (token.text.starts_with("'")) {
       // A modifier such as '+30 days' makes a deadline.
-      if (token.text.starts_with("'+") || token.text.starts_with("'-")) return false;
+      if (token.text.find_first_of("+-0123456789") == 1) return false;
+    } else if (token.MatchesAny({"+", "-"})) {
+      // So does an offset, except the Julian day of the Unix epoch.
+      if (!next.text.starts_with("2440587")) return false;
     } else if (token.IsName() && (!next.Matches("(") || IsRandomFunction(token, next))) {
       return false;
     }

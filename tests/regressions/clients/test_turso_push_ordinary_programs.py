@@ -55,6 +55,8 @@ EQUAL_READING_TRIGGERS = {
     "updated_at": TOUCH,
     "updated_at_of_column": TOUCH.replace("UPDATE ON", "UPDATE OF title ON"),
     "created_at": make_row_trigger("INSERT", "updated_at = strftime('%Y-%m-%d %H:%M:%f', 'now')"),
+    "julian_day": make_row_trigger(
+        "UPDATE", "updated_at = datetime((julianday() - 2440587.5) * 86400, 'unixepoch')"),
     "recount": RECOUNT,
     "parent_updated_at": make_list_triggers("updated_at = datetime()"),
 }
@@ -63,6 +65,8 @@ DIFFERENT_READING_TRIGGERS = {
     "zero_timestamp": "UPDATE lists SET total = 0;" + make_trigger(
         "UPDATE ON todos", "UPDATE lists SET total = unixepoch()"),
     "deadline": make_row_trigger("UPDATE", "updated_at = datetime('now', '+9 days')"),
+    "deadline_sum": make_row_trigger("UPDATE", "updated_at = unixepoch() + 86400"),
+    "unsigned_deadline": make_row_trigger("UPDATE", "updated_at = datetime('now', '9 days')"),
     "version": make_row_trigger("UPDATE OF title", "extra = coalesce(old.extra, 0) + 1"),
     "tombstone": TOMBSTONES,
     "row_of_upsert_only": make_trigger("UPDATE ON todos", "UPDATE lists SET total = 9"),
@@ -101,6 +105,8 @@ REFUSED_CASES = {
     "sum_of_case": (make_row_trigger(
         "UPDATE OF title", "extra = CASE WHEN new.id = 0 THEN 0 ELSE extra END + 1") +
                     "UPDATE todos SET extra = 0", EDIT_SQL),
+    "previous_value": (make_trigger("UPDATE OF title ON todos", """UPDATE lists
+        SET updated_at = total, total = new.title WHERE id = new.list"""), EDIT_SQL),
     "random_value": (make_row_trigger("INSERT", "extra = coalesce(extra, hex(randomblob(8)))"),
                      ADD_SQL),
     "implicit_clock_in_key": (make_insert_trigger(
