@@ -7,6 +7,7 @@
 #include "db/lifecycle/catalog.h"
 #include "db/manifest/manifest_ancestry.h"
 #include "db/manifest/manifest_times.h"
+#include "db/manifest/page_checksums.h"
 #include "db/manifest/version_history.h"
 #include "db/manifest/version_selector.h"
 
@@ -65,19 +66,55 @@ Result<uint64_t> ReadLineageId(ArchiveReader& archive, const Manifest& manifest,
   return copy->lineage_id();
 }
 
-// Returns whether a restore or an import has replaced the pages since the start of `run_id`.
+// Returns whether the history from `start_time` on lacks a version number, as that of a delete.
+Result<bool> HasVersionGap(ArchiveReader& archive, const Manifest& manifest,
+                           const std::string& start_time) {
+  bool has_gap = false;
+  uint64_t last_version = 0;
+  RETURN_IF_ERROR(
+      VisitVersions(archive, manifest, start_time, UINT64_MAX, [&](const RetainedVersion& next) {
+        has_gap |= last_version != 0 && next.version() > last_version + 1;
+        last_version = next.last_version();
+        return Status();
+      }));
+  return has_gap;
+}
+
+// Returns an upper bound of the version that set `lineage_id`. That write ends its epoch, so the
+// bound is exact while the manifest records the next one.
+uint64_t GetMaxLineageStartVersion(const Manifest& manifest) {
+  const auto later_epoch_count = static_cast<int>(
+      std::min<uint64_t>(manifest.epoch() - manifest.lineage_id(), manifest.epoch_starts_size()));
+  if (later_epoch_count == 0) return manifest.state_version();
+  const EpochStart& start = manifest.epoch_starts().rbegin()[later_epoch_count - 1];
+  return start.version() - 1 - start.unchanged_version_count();
+}
+
+// Returns whether a restore, import or undelete has replaced the pages since the start of `run_id`.
+// If the version of that time has expired, returns whether one can follow `source_version`.
 Result<bool> IsReplacedSinceRunStart(Engine& engine, const Manifest& manifest,
-                                     const RestoreTarget& target, uint64_t run_id) {
+                                     const RestoreTarget& target, uint64_t source_version,
+                                     uint64_t run_id) {
   // The undone run preceded this one, even if its clock was ahead.
   if (const Result<uint64_t> undone_run_id = ParseRunId(target.undone_run_id); undone_run_id.ok()) {
     const RestoreRecord* const record = FindRestoreRecord(manifest, *undone_run_id);
     if (record != nullptr && record->lineage_id() == manifest.lineage_id()) return false;
   }
   ArchiveReader archive = CreateRestoreArchiveReader(engine);
-  ASSIGN_OR_RETURN(const FoundVersion found,
-                   FindVersion(archive, manifest, FormatWallTime(GetRunStartTime(run_id))));
-  ASSIGN_OR_RETURN(const uint64_t lineage_id, ReadLineageId(archive, manifest, found));
-  return lineage_id != manifest.lineage_id();
+  const std::string start_time = FormatWallTime(GetRunStartTime(run_id));
+  const Result<FoundVersion> found = FindVersion(archive, manifest, start_time);
+  if (found.status().code() == StatusCode::kNotFound) {
+    return GetMaxLineageStartVersion(manifest) > source_version;
+  }
+  RETURN_IF_ERROR(found);
+  ASSIGN_OR_RETURN(const uint64_t lineage_id, ReadLineageId(archive, manifest, *found));
+  if (lineage_id != manifest.lineage_id()) return true;
+  // An `import --update` and an undelete keep the log, so its versions get the new lineage_id.
+  if (HasValidImportSource(manifest) &&
+      manifest.import_source().commit_number() > found->retained.commit_number()) {
+    return true;
+  }
+  return HasVersionGap(archive, manifest, start_time);
 }
 
 Result<std::optional<PlannedRestore>> PlanManifestRestore(Engine& engine,
@@ -204,8 +241,8 @@ Result<std::optional<PlannedRestore>> PlanRestore(Engine& engine, const std::str
   }
   ASSIGN_OR_RETURN(std::optional<PlannedRestore> plan, PlanManifestRestore(engine, stored, target));
   if (plan) {
-    ASSIGN_OR_RETURN(plan->is_superseded,
-                     IsReplacedSinceRunStart(engine, manifest, target, run_id));
+    ASSIGN_OR_RETURN(plan->is_superseded, IsReplacedSinceRunStart(engine, manifest, target,
+                                                                  plan->source.version, run_id));
   }
   return plan;
 }

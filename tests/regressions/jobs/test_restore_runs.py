@@ -2,6 +2,7 @@
 
 import re
 from datetime import datetime
+from time import sleep
 
 import pytest
 
@@ -147,7 +148,7 @@ def test_printed_undo_of_unfinalized_store(deployment: Deployment,
     assert read_notes(deployment) == ["old,bad", "old,bad", "old,new"]
 
 
-@pytest.mark.parametrize("replacement", ["restore", "restore_all", "import"])
+@pytest.mark.parametrize("replacement", ["restore", "restore_all", "import", "update", "undelete"])
 @pytest.mark.parametrize("runs_on_nodes", [False, True])
 def test_resume_keeps_database_that_was_replaced(deployment: Deployment, replacement: str,
                                                  runs_on_nodes: bool) -> None:
@@ -158,7 +159,12 @@ def test_resume_keeps_database_that_was_replaced(deployment: Deployment, replace
     with deployment.rig.inject_fault("error", status=403, method="PUT", key="*/objects/*"):
         run = deployment.run_command(*command, *["--on-nodes"] * runs_on_nodes, exit_code=1)
     path = deployment.create_file("globex.db", "CREATE TABLE notes AS SELECT 'old' AS body")
+    if replacement == "undelete":
+        deployment.run_sql("globex", "DELETE FROM notes WHERE body = 'bad'")
+        deployment.run_command("delete", "globex")
     deployment.run_command(*{"restore": ["restore", "globex", time],
+                             "update": ["import", path, "globex", "--update", "--force"],
+                             "undelete": ["undelete", "globex"],
                              "restore_all": [*command, "--match", "globex"],
                              "import": ["import", path, "globex", "--force"]}[replacement])
     deployment.run_sql("globex", "INSERT INTO notes VALUES ('new')")
@@ -174,3 +180,46 @@ def test_resume_keeps_database_that_was_replaced(deployment: Deployment, replace
         warnings = deployment.run_command(*command, "--resume", run_id).stderr
     assert read_notes(deployment) == ["old", "old,new", "old"]
     assert runs_on_nodes or "`coldpage restore globex " in warnings
+
+
+def test_resume_restores_label_after_start_version_expires(deployment: Deployment) -> None:
+    create_tenants(deployment)
+    deployment.run_sql("acme", "DELETE FROM notes WHERE body = 'bad'")
+    deployment.run_command("snapshot", "acme", "target")
+    time = str(deployment.query_json("versions", "acme")[-1]["time"])
+    command = ["restore", "--all", "--at", time]
+    deployment.run_sql("acme", "INSERT INTO notes VALUES ('bad')")
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*-acme/objects/*"):
+        run_id = deployment.run_command(*command, exit_code=1).stdout.strip()
+    deployment.run_sql("acme", "INSERT INTO notes VALUES ('bad')")
+    deployment.run_command("gc", "acme", "--restore-window", "0s")
+    deployment.run_command(*command, "--resume", run_id)
+    assert read_notes(deployment)[0] == "old"
+
+
+def test_resume_keeps_undelete_after_its_history_expires(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE notes AS SELECT 'old' AS body")
+    time = str(deployment.query_json("versions", "acme")[-1]["time"])
+    command = ["restore", "--all", "--at", time]
+    deployment.run_command("snapshot", "acme", "target")
+    deployment.run_sql("acme", "INSERT INTO notes VALUES ('bad')")
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*-acme/objects/*"):
+        run_id = deployment.run_command(*command, exit_code=1).stdout.strip()
+    deployment.run_command("delete", "acme", "--force")
+    deployment.run_command("undelete", "acme")
+    deployment.run_sql("acme", "INSERT INTO notes VALUES ('new')")
+    deployment.run_command("gc", "acme", "--restore-window", "0s")
+    deployment.try_command(*command, "--resume", run_id)
+    assert "new" in deployment.run_sql("acme", "SELECT group_concat(body) FROM notes")
+
+
+def test_restore_with_slow_clock_follows_other_restore(deployment: Deployment) -> None:
+    first_time = create_tenants(deployment)
+    second_time = str(deployment.query_json("versions", "acme")[-1]["time"])
+    deployment.run_sql("acme", "INSERT INTO notes VALUES ('worse')")
+    library_path = deployment.make_clock_prefix(-0.9)[1].partition("=")[2]
+    sleep(2)  # Both times precede the slow clock.
+    deployment.run_command("restore", "--all", "--at", second_time)
+    deployment.environment["LD_PRELOAD"] = library_path
+    deployment.run_command("restore", "--all", "--at", first_time)
+    assert read_notes(deployment)[0] == "old"
