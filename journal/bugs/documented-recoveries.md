@@ -8,13 +8,24 @@
 | A standby Vault gave `PERMISSION_DENIED`. | Its 307 was a refusal. | One redirect is followed unless it loses TLS. Another is retried. | `test_redirect_of_standby_vault_is_followed` |
 | A four-minute outage of Entra ID could stop a node's store requests. | Azure had the refresh time of AWS's instance roles. | Its token is renewed after half of its lifetime, and obeys a `Retry-After` of up to 60 s. | `AzureTokenOutlastsOutageAtEndOfItsLifetime`, `ObeysRetryAfterOfTheTokenService` |
 | One error of `/info` broke a libSQL replica until its files were deleted. | The client selects an older protocol after any status but 200 and 401. | Other errors of that handler have status 200. | `test_replica_connects_after_missing_database`, `test_replica_opens_during_store_fault` |
-| After `gc --restore-window 0s`, no libSQL replica could be created for up to 15 minutes. | The generation's base version was erased. | `/info` starts a new history, as for a damaged base. | `test_rows_are_erased_without_waiting`, `test_destination_is_kept_after_its_purge` |
 | Concurrent commands got "no lease after 16 attempts". | All chose the lowest free id, so each round had one winner. | After a conflict, the search starts at a random index. | `test_concurrent_commands_choose_different_leases` |
 
 **Cost:** two Azure tokens for each lifetime, and more lease objects after concurrent commands.
 
 The other single-page listings draw no conclusion from a short page, or only postpone a collection of the feed.
 `test_recovery_procedures.py` runs the procedures with the commands of the guides' text.
+
+## An erased base of libSQL's replicas
+
+**Open:** `test_new_replica_syncs_after_erasure`. After `gc --restore-window 0s`, no libSQL replica can be created for up to 15 minutes, because the
+generation's base version is erased. Starting a new history in `/info` fixed that, and was reverted: the client requests `/info` at each open, so one
+connection ended every current replica until its files were deleted (`test_info_keeps_history_after_short_gc`). Starting it in `/export` would do
+the same at the first new replica. The refusal ends by itself.
+
+## A refused token at `/info`
+
+**Open:** `test_replica_connects_after_token_of_other_database`. A token's 403 precedes the handler, so the client still selects the older protocol,
+and every later open fails with `InvalidLocalState`. No code was tried: the fix would have to answer a refused authorization with 200 or 401.
 
 ## A killed deletion in a backup's destination
 

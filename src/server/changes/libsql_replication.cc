@@ -315,14 +315,7 @@ Result<HttpResponse> DescribeCurrentGeneration(HistoryRequest& request, uint64_t
                                                : CheckVersionIsReadable(request, version);
   };
   // The client hides an error of /info, and /export reports the same one.
-  const Status status = check_base();
-  // Within the restore window, only a `gc` with a shorter one removes the base.
-  const RetentionOptions& retention = request.GetDatabase()->GetEngine().options.retention;
-  const bool is_erased =
-      status.code() == StatusCode::kSnapshotExpired &&
-      GetRestoreWindow(request.GetManifest(), retention) > kReplicaIntervalMilliseconds;
-  if ((is_erased ||
-       IsUnreadableVersion(request, GetCurrentGeneration(request.GetManifest()), status)) &&
+  if (IsUnreadableVersion(request, GetCurrentGeneration(request.GetManifest()), check_base()) &&
       CanSkipPastVersions(request)) {
     RETURN_IF_ERROR(StartNewHistory(request, settled_time));
   }

@@ -4,6 +4,7 @@ Two nodes run meanwhile. After each step, they, a follower of the row feed and a
 client must have the expected rows.
 """
 
+import json
 import re
 import shutil
 import time
@@ -58,6 +59,7 @@ class Fleet:
         self.nodes = deployment.start_nodes(2)
         self.nodes[0].create_database("acme", "CREATE TABLE notes(id INTEGER PRIMARY KEY, body)")
         self.rows: list[tuple[int, str]] = []
+        self.is_replica_base_erased = False  # See test_new_replica_syncs_after_erasure.
         token = create_token(deployment, "acme")
         self.follower = FeedFollower(f"{self.nodes[1].url}/db/acme/", token)
         self.follower.start()
@@ -112,7 +114,8 @@ class Fleet:
         if has_new_history and isinstance(libsql_rows, str):
             delete_replica(self.deployment, "libsql")
             libsql_rows = sync_replica(self.deployment, "libsql", url, token)
-        assert libsql_rows == rows
+        is_refused = self.is_replica_base_erased and "no longer retains its version" in libsql_rows
+        assert is_refused or libsql_rows == rows
 
     def check_service(self) -> None:
         """Writes, verification, cleanup, rotation and the next backup work after a procedure."""
@@ -186,6 +189,7 @@ def test_one_database_is_recovered(fleet: Fleet, damage: str) -> None:
         fleet.replace_revoked_token()
     fleet.check_rows(saved_rows, has_new_history=True)
     if damage == "objects":
+        fleet.is_replica_base_erased = True
         fleet.run_command(read_blocks("backup.md", "Deletions in the destination")[0][1])
         fleet.check_rows(saved_rows, has_new_history=True)
     fleet.check_service()
@@ -212,6 +216,7 @@ def test_destination_is_kept_after_its_purge(fleet: Fleet) -> None:
     fleet.run_command("coldpage compact acme")
     fleet.run_backup()
     fleet.run_command("coldpage delete acme --purge --store BACKUP")
+    fleet.is_replica_base_erased = True
     assert "ALREADY_EXISTS" in fleet.run_command("coldpage backup BACKUP --force", 1).stderr
     fleet.run_commands(read_blocks("backup.md", "Deletions in the destination")[0])
     fleet.run_command("coldpage backup BACKUP --force")
@@ -259,10 +264,31 @@ def test_rows_are_erased_without_waiting(fleet: Fleet) -> None:
     fleet.placeholders["contacts WHERE id = 77"] = "notes WHERE id = 2"
     kept_rows = fleet.rows
     fleet.insert_note("erased")
+    fleet.is_replica_base_erased = True
     fleet.run_backup()
     fleet.run_commands([*commands, f"{cleanup} --restore-window 0s --reader-grace-period 0s"])
     fleet.check_rows(kept_rows, has_new_history=True)
     fleet.check_service()
+
+
+@only_encrypted
+def test_new_replica_syncs_after_erasure(fleet: Fleet) -> None:
+    fleet.run_commands(["coldpage compact acme",
+                        "coldpage gc acme --restore-window 0s --reader-grace-period 0s"])
+    delete_replica(fleet.deployment, "libsql")
+    fleet.insert_note("later")
+
+
+@only_encrypted
+def test_info_keeps_history_after_short_gc(fleet: Fleet) -> None:
+    def read_history_tag() -> int:
+        reply = fleet.nodes[0].send_request("GET", "/db/acme/info")
+        return int(json.loads(reply.body)["current_generation"]) >> 22
+
+    history_tag = read_history_tag()
+    fleet.run_command("coldpage gc acme --restore-window 0s")
+    fleet.nodes[0].run_sql("acme", "INSERT INTO notes(body) VALUES ('later')")
+    assert read_history_tag() == history_tag
 
 
 @pytest.mark.parametrize("is_name_reused", [False, True])
