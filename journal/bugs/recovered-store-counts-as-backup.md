@@ -11,4 +11,8 @@
 **Cost:** a command lists the leases before it reads a copy that has versions beyond the window. A recovered store without any running
 node still counts as a backup.
 
-**Tests:** `test_recovered_store_rotates_idle_database`, `test_recovered_store_expires_versions_of_idle_database`.
+**Regression,** found by a model: the lease of a node that was killed on a backup counted for ever, so the backup's past versions expired. A lease
+now counts only for the longest lease duration, an hour, plus the clock tolerance. Within that time, `key rotate` is still accepted there.
+
+**Tests:** `test_backup_keeps_versions_after_killed_node`,
+`test_recovered_store_rotates_idle_database`, `test_recovered_store_expires_versions_of_idle_database`.

@@ -1,6 +1,6 @@
 #include "db/commit/expired_versions.h"
 
-#include "db/lease/old_holders.h"
+#include "db/lease/lease_store.h"
 #include "db/manifest/manifest_times.h"
 
 namespace coldpage {
@@ -22,8 +22,18 @@ bool MayBeUnservedBackupCopy(const EngineContext& engine, const Manifest& manife
 
 Result<bool> IsUnservedBackupCopy(EngineContext& engine, const Manifest& manifest) {
   if (!MayBeUnservedBackupCopy(engine, manifest)) return false;
-  ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(engine.scheduler, SIZE_MAX));
-  return leases.empty();
+  ASSIGN_OR_RETURN(const auto objects, ListLeases(engine.scheduler, Priority::kControl));
+  // Nothing revokes the lease of a killed node in a backup, so its age must count.
+  const WallTime min_write_time =
+      ToWallTime(ReadClocks(engine.scheduler).GetEarliest() - kMaxClockDifference) -
+      kMaxLeaseDuration;
+  for (const ListedObject& object : objects) {
+    if (object.last_modified < min_write_time) continue;
+    ASSIGN_OR_RETURN(const ObservedLease lease,
+                     ReadLease(engine.scheduler, object.key.substr(kLeasePrefix.size())));
+    if (lease.record ? lease.record->state == LeaseState::kLive : !lease.etag.empty()) return false;
+  }
+  return true;
 }
 
 bool MayHaveExpired(const EngineContext& engine, const Manifest& manifest, uint64_t replaced_time) {

@@ -12,6 +12,7 @@ from support.javascript import needs_npm_packages
 from support.node_limits import run_concurrently
 from support.programs import Programs
 from support.rig import BACKUP_URL
+from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
 
 KEY_ENVIRONMENT = {"COLDPAGE_MASTER_KEY": "ab" * 32}
 
@@ -30,6 +31,20 @@ def test_recovered_store_rotates_idle_database(deployment: Deployment) -> None:
 
 
 @pytest.mark.slow
+def test_backup_keeps_versions_after_killed_node(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE notes AS SELECT 'deleted' AS body")
+    version = str(deployment.query_json("versions", "acme")[-1]["version"])
+    deployment.run_sql("acme", "DELETE FROM notes")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
+    deployment.start_node().kill()
+    prefix = deployment.make_clock_prefix(60 * 86400)
+    deployment.restart_rig("--profile", "instant", command_prefix=prefix)
+    deployment.environment["LD_PRELOAD"] = prefix[1].partition("=")[2]
+    result = deployment.run_command("sql", "acme", "SELECT body FROM notes", "--at", version)
+    assert "deleted" in result.stdout
+
+
 def test_recovered_store_expires_versions_of_idle_database(deployment: Deployment) -> None:
     deployment.create_database("acme", "CREATE TABLE notes AS SELECT 'deleted' AS body")
     version = str(deployment.query_json("versions", "acme")[-1]["version"])
@@ -168,3 +183,20 @@ def test_redirect_of_standby_vault_is_followed(deployment: Deployment, uses_tls:
     else:
         deployment.create_database("acme", "CREATE TABLE notes(body)")
     assert received_tokens == (set() if uses_tls else {"test"})
+
+
+@needs_npm_packages
+def test_replica_connects_after_token_of_other_database(deployment: Deployment) -> None:
+    deployment.environment |= TOKEN_ENVIRONMENT
+    node = deployment.start_node()
+    node.create_items_database("acme")
+    source = """import { createClient } from "@libsql/client";
+        const [path, syncUrl, authToken] = process.argv.slice(2);
+        try {
+          await createClient({ url: "file:" + path, syncUrl, authToken }).sync();
+          console.log("synced");
+        } catch (error) { console.log(error.message); }"""
+    arguments = [deployment.work_directory / "replica.db", f"{node.url}/db/acme"]
+    deployment.run_javascript(source, *arguments, sign_database_token("other"))
+    output = deployment.run_javascript(source, *arguments, sign_database_token("acme"))
+    assert output.splitlines()[-1] == "synced"
