@@ -12,8 +12,12 @@ blocks nothing.
 
 **Rejected:** resetting only in a forced run. The unforced runs after a drill that used no database would leave the drill's time.
 
-**What remains:** while all nodes of a recovered store are stopped, a run whose shard has no used database resets the time. While a backup keeps
-a used copy after a drill, a recovery revokes only the tokens from before the drill.
+**What remains:** while all nodes of a recovered store are stopped, a run whose shard has no used database resets the time. A recovery revokes only the
+tokens from before a drill until a run without `--database` finds each used copy with its source's pages
+(`test_recovery_after_runs_of_one_database_ends_earlier_tokens`). Such a run cannot tell a drill from a recovery.
+
+**Regression,** found by a model: a copy that a node had only read blocked the reset while its database was idle. A used copy now blocks it only if
+its `state_id` differs from the source's. So a stopped store whose nodes have only read counts as unused.
 
 **Cost:** in a destination that has had a node, two listings of the leases in each run until the reset.
 

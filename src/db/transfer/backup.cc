@@ -374,7 +374,9 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   }
   const Manifest& copy = previous->manifest;
   const bool is_taken_over = copy.owner().id() != kBackupOwnerId;
-  if (is_taken_over && copy.state() != Manifest::ABSENT && !stores_.options.is_forced) {
+  // A node that has only read the copy has kept its state_id.
+  if (is_taken_over && copy.state() != Manifest::ABSENT && !stores_.options.is_forced &&
+      copy.state_id() != current->manifest.state_id()) {
     has_kept_used_copy_ = true;
   }
   if (copy.state() == Manifest::ABSENT && !previous->etag.empty() && !stores_.options.is_forced) {

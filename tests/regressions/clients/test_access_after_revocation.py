@@ -218,13 +218,20 @@ def test_backup_run_into_served_store_keeps_tokens(deployment: Deployment, node:
     deployment.start_node().run_sql("acme", QUERY, token=token)
 
 
-def test_recovery_after_killed_drill_ends_earlier_tokens(deployment: Deployment,
-                                                         node: Node) -> None:
+@pytest.mark.parametrize("reads_copy", [False, True])
+def test_recovery_after_killed_drill_ends_earlier_tokens(deployment: Deployment, node: Node,
+                                                         reads_copy: bool) -> None:
     command = ["backup", BACKUP_URL, "--store", deployment.environment["COLDPAGE_STORE"]]
     node.kill()
     deployment.run_command(*command)
     deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
-    deployment.start_node().kill()
+    drill_node = deployment.start_node()
+    if reads_copy:
+        drill_node.run_sql("acme", QUERY)
+        drill_node.terminate()
+    else:
+        drill_node.kill()
+    time.sleep(1)  # The token's "iat" follows the drill's recovery time.
     token = sign_database_token("acme", iat=int(time.time()))
     deployment.run_command(*command)
     time.sleep(1)
@@ -252,3 +259,18 @@ def test_each_recovery_ends_only_earlier_tokens(deployment: Deployment, node: No
             second_node.run_sql("acme", QUERY, token=valid_token)
         first_node.terminate()
         second_node.terminate()
+
+
+def test_recovery_after_runs_of_one_database_ends_earlier_tokens(deployment: Deployment,
+                                                                 node: Node) -> None:
+    command = ["backup", BACKUP_URL, "--store", deployment.environment["COLDPAGE_STORE"],
+               "--database", "acme"]
+    node.kill()
+    deployment.run_command(*command)
+    deployment.environment["COLDPAGE_STORE"] = BACKUP_URL
+    deployment.start_node().terminate()
+    time.sleep(1)
+    token = sign_database_token("acme", iat=int(time.time()))
+    deployment.run_command(*command)
+    time.sleep(1)
+    assert deployment.start_node().send_sql("acme", QUERY, token=token).error_code == "UNAUTHORIZED"
