@@ -29,3 +29,9 @@ The absent names of a crash's last second are still polled for 7 days. A collect
 **Tests.** In `fleet_feed_test.cc`: `NamesOfALostZoneAreReportedBeforeTheirBarriers`, `WriteBetweenTheReportAndTheBarrierIsReported`,
 `UnresponsivePrefixOfARecoveredNameDelaysNoOtherEntry`, `PollsOfAbsentNamesDelayNoRecovery`, `LargeRecoveryRunsInOneProcessUntilItsClaimExpires` and `QueriedAbsentNamesAreClosedWithinASecond`.
 Also `test_absent_names_need_no_feed_recovery`.
+
+**A regression of the claim,** found by a model. A reader that lacked the claim got `has_more: false` without the overdue entries, 67 to 77 s after a crash. It now
+waits for a second and gets `has_more: true` (`FleetFeedTest.LargeRecoveryRunsInOneProcessUntilItsClaimExpires`).
+
+**Review of the changed tests,** by that model. The simulator's final check is as strict on omissions, but its last collection can start up to 5 s later than before; that is open.
+`test_libsql_sync_ends_during_writes` has a longer limit, but 0.4.0 and a build without the forwarder still fail it.

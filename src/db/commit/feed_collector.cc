@@ -41,6 +41,8 @@ constexpr std::string_view kReportingClaimKey = "changes/claim-reporting";
 constexpr Duration kReportingClaimLifetime = std::chrono::seconds(8);
 constexpr std::string_view kSettlementClaimKey = "changes/claim-settlement";
 constexpr Duration kSettlementClaimLifetime = std::chrono::seconds(20);
+// Delays the reply to a reader that would otherwise repeat its request at once.
+constexpr Duration kClaimPollInterval = std::chrono::seconds(1);
 
 uint64_t GetFeedRetention(const EngineContext& engine) {
   Manifest manifest;
@@ -363,7 +365,8 @@ Result<bool> RecoverNames(EngineContext& engine, const std::vector<std::string>&
   return true;
 }
 
-// Returns whether it has replaced the records with `keys`, whose changes must be in the log.
+// Returns whether it has replaced the records with `keys`, whose changes must be in the log, or
+// another process is reporting their names.
 Result<bool> RecoverRecords(EngineContext& engine, const std::vector<std::string>& keys,
                             RecoveryStage stage) {
   Status damage;
@@ -376,7 +379,11 @@ Result<bool> RecoverRecords(EngineContext& engine, const std::vector<std::string
         const bool has_claim,
         TryClaimCollection(engine, claim_key,
                            is_reporting ? kReportingClaimLifetime : kSettlementClaimLifetime));
-    if (!has_claim) return false;
+    if (!has_claim && !is_reporting) return false;
+    if (!has_claim) {
+      std::ignore = engine.shutdown.SleepFor(kClaimPollInterval);
+      return true;
+    }
   }
   if (!damage.ok()) {
     ASSIGN_OR_RETURN(StoredFeedHead stored, ReadFeedHead(engine));

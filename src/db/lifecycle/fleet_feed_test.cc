@@ -526,7 +526,9 @@ TEST_F(FleetFeedTest, LargeRecoveryRunsInOneProcessUntilItsClaimExpires) {
   EXPECT_TRUE(GetValueOrThrow(ReadFleetChanges(*paused_reader.engine, cursor_)).has_more);
   paused_reader.Disconnect();
   reader_.store->ResetCounters();
-  EXPECT_THAT(ReadEntries(), IsEmpty());
+  const auto page = GetValueOrThrow(ReadFleetChanges(*reader_.engine, cursor_));
+  EXPECT_THAT(page.changes, IsEmpty());
+  EXPECT_TRUE(page.has_more);
   EXPECT_EQ(reader_.CountRequests(StoreMethod::kGet, "/manifest"), 0);
   EXPECT_LT(MeasureEntryDelay(kTenant), 10s);
 }
