@@ -67,3 +67,8 @@ The others are open, as on 0.4.0. Each can be recognized, but that rule also ref
   its other values, such as `version + 1`, are not compared. A trigger that copies a row and then updates it counts as idempotent.
 
 The first two are cases of `test_turso_push_ordinary_programs.py`, which failed before the change.
+
+Another model found eight variants of those two. Six are now refused: a qualified name, an upsert, a row value, and three ways to write a modifier. Two statements, and a
+subquery, still save the wrong value. The rule also refuses idempotent triggers such as `SET title = trim(title), slug = lower(trim(title))`, which 0.4.0 saved exactly.
+It was kept, because a refusal is visible and a wrong value is not. Both are expected failures. Running each trigger statement twice in a savepoint, as `ReplacementTrial` does for
+readings, would replace this lexical analysis; it was not tried.

@@ -1,5 +1,7 @@
 #include "server/query/trigger_definition.h"
 
+#include <array>
+
 #include "execution/table_queries.h"
 
 namespace coldpage {
@@ -116,20 +118,30 @@ void ReadAssignedValue(SqlTokenizer& tokenizer, const std::set<std::string>& col
   }
 }
 
-// Omits the names from the first subquery on, which can belong to its tables.
-std::vector<std::string> ListUnqualifiedNames(std::string_view expression) {
+// Returns the names that can be columns of `table_name`. Omits those from the first subquery on.
+std::vector<std::string> ListColumnNames(std::string_view expression, std::string_view table_name) {
   std::vector<std::string> names;
   SqlTokenizer tokenizer(expression);
   while (const SqlToken token = tokenizer.ReadToken()) {
     if (token.Matches("SELECT")) break;
-    if (token.Matches(".")) {
-      tokenizer.ReadToken();
-    } else if (token.IsName() && !token.IsLiteral() &&
-               !tokenizer.PeekToken().MatchesAny({".", "("})) {
+    if (!token.IsName() || token.IsLiteral() || tokenizer.PeekToken().Matches("(")) continue;
+    if (!tokenizer.SkipToken(".")) {
       names.push_back(GetLowerCaseName(token));
+    } else if (GetLowerCaseName(token) != table_name) {
+      tokenizer.ReadToken();
     }
   }
   return names;
+}
+
+// Returns whether the string `token` is part of a modifier such as '+30 days' or 'weekday 5'.
+bool IsTimeOffset(const SqlToken& token) {
+  constexpr std::array kUnits{" second", " minute", " hour", " day", " month", " year", "weekday"};
+  const std::string text = GetLowerCaseName(token);
+  return text.find_first_of("+-0123456789") == 0 ||
+         (!text.starts_with("start of") && std::ranges::any_of(kUnits, [&](const char* unit) {
+           return text.find(unit) != std::string::npos;
+         }));
 }
 
 // `tokenizer` is behind the keyword SET.
@@ -150,8 +162,8 @@ void ReadAssignments(SqlTokenizer& tokenizer, const std::string& row_table_name,
   // A second run of `previous = name, name = ...` reads the new name.
   for (const auto& [columns, expression] : assignments) {
     const bool reads_other_assigned_column = std::ranges::any_of(
-        ListUnqualifiedNames(expression), [&, &own = columns](const auto& name) {
-          return write.assigned_columns.contains(name) && !own.contains(name);
+        ListColumnNames(expression, write.table_name), [&, &own = columns](const auto& name) {
+          return write.assigned_columns.contains(name) && (own.size() > 1 || !own.contains(name));
         });
     if (!reads_other_assigned_column) continue;
     for (const std::string& name : columns) write.accumulated_columns[name] = "";
@@ -368,8 +380,8 @@ bool IsClockExpression(std::string_view sql) {
     } else if (token.Matches("AS")) {
       tokenizer.ReadToken();
     } else if (token.text.starts_with("'")) {
-      // A modifier such as '+30 days' makes a deadline.
-      if (token.text.find_first_of("+-0123456789") == 1) return false;
+      // A modifier makes a deadline.
+      if (IsTimeOffset(token)) return false;
     } else if (token.MatchesAny({"+", "-"})) {
       // So does an offset, except the Julian day of the Unix epoch.
       if (!next.text.starts_with("2440587")) return false;

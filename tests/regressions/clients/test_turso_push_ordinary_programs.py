@@ -33,6 +33,11 @@ def make_list_triggers(assignment: str) -> str:
         for event, row in (("INSERT", "new"), ("UPDATE", "new"), ("DELETE", "old")))
 
 
+def make_title_trigger(*assignments: str) -> str:
+    return make_trigger("UPDATE OF title ON todos", ";".join(
+        f"UPDATE lists SET {assignment} WHERE id = new.list" for assignment in assignments))
+
+
 def make_insert_trigger(columns: str, body: str) -> str:
     return f"CREATE TABLE items({columns});" + make_trigger("INSERT ON todos", body)
 
@@ -67,6 +72,8 @@ DIFFERENT_READING_TRIGGERS = {
     "deadline": make_row_trigger("UPDATE", "updated_at = datetime('now', '+9 days')"),
     "deadline_sum": make_row_trigger("UPDATE", "updated_at = unixepoch() + 86400"),
     "unsigned_deadline": make_row_trigger("UPDATE", "updated_at = datetime('now', '9 days')"),
+    "computed_deadline": make_row_trigger("UPDATE", "updated_at = date('now', 9 || ' days')"),
+    "weekday": make_row_trigger("UPDATE", "updated_at = date('now', 'weekday 5')"),
     "version": make_row_trigger("UPDATE OF title", "extra = coalesce(old.extra, 0) + 1"),
     "tombstone": TOMBSTONES,
     "row_of_upsert_only": make_trigger("UPDATE ON todos", "UPDATE lists SET total = 9"),
@@ -105,8 +112,11 @@ REFUSED_CASES = {
     "sum_of_case": (make_row_trigger(
         "UPDATE OF title", "extra = CASE WHEN new.id = 0 THEN 0 ELSE extra END + 1") +
                     "UPDATE todos SET extra = 0", EDIT_SQL),
-    "previous_value": (make_trigger("UPDATE OF title ON todos", """UPDATE lists
-        SET updated_at = total, total = new.title WHERE id = new.list"""), EDIT_SQL),
+    "previous_value": (make_title_trigger("updated_at = total, total = new.title"), EDIT_SQL),
+    "qualified_previous_value": (
+        make_title_trigger("updated_at = lists.total, total = new.title"), EDIT_SQL),
+    "previous_row_value": (
+        make_title_trigger("(updated_at, total) = (total, new.title)"), EDIT_SQL),
     "random_value": (make_row_trigger("INSERT", "extra = coalesce(extra, hex(randomblob(8)))"),
                      ADD_SQL),
     "implicit_clock_in_key": (make_insert_trigger(
@@ -124,6 +134,7 @@ REFUSED_CASES = {
 ITEM_ROWS_SQL = "INSERT INTO items(id) VALUES (1), (2), (3)"
 MISREAD_CASES = {
     "random_value": (make_row_trigger("INSERT", "extra = hex(randomblob(8))"), ADD_SQL),
+    "previous_value": (make_title_trigger("updated_at = total", "total = new.title"), EDIT_SQL),
     "old_value": (make_row_trigger("UPDATE", "extra = old.title"), "UPDATE todos SET title = 'x'"),
     "free_row": (make_insert_trigger("id INTEGER PRIMARY KEY, todo", """UPDATE items
         SET todo = new.id WHERE id = (SELECT min(id) FROM items WHERE todo IS NULL)""") +
@@ -202,6 +213,11 @@ def test_tombstone_overwrites_no_other_row(deployment: Deployment) -> None:
 def test_push_saves_reused_rowid_with_unset_timestamp(deployment: Deployment) -> None:
     assert count_saved_pushes(deployment, DIFFERENT_READING_TRIGGERS["unset_timestamp"],
                               REUSE_SQL) == 1
+
+
+def test_push_saves_idempotent_read_of_assigned_column(deployment: Deployment) -> None:
+    trigger = make_row_trigger("UPDATE OF title", "title = trim(title), extra = trim(title)")
+    assert count_saved_pushes(deployment, trigger, EDIT_SQL) == 1
 
 
 @pytest.mark.parametrize("case_name", MISREAD_CASES)
