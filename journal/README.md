@@ -176,6 +176,7 @@ describes the present.
 - [mechanisms.md](mechanisms.md): What each mechanism gains, and the runs behind the benchmarks
 - [final-measurements.md](final-measurements.md): Version 0.4.0 beside 0.3.0 and `baseline`
 - [comparison-with-0.4.0.md](comparison-with-0.4.0.md): Commit 8d3afe7d beside version 0.4.0
+- [speed-of-df4b738f.md](speed-of-df4b738f.md): Commit df4b738f beside version 0.4.0, with slower warm lookups
 - [fix-costs.md](fix-costs.md): The cost of the fixes since 68d8f78
 - [scale.md](scale.md): Running at 2 million tenants and 200 nodes
 - [wide-schema-copies.md](wide-schema-copies.md): Copies for steady wakes with over 150 tables
