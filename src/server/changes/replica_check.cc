@@ -73,9 +73,18 @@ bool IsIntegralReal(std::string_view text) {
          value == std::trunc(value) && std::abs(value) < 0x1p63;
 }
 
+// The type ANY has NUMERIC affinity, except in a STRICT table, for which this is conservative.
+bool MayConvertRealToInteger(const DeclaredColumn& column) {
+  if (column.has_numeric_affinity) return !column.has_real_affinity;
+  const SqlToken type = SqlTokenizer(column.definition).ReadToken();
+  return ConvertToLowerCase(type.text).find("any") != std::string::npos;
+}
+
 bool IsMisreadLiteral(const SqlToken& token, bool is_negated, const DeclaredColumn& column) {
   const std::string text = ConvertToLowerCase(token.GetUnquotedText());
-  if (column.has_numeric_affinity && !column.has_real_affinity && IsIntegralReal(text)) return true;
+  std::string digits = text;
+  if (token.kind == SqlTokenKind::kNumber) std::erase(digits, '_');
+  if (MayConvertRealToInteger(column) && IsIntegralReal(digits)) return true;
   if (token.kind == SqlTokenKind::kNumber) {
     if (column.has_text_affinity) return IsNoncanonicalNumber(text, is_negated);
     return is_negated && text == "9223372036854775808" && !column.has_real_affinity;
@@ -131,6 +140,14 @@ Status CheckTursoDefinitions(const ReplicaSchema& schema, const SchemaEntry& tab
   std::optional<std::string> key_column_name;
   for (const DeclaredKey& key : ParseDeclaredKeys(table.sql)) {
     if (key.is_primary && key.column_names.size() == 1) key_column_name = key.column_names.front();
+    const std::set<std::string> distinct_names(key.column_names.begin(), key.column_names.end());
+    if (key.is_primary && distinct_names.size() < key.column_names.size() &&
+        DeclaresWithoutRowid(table.sql)) {
+      return MakeMisreadError(
+          schema, fmt::format("a repeated column in the primary key of table {:?}", table.name),
+          "with which Turso's client reads the values of other columns",
+          "rebuild the table with a key that names each column once");
+    }
     if (collations_by_columns.try_emplace(key.column_names, key.collation_names).first->second !=
         key.collation_names) {
       return MakeMisreadError(

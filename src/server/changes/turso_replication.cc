@@ -161,10 +161,11 @@ Status CheckColumns(HistoryRequest& request, std::string_view revision, bool is_
   ASSIGN_OR_RETURN(const std::optional<ReplicaSchema> base, ReadBaseSchema(request, revision));
   if (base && request.AllowsWrites()) RETURN_IF_ERROR(CheckColumnsKeepPositions(*base, schema));
   const bool continues_base =
-      base && is_incremental &&
+      base && is_incremental && base->header.schema_cookie == schema.header.schema_cookie &&
       !MayBeReplacedSince(request.GetManifest(), ParseRevisionVersion(revision));
   for (const MisreadDefault& column : defaults) {
-    // An earlier pull has scanned this table, and SQLite writes each row with all columns.
+    // An earlier pull has scanned this table, and SQLite writes each row with all columns. DROP and
+    // ADD COLUMN can reproduce a schema entry, so the schema cookie must be unchanged too.
     if (continues_base && std::ranges::count(base->entries, *column.table) != 0) continue;
     RETURN_IF_ERROR(CheckDefaultIsUnused(
         schema, column, pages, std::bind_front(&HistoryRequest::CheckProgress, &request)));

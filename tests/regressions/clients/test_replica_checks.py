@@ -59,8 +59,11 @@ def test_replicas_accept_stable_schema(deployment: Deployment) -> None:
     ("CREATE TABLE other(a, b AS (a) STORED)", "STORED column.*b.*other"),
     ('CREATE TABLE other(id "INTEGER" PRIMARY KEY)', "type of key.*id.*other"),
     ("CREATE TABLE other(Id INTEGER(10), PRIMARY KEY([ID]))", "type of key.*Id.*other"),
+    ("CREATE TABLE other(a, b, c, PRIMARY KEY(a, b, A COLLATE NOCASE)) WITHOUT ROWID",
+     "repeated column.*other"),
     ("CREATE TABLE other(a UNIQUE, UNIQUE(a COLLATE NOCASE))", "COLLATE in table.*other")],
-    ids=["fts5", "rtree", "index", "unique", "stored", "quoted_type", "sized_type", "collations"])
+    ids=["fts5", "rtree", "index", "unique", "stored", "quoted_type", "sized_type", "repeated_key",
+         "collations"])
 def test_turso_replica_refuses_table_until_it_is_dropped(deployment: Deployment, sql: str,
                                                          error: str) -> None:
     run_replica_script(deployment, ITEMS_SCHEMA, """
@@ -255,7 +258,7 @@ def test_replica_pragma_applies_to_writes(deployment: Deployment) -> None:
     "TEXT DEFAULT 1.50", "TEXT DEFAULT -0.0", "TEXT DEFAULT 100000000000000000000",
     "DEFAULT (-'5')", "DEFAULT (CAST(2 AS TEXT))", "DECIMAL(9, 2) DEFAULT 5.00",
     "DECIMAL DEFAULT '0.00'", "INTEGER DEFAULT 1e3", "DEFAULT -9223372036854775808",
-    'DEFAULT "true"'])
+    'DEFAULT "true"', "ANY DEFAULT 1.0", "INTEGER DEFAULT 1_0.0"])
 def test_turso_replica_refuses_default_until_rows_store_it(deployment: Deployment,
                                                            definition: str) -> None:
     run_replica_script(deployment, """CREATE TABLE t(id INTEGER PRIMARY KEY, padding);
@@ -271,6 +274,23 @@ def test_turso_replica_refuses_default_until_rows_store_it(deployment: Deploymen
         for (const client of [replica, await openTurso({}, "new")]) {
           await checkPrimary(sql, await (await client.prepare(sql)).raw(true).all());
         }""", definition=definition)
+
+
+@pytest.mark.parametrize("removal", [
+    "DROP TABLE t; CREATE TABLE t(id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)",
+    "ALTER TABLE t DROP COLUMN added"], ids=["table", "column"])
+def test_turso_replica_refuses_default_that_is_added_again(deployment: Deployment,
+                                                           removal: str) -> None:
+    run_replica_script(deployment, """CREATE TABLE t(id INTEGER PRIMARY KEY);
+        ALTER TABLE t ADD added DECIMAL DEFAULT 5.00; INSERT INTO t(id) VALUES (1)""", """
+        const replica = await openTurso(), sql = "SELECT added / 2 FROM t";
+        await primary.executeMultiple(parameters.removal);
+        await primary.execute("ALTER TABLE t ADD added DECIMAL DEFAULT 5.00");
+        await assert.rejects(replica.pull(), /default of column.*added.*UPDATE/);
+        await primary.execute("UPDATE t SET added = added");
+        await replica.pull();
+        await checkPrimary(sql, await (await replica.prepare(sql)).raw(true).all())""",
+                       removal=removal)
 
 
 def test_turso_replica_reads_other_added_defaults(deployment: Deployment) -> None:
