@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <iterator>
+#include <map>
 #include <sstream>
 
 #include "cluster/member_directory.h"
@@ -196,7 +197,8 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
   const TimePoint deadline =
       std::min(GetSystemRuntime().GetTime() + kRoutingTimeout, outage_deadline);
   size_t lost_connection_count = 0;
-  std::vector<std::string> silent_node_ids;  // Of those that timed out while they ran a copy.
+  // For each node that timed out while it ran a copy, the time at which that copy was sent.
+  std::map<std::string, TimePoint> silent_nodes;
   bool has_timed_out = false;
   Status error;
   for (int attempt = 0; attempt < kMaxRoutingAttemptCount; ++attempt) {
@@ -225,29 +227,32 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
       request.may_take_lock |= !request.can_commit;  // It was misclassified as a read.
       continue;
     }
+    const TimePoint send_time = GetSystemRuntime().GetTime();
     PeerReply reply = SendCopy(*hop, request);
     if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
     if (error = CheckResend(request, hop->peer, reply); !error.ok()) break;
     error = MakeError(StatusCode::kUnavailable, "node {} did not finish the request: {}",
                       hop->peer.node_id, reply.error.message());
     has_timed_out = reply.error.code() == StatusCode::kUnavailable;
-    const auto count_failures = [&] { return lost_connection_count + silent_node_ids.size(); };
+    const auto count_failures = [&] { return lost_connection_count + silent_nodes.size(); };
     // A node acknowledges a copy that follows a failure before it runs it.
     const bool may_have_killed_node = reply.outcome == PeerOutcome::kNoReply && !reply.is_stalled &&
                                       (count_failures() == 0 || reply.acknowledgement_delay);
     if (!may_have_killed_node) continue;
     // A killed process keeps its sockets open while its memory is freed. So a timeout counts too,
-    // but once for each node, and only until that node replies again.
+    // but once for each node, and only until the same process replies again.
     const std::string& node_id =
         hop->owner.node_id.empty() ? hop->peer.node_id : hop->owner.node_id;
-    std::erase(silent_node_ids, node_id);
+    silent_nodes.erase(node_id);
     if (has_timed_out) {
-      silent_node_ids.push_back(node_id);
+      silent_nodes.emplace(node_id, send_time);
     } else {
       ++lost_connection_count;
     }
     if (count_failures() < kMaxLostConnectionCount) continue;
-    std::erase_if(silent_node_ids, std::bind_front(&Router::IsNodeReachable, this));
+    std::erase_if(silent_nodes, [this](const auto& entry) {
+      return IsNodeReachable(entry.first) && !HasNodeRestartedSince(entry.first, entry.second);
+    });
     if (count_failures() >= kMaxLostConnectionCount) break;
   }
   return ConvertErrorAfterResend(request, error);
@@ -257,6 +262,14 @@ bool Router::IsNodeReachable(const std::string& node_id) {
   const std::optional<Member> member = membership_.FindMember(node_id);
   return member && (locator_.FindRelay(engine_.GetContext(), *member) ||
                     membership_.FindActiveMember(node_id));
+}
+
+bool Router::HasNodeRestartedSince(const std::string& node_id, TimePoint send_time) {
+  const std::optional<Member> member = membership_.FindMember(node_id);
+  if (!member) return false;
+  const Duration elapsed_time = GetSystemRuntime().GetTime() - send_time;
+  const PeerReply reply = transport_.Send(*member, MakeProbeRequest(kProbeTimeout));
+  return reply.uptime && *reply.uptime < elapsed_time;
 }
 
 Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request,

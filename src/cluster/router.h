@@ -134,6 +134,8 @@ class Router {
   Result<HttpResponse> RunOrForward(RoutedRequest& request, const LocalHandler& run_locally);
   // Directly or through another member. Blocks for a round of probes at most.
   bool IsNodeReachable(const std::string& node_id);
+  // Probes the node's uptime. Returns false if it does not reply within kProbeTimeout.
+  bool HasNodeRestartedSince(const std::string& node_id, TimePoint send_time);
   // Finishes `request.pending_copy` if there is one. Also records a failure, in this node's state
   // and in `request`. Returns an empty reply if it suspends the request.
   PeerReply SendCopy(const Hop& hop, RoutedRequest& request);

@@ -20,6 +20,8 @@ constexpr int kStoreFlagsShift = 16;
 constexpr uint32_t kRootListingKeyCount = 100;
 // Nodes that start together must not each read every lease.
 constexpr size_t kMaxStartCheckLeaseCount = 32;
+// A client request waits for this optional read, also during an outage of the store.
+constexpr Duration kRestoreWindowPollTimeout = std::chrono::milliseconds(500);
 
 struct FormatObject {
   std::string etag;  // Empty if the object does not exist.
@@ -33,14 +35,16 @@ FetchOptions MakeFormatFetchOptions() {
   return {.context = {.priority = Priority::kControl, .reason = "format"}};
 }
 
-ConditionalObject GetStoredFormat(FetchScheduler& scheduler) {
-  return {scheduler, kFormatKey, MakeFormatFetchOptions(), [](std::string_view bytes) {
+ConditionalObject GetStoredFormat(FetchScheduler& scheduler,
+                                  const FetchOptions& options = MakeFormatFetchOptions()) {
+  return {scheduler, kFormatKey, options, [](std::string_view bytes) {
             return OpenChecksummedPayload(bytes, kFormatChecksumSeed).ok();
           }};
 }
 
-Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
-  ASSIGN_OR_RETURN(const StoreResponse response, GetStoredFormat(scheduler).ReadObject());
+Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler,
+                                      const FetchOptions& options = MakeFormatFetchOptions()) {
+  ASSIGN_OR_RETURN(const StoreResponse response, GetStoredFormat(scheduler, options).ReadObject());
   if (response.etag.empty()) return FormatObject();
   ByteReader reader = OpenChecksummedPayload(response.body.view(), kFormatChecksumSeed);
   const auto number = reader.ReadFixed<uint32_t>();
@@ -215,7 +219,10 @@ void StoreFormatTracker::PollRestoreWindow() {
   if (options_.retention.can_shorten_restore_window || runtime.GetTime() < next_poll_time_.load()) {
     return;
   }
-  std::ignore = RefreshRestoreWindow();
+  FetchOptions options = MakeFormatFetchOptions();
+  options.timeout = kRestoreWindowPollTimeout;
+  const Result<FormatObject> object = ReadFormatObject(scheduler_, options);
+  if (object.ok() && !object->is_damaged) restore_window_ = object->restore_window;
   next_poll_time_ = runtime.GetTime() + kStoreFormatPollInterval;
 }
 

@@ -100,6 +100,20 @@ TEST_F(CleanupTest, RunningNodeAdoptsALongerWindowBeforeItRefusesAVersion) {
   EXPECT_VALUE(node.ReadAt(selector), 1);
 }
 
+TEST_F(CleanupTest, FailingFormatReadDelaysHistoryReadByUnderOneSecond) {
+  const std::string selector = std::to_string(GetValueOrThrow(tool_->Increment()).version);
+  ASSERT_OK(tool_->Increment());
+  PassRetention();
+  TestProcess& node = StartNode("first");
+  runtime_.SleepFor(10s);
+  node.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key == "format" ? StoreFault::Fail() : StoreFault();
+  });
+  const TimePoint start_time = runtime_.GetTime();
+  EXPECT_STATUS(node.ReadAt(selector), kNotFound);
+  EXPECT_LT(runtime_.GetTime() - start_time, 1s);
+}
+
 TEST_F(CleanupTest, WindowOfTheCommandExpiresLoggedVersionsForEveryReader) {
   const std::string selector = std::to_string(GetValueOrThrow(tool_->Increment()).version);
   ASSERT_OK(tool_->Increment());
