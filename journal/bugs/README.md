@@ -72,6 +72,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [deleted-row-stays-stored.md](deleted-row-stays-stored.md): A deleted row's bytes outlasted its version, `compact` and `gc`
 - [delete-of-unfinished-import.md](delete-of-unfinished-import.md): An update undid the delete of its unfinished import
 - [erasure-steps-leave-rows.md](erasure-steps-leave-rows.md): The steps that erase a row could leave it, and `gc` took a backup's copies over
+- [history-read-waits-for-format.md](history-read-waits-for-format.md): An owner's feeds and pulls waited for `format` during an outage
 - [former-owner-compacts-deleted-version.md](former-owner-compacts-deleted-version.md): A former owner compacted a deleted version
 - [gc-window-erases-other-databases.md](gc-window-erases-other-databases.md): The restore window of `gc NAME` expired other databases
 - [idle-database-keeps-expired-version.md](idle-database-keeps-expired-version.md): The last versions of an idle database never expired
@@ -379,6 +380,8 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [draining-entry-node-ends-transaction.md](draining-entry-node-ends-transaction.md): A draining entry node counted as failed once its port had closed
 - [old-relay-expires-read-only-baton.md](old-relay-expires-read-only-baton.md): A relay of 0.4.0 expired the transaction of a read-only token
 - [two-pauses-fail-request.md](two-pauses-fail-request.md): Two short pauses of one owner failed a forwarded write
+- [restarted-node-counts-as-paused.md](restarted-node-counts-as-paused.md): A request ended more than two nodes if slowly killed nodes restarted
+- [node-without-pool-thread-hangs.md](node-without-pool-thread-hangs.md): A node that gets no pool thread opens its port and hangs (open)
 - [silent-entry-node-blocks-writes.md](silent-entry-node-blocks-writes.md): The queued transactions of a paused entry node blocked a healthy owner
 - [slow-store-outdates-probes.md](slow-store-outdates-probes.md): On a slow store, no failure of a node was confirmed
 - [stale-write-takes-lock.md](stale-write-takes-lock.md): A refused stale write failed the transaction that had the lease
