@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <numeric>
 #include <random>
 #include <set>
@@ -428,6 +430,23 @@ TEST_F(SnapshotTest, FrameIsFetchedIfItsCachedBlockIsTruncated) {
   ExpectPage(*snapshot, 100);
 }
 
+// Makes the writes of this process beyond `max_bytes` of a file fail.
+class ScopedFileSizeLimit {
+ public:
+  explicit ScopedFileSizeLimit(rlim_t max_bytes) {
+    EXPECT_EQ(getrlimit(RLIMIT_FSIZE, &previous_), 0);
+    const rlimit limit{std::min(max_bytes, previous_.rlim_cur), previous_.rlim_max};
+    EXPECT_NE(std::signal(SIGXFSZ, SIG_IGN), SIG_ERR);
+    EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  }
+  ScopedFileSizeLimit(const ScopedFileSizeLimit&) = delete;
+  ScopedFileSizeLimit& operator=(const ScopedFileSizeLimit&) = delete;
+  ~ScopedFileSizeLimit() { EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &previous_), 0); }
+
+ private:
+  rlimit previous_{};
+};
+
 TEST_F(SnapshotTest, BlocksAreFetchedOnceAndServeEveryPage) {
   std::vector<ObjectRange> blocks;
   for (const ObjectRef& object : database_.GetContent().objects()) {
@@ -437,8 +456,11 @@ TEST_F(SnapshotTest, BlocksAreFetchedOnceAndServeEveryPage) {
           {object.identity(), {offset, std::min(kHydrationBlockBytes, end_offset - offset)}});
     }
   }
-  for (const std::string& disk_directory : {std::string(), directory_.GetPath("cache")}) {
+  const std::string full_directory = directory_.GetPath("full");
+  for (const std::string& disk_directory :
+       {std::string(), directory_.GetPath("cache"), full_directory}) {
     const auto snapshot = Wake({.disk_directory = disk_directory, .hydrates = false});
+    const ScopedFileSizeLimit limit(disk_directory == full_directory ? 0 : RLIM_INFINITY);
     const FetchContext context = MakeScopedContext();
     store_.ResetCounters();
     snapshot->FetchBlocks(blocks, context);

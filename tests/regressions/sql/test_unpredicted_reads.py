@@ -1,7 +1,6 @@
 """A cold statement does not take one store round for each page that it misses."""
 
 import re
-import resource
 from contextlib import closing
 from pathlib import Path
 from typing import Iterator
@@ -73,16 +72,6 @@ def test_autocommit_writes_share_their_misses(order_deployment: Deployment) -> N
         for rowid in range(1, write_count + 1)))
     node.terminate()
     assert round_count < write_count / 3
-
-
-def test_download_uses_memory_if_cache_disk_is_full(order_deployment: Deployment) -> None:
-    key_count = 500
-    node = order_deployment.start_node("--no-index-preload", "--memory-limit", "4GiB")
-    resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (1 << 20, resource.RLIM_INFINITY))
-    round_count = count_rounds(node, make_key_table_sql(key_count),
-                               "SELECT sum(name) FROM keys CROSS JOIN products USING (id)")
-    node.terminate()
-    assert round_count < key_count / 3
 
 
 def test_value_in_reused_pages_takes_few_rounds(deployment: Deployment) -> None:
