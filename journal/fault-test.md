@@ -744,7 +744,7 @@ That cause is from reading the code. Avoiding it needs a published takeover befo
 
 ## Review of the test changes since 0.4.0
 
-A model that wrote none of them read each change. The known bugs had listed four losses of strictness: no keyed clients in an upgrade, no backup with default options, a
+A model that wrote none of them read each change. Four losses of strictness were already known: no keyed clients in an upgrade, no backup with default options, a
 session reference that copies the product's refusals, and tests that assert a wrong result.
 
 | Commit | Change | Verdict |
@@ -766,7 +766,7 @@ backup of the fault test still has `--accept-unproven-history`; `test_backup_pro
 
 ## Partial faults
 
-Testers found five ordinary faults that this test lacked. They are [a phase of their own](../tools/fault_test/README.md#partial-faults), because a further kind of overlapping fault would change
+Models found five ordinary faults that this test lacked. They are [a phase of their own](../tools/fault_test/README.md#partial-faults), because a further kind of overlapping fault would change
 the order of every seed, and its limit of 60 s would hide all five bugs. Each has an existing limit, which was chosen before the first run. The kill on a slow store has the 10 s
 of the lasting store faults, since the manual gives that failover 2.5 s and five store requests, which exceeds the 6 s of an isolated kill.
 

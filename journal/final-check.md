@@ -2,7 +2,7 @@
 
 ## Problem
 
-The fault test shares its authors with the product, and most features of 0.4.0 were tested one at a time. So a reviewer who wrote none of the code listed
+The fault test shares its authors with the product, and most features of 0.4.0 were tested one at a time. So a model that wrote none of the code listed
 the promises of the brief and the manual, and checked them with a separate load, fault schedule and checker. That checker is not in this repository.
 
 ## Method

@@ -70,7 +70,7 @@ which knows its tables, can resolve it with `transform`.
 [writes in one reading and not in another](bugs/push-runs-effects-that-replica-lacks.md), unless a trial of each reading leaves the same rows. The two changes of a `REPLACE` were adjacent in each of 40 combinations of triggers, cascades and transactions, so a pair that is apart is a real `DELETE`, unless only the `DELETE`s for the table's other unique keys lie between.
 Treating the pair as one update lost the `DELETE` trigger's row whenever a new row reused the rowid.
 
-The batches are equal only for the schema as it is. With triggers that make four marker writes each, a tester got five different batches for an insert, both upserts, `REPLACE`, and `DELETE` with `INSERT`.
+The batches are equal only for the schema as it is. With triggers that make four marker writes each, a model got five different batches for an insert, both upserts, `REPLACE`, and `DELETE` with `INSERT`.
 A pull already serves altered pages, so it could serve such triggers. That is possible, and not built.
 
 ## Schema changes

@@ -345,7 +345,7 @@ The index groups them by cause. The grouping is model-labelled, and a bug with s
 - [fleet-feed-waited-for-other-work.md](fleet-feed-waited-for-other-work.md): The feeds waited for unrelated work
 - [replica-sync-never-ends.md](replica-sync-never-ends.md): A libSQL replica's sync did not end, or was slow
 - [health-fails-on-all-nodes.md](health-fails-on-all-nodes.md): A shared fault failed `/health` on all nodes
-- [health-misjudges-shared-fault.md](health-misjudges-shared-fault.md): `/health` removed nodes in a shared fault, and kept an isolated minority
+- [health-misjudges-shared-fault.md](health-misjudges-shared-fault.md): `/health` removed nodes in a shared fault, and keeps an isolated minority (partly open)
 - [new-node-fills-slowly.md](new-node-fills-slowly.md): A new node needed minutes for its share
 - [archive-followers-deadlock.md](archive-followers-deadlock.md): Followers that caught up from the archive waited for each other's memory
 - [background-takeover-fences-command.md](background-takeover-fences-command.md): A node's cleanup fenced a running script

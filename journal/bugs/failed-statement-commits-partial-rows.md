@@ -15,7 +15,7 @@ check.
 `HasKeptChanges` requires a constraint error, and then either a nonzero `sqlite3_changes`, which only `FAIL` leaves, or a
 `Halt` instruction with `FAIL` and that same extended code. No instruction has the code of a type error. If one with
 `ABORT` has the same code, SQLite has opened a statement journal, so the commit saves no row of an aborted statement.
-A tester then found that a virtual table in a trigger fails in `VUpdate`, whose resolution is in P5. That instruction with
+A model then found that a virtual table in a trigger fails in `VUpdate`, whose resolution is in P5. That instruction with
 `FAIL` now counts too. It always marks its statement as one that can abort, so a statement with a trigger has the journal.
 
 **Cost.** A failed statement without changes of its own is compiled again. If it has both resolutions for one code, an abort

@@ -2,6 +2,9 @@
 
 Found by models testing the cluster: `core/shared_write_outage_fails_health`, and the known issue of isolated nodes.
 
+The rule of the majority below was [removed again](health-fails-on-all-nodes.md), with its random probes. So an isolated
+minority passes `/health`, and the case `[two]` of its test is an expected failure.
+
 **Symptom.** While the store refused all writes, each node that had tried one failed `/health`, so one idle node got
 all reads. Two of five nodes that had lost the store and the other three kept passing.
 
@@ -36,5 +39,3 @@ changed, since a renewal was already allowed at any time.
 **Tests.** `test_shared_write_outage_fails_no_health_check` and `test_node_that_alone_cannot_write_fails_health_check` in
 `tests/regressions/nodes/test_monitoring_signals.py`, `test_isolated_minority_fails_health_check` in
 `test_misdetected_node_faults.py`, and `StoreFaultMonitorTest`.
-
-The rule of the majority was [removed again](health-fails-on-all-nodes.md), with its random probes.
