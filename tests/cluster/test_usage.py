@@ -107,8 +107,8 @@ def test_repeated_requests_count_once(nodes: list[Node]) -> None:
                             {"Idempotency-Key": "first"}).status == 200
     nodes[0].pause()
     os.waitid(os.P_PID, nodes[0].process.pid, os.WSTOPPED)  # SIGSTOP is asynchronous.
-    nodes[1].connect("tenant").execute("SELECT * FROM children LIMIT 7")
     nodes[1].connect("tenant").execute("INSERT INTO audit VALUES (2)")
+    nodes[1].connect("tenant").execute("SELECT * FROM children LIMIT 7")
     nodes[0].resume()
     wait_until(lambda: nodes[0].node_id in nodes[1].get_member_ids())
     assert read_totals(nodes[1]) == (7, 2)

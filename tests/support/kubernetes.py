@@ -22,7 +22,7 @@ from support.programs import COMMAND_TIMEOUT_SECONDS, Completed
 CHART_DIRECTORY = Path(__file__).resolve().parents[2] / "packaging" / "helm"
 REQUIRED_VALUES = {"store": "s3://bucket/prefix", "authSecret": "tokens",
                    "image": {"repository": "registry.test:5000/coldpage"}}
-PORT_RANGE = range(23000, 24000)
+PORT_RANGE = range(25000, 26000)  # test_fleet_measurement.py has fixed ports from 23000.
 ZONE_LABEL = "topology.kubernetes.io/zone"
 
 

@@ -1,5 +1,7 @@
 """Commands that succeed although their result is incomplete."""
 
+import os
+
 from support.deployment import Deployment
 from support.processes import wait_until
 from support.rig import BACKUP_URL
@@ -33,3 +35,17 @@ def test_usage_includes_last_minute_of_killed_node(deployment: Deployment) -> No
     node.kill()
     deployment.start_node(node_id=node.node_id)
     assert deployment.query_json("usage", "acme")["rows_written"] == 1
+
+
+def test_resumed_node_counts_no_abandoned_read(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE notes(body); INSERT INTO notes VALUES (1)")
+    nodes = deployment.start_nodes(2)
+    placement_node = deployment.find_placement_node("acme", nodes[0])
+    entry_node = next(node for node in nodes if node is not placement_node)
+    entry_node.run_sql("acme", "INSERT INTO notes VALUES (2)")
+    placement_node.pause()
+    os.waitid(os.P_PID, placement_node.process.pid, os.WSTOPPED)  # SIGSTOP is asynchronous.
+    entry_node.run_sql("acme", "SELECT * FROM notes")
+    placement_node.resume()
+    wait_until(lambda: placement_node.node_id in entry_node.get_member_ids())
+    assert entry_node.call_admin("GET", "acme/usage")["rows_read"] == 2
